@@ -33,9 +33,15 @@ Four details were not in the first design.
 | change | gains | costs |
 | --- | --- | --- |
 | The pair | Both wrong answers. No item goes ahead of each summary of a run with a skip, which took 8 bytes or more. | 2 to 5 bytes in those summaries. Doubt now reaches back to the run's start, so a wait for an older value takes a probe after a teammate's deletion. |
-| No question by place | Two items and their file. A wait for an `all` record of an earlier boot needs no neighbour and no round trip. | Each wait for an earlier boot's value takes its own probe, of which 40 leave in a second at 1 Mbps. For a named node behind carriers that is a second trip. |
+| No question by place | Two items and their file. A wait for an `all` record of an earlier boot needs no neighbour and no round trip. | A wait for an earlier boot's value takes a probe. For a named node behind carriers that is a second trip. |
 | No notes on unproven records | The origin gives nothing up when it prunes without a recipient. | A wait for such a record lasts until each later recipient has said no. |
 | Rooted hearsay | [The stall after a restore](bugs/restores/far-wait-hangs-after-restore.md). | One flag. As two bits of the figure itself, the flags often took a byte more. |
+
+At first each such value took its own probe, of which 40 leave in a second at 1 Mbps. So a yes now also names the unbroken stretch that the node holds after the value,
+as the answer by place did.
+
+Probes do not use `Gossip`. They count two tellings for each listener, so that a carrier that comes later gets both, and they go only to the targets where those are in range.
+`Gossip` counts rounds for everybody.
 
 Answers to different waits no longer come in the order of their records, since one may need a probe and the next not. No promise had that order.
 

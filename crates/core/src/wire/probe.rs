@@ -1,9 +1,11 @@
 //! An origin's question whether teammates hold one of its records, and their answers.
 
+use std::ops::Range;
+
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::fields::take_offset;
+use super::fields::{put_range, take_offset, take_range};
 use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
@@ -17,6 +19,7 @@ const HOLDS: u8 = 2;
 const VALUE: u8 = 4;
 const TOMBSTONE: u8 = 8;
 const HASHED: u8 = 16;
+const FOLLOWING: u8 = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
@@ -26,6 +29,10 @@ pub struct Probe {
     pub kind: TypeId,
     pub subject: Subject,
     pub answer: Option<bool>,
+    /// With a yes about a value: the records after it that the node holds too, by their boot and offsets. This spares
+    /// their waits a question each, so it need not be saved.
+    #[serde(skip)]
+    pub following: Option<(BootId, Range<u64>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +61,12 @@ impl ShortKey {
 }
 
 impl Probe {
+    /// Whether the two are about the same record and nodes.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.origin, self.nodes, self.kind, &self.subject)
+            == (other.origin, other.nodes, other.kind, &other.subject)
+    }
+
     pub(super) fn encode(&self, seconds: u64, out: &mut Vec<u8>) {
         let answer = self.answer.map_or(0, |holds| ANSWERED + HOLDS * u8::from(holds));
         let subject = match &self.subject {
@@ -64,7 +77,8 @@ impl Probe {
                     + HASHED * u8::from(matches!(key, ShortKey::Hash(_)))
             }
         };
-        out.extend([ItemKind::Probe.tag(&[]), answer + subject, self.origin.0, self.kind.0]);
+        let flags = answer + subject + FOLLOWING * u8::from(self.following.is_some());
+        out.extend([ItemKind::Probe.tag(&[]), flags, self.origin.0, self.kind.0]);
         put_nodes(out, self.nodes);
         out.put_varint(seconds);
         match &self.subject {
@@ -79,6 +93,10 @@ impl Probe {
                 }
                 out.put_varint(*version);
             }
+        }
+        if let Some((boot, bytes)) = &self.following {
+            out.extend(boot.0);
+            put_range(out, 0, bytes);
         }
     }
 
@@ -96,7 +114,11 @@ impl Probe {
                 version: input.varint()?,
             },
         };
-        Some((Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)) }, seconds))
+        let following = if has(FOLLOWING) { Some((input.boot()?, take_range(input, 0)?)) } else { None };
+        Some((
+            Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)), following },
+            seconds,
+        ))
     }
 }
 
@@ -120,6 +142,7 @@ mod tests {
                 kind: TypeId(99),
                 subject,
                 answer,
+                following: (answer == Some(true)).then_some((BootId::from_u64(9), 300..900)),
             };
             let mut out = Vec::new();
             probe.encode(600, &mut out);

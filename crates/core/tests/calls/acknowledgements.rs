@@ -140,3 +140,18 @@ fn a_value_that_was_skipped_under_format_3_is_not_received() {
     crate::waits::run_until_answer(&mut team, 1, call);
     assert!(team.get(0, LATEST, "key").unwrap() == NEW);
 }
+
+#[test]
+fn one_answer_ends_the_waits_for_many_values_of_an_earlier_boot() {
+    let mut team = Script::new(2, None);
+    team.group(&[]);
+    let keys: Vec<_> = (0..2000).map(|key| key.to_string()).collect();
+    let records: Vec<_> = keys.iter().map(|key| (key.as_str(), &b"value"[..])).collect();
+    let receipts = team.write_all(0, LATEST, &records).unwrap();
+    team.restart(0);
+    let wait = |receipt| Notice::Replicated(team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+    let expected: Vec<_> = receipts.into_iter().map(wait).collect();
+    team.group(&[0, 1]);
+    team.run(5);
+    assert!(team.answers(0) == expected, "{} have ended", team.notices[0].len());
+}

@@ -1,14 +1,15 @@
 //! Asks teammates whether they hold a record, where their acknowledgements do not show that (P2).
 //!
-//! An acknowledgement says that a node needs nothing before a place. It may have skipped the record there, and only the
-//! node itself knows. A probe for a node out of range spreads as acknowledgements do: each node keeps it, across sleeps
+//! A node may have skipped the records before the start of its acknowledgement, and only it knows which.
+//! A probe for a node out of range spreads as acknowledgements do: each node keeps it, across sleeps
 //! too, and passes it on to those that it meets. The answer takes its place and comes back in the same way. The origin
 //! asks again until it has one, so any of them may be dropped.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::gossip::LIFETIME;
 use crate::RecordId;
@@ -144,8 +145,7 @@ impl Bulk {
 
     fn keep_probe(&mut self, cx: &Context, mut new: Kept, from: Option<NodeId>) {
         let Probes { kept, is_unsaved, .. } = &mut self.probes;
-        let is_alike = |old: &Kept| Probe { answer: new.probe.answer, ..old.probe.clone() } == new.probe;
-        if let Some(place) = kept.iter().position(is_alike) {
+        if let Some(place) = kept.iter().position(|old| old.probe.is_like(&new.probe)) {
             if !new.replaces(&kept[place]) {
                 // The sender of a question has yet to hear this answer.
                 let old = &mut kept[place];
@@ -181,15 +181,16 @@ impl Bulk {
         match probe.answer {
             Some(_) if probe.origin == me => {
                 // Its question need not spread any further.
-                self.probes.kept.retain(|kept| Probe { answer: probe.answer, ..kept.probe.clone() } != probe);
+                self.probes.kept.retain(|kept| !kept.probe.is_like(&probe));
                 self.probes.is_unsaved |= seconds > 0;
                 self.probes.answers.push(probe);
             }
             None if probe.nodes.contains(me) => {
                 if let answer @ Some(_) = holds(cx, &probe) {
-                    let answer = Probe { nodes: NodeSet::of(me), answer, ..probe };
+                    let following = following(cx.store, &probe).filter(|_| answer == Some(true));
+                    let answer = Probe { nodes: NodeSet::of(me), answer, following, ..probe };
                     // Whoever asks again has not had the last answer.
-                    self.probes.kept.retain(|kept| kept.probe != answer);
+                    self.probes.kept.retain(|kept| !kept.probe.is_like(&answer));
                     self.keep_probe(cx, Kept::new(cx.now, answer, life), None);
                 }
             }
@@ -213,4 +214,17 @@ fn holds(cx: &mut Context, &Probe { origin, kind, ref subject, .. }: &Probe) -> 
             Some(cx.store.has_version(kind, key, (!is_tombstone).then_some(origin), version))
         }
     }
+}
+
+/// The records after the origin's value of a key that this node holds and has entered, without a break.
+fn following(
+    store: &Store,
+    &Probe { origin, kind, ref subject, .. }: &Probe,
+) -> Option<(BootId, Range<u64>)> {
+    let Subject::Value { key, is_tombstone: false, .. } = subject else { return None };
+    let value = store.current(kind, store.digests.key(key)?, origin)?;
+    let (run, held) = (&store[value.run], store.held(value.run).get(&value.start)?);
+    let span = run.span_at(value.start);
+    let end = held.end.min(run.applied).min(span.end);
+    (end > value.end).then(|| (span.name.boot, span.offset_at(value.end)..span.offset_at(end)))
 }

@@ -1,12 +1,13 @@
 //! Settles the waits that acknowledgements cannot, by [probes](crate::wire::Probe).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
 
 use super::Node;
 use crate::store::Current;
-use crate::wire::{Probe, ShortKey, Subject};
+use crate::wire::{Probe, RunName, ShortKey, Subject};
 use crate::{CallId, Notice, Receipt};
 
 /// The time between two probes for one wait doubles from the first to the second of these.
@@ -67,13 +68,16 @@ impl Node {
             (question.due, question.gap) = (Some(now + gap), LONGEST_GAP.min(question.gap * 2));
             let subject = question.subject.clone();
             let (bulk, cx) = self.bulk(now);
-            bulk.send_probe(&cx, Probe { origin: id.origin, nodes, kind: id.kind, subject, answer: None });
+            bulk.send_probe(
+                &cx,
+                Probe { origin: id.origin, nodes, kind: id.kind, subject, answer: None, following: None },
+            );
         }
     }
 
     /// Acts on the answers that have come.
     pub(super) fn take_probe_answers(&mut self, now: Time) {
-        for Probe { nodes, kind, subject, answer, .. } in self.bulk.probes.take_answers() {
+        for Probe { nodes, kind, subject, answer, following, .. } in self.bulk.probes.take_answers() {
             let is_answered = |(call, question): &(&CallId, &Question)| {
                 question.subject == subject
                     && self.waits.receipt(**call).is_some_and(|receipt| receipt.id.kind == kind)
@@ -98,11 +102,27 @@ impl Node {
                     self.check_waits(&runs);
                 }
                 (_, Some(true)) => {
-                    calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)))
+                    calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)));
+                    if let Some((boot, bytes)) = following {
+                        self.end_waits_among(RunName { kind, origin: self.store.me, boot }, bytes, nodes);
+                    }
                 }
                 _ => self.resend_skipped(now, &calls, nodes),
             }
         }
+    }
+
+    /// Ends the waits that were to ask `nodes` about the values in some of a boot's `bytes`.
+    fn end_waits_among(&mut self, name: RunName, bytes: Range<u64>, nodes: NodeSet) {
+        let Some((no, span)) = self.store.nearest(name, bytes.start + 1) else { return };
+        let (start, end) = (span.position(bytes.start), span.position(bytes.end).min(span.end));
+        let waits = self.waits.receipts.range((no, start + 1, CallId(0))..).map(|(place, _)| *place);
+        let is_asking =
+            |call: &CallId| self.waits.questions.get(call).is_some_and(|question| question.due.is_some());
+        let calls: Vec<_> = (waits.take_while(|&(run, at, _)| run == no && at <= end).map(|(.., call)| call))
+            .filter(|call| is_asking(call) && !(self.waited_for(*call) & nodes).is_empty())
+            .collect();
+        calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)));
     }
 
     /// Sends a copy of a value that `nodes` lack although they are past it. A comparison would wait for any backlog.

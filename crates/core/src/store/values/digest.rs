@@ -33,7 +33,7 @@ impl Digests {
     }
 
     /// The key that a teammate means, unless it is long and the table has never had it.
-    pub(in crate::store) fn key<'a>(&'a self, name: &'a ShortKey) -> Option<&'a str> {
+    pub fn key<'a>(&'a self, name: &'a ShortKey) -> Option<&'a str> {
         match name {
             ShortKey::Whole(key) => Some(key),
             ShortKey::Hash(hash) => self.long_keys.get(hash).map(|key| &**key),
