@@ -102,6 +102,9 @@ impl Node {
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
         self.scheduler.hear(now, &self.links, &heard, wait);
+        if first {
+            self.urgent.new_session(from);
+        }
         let (bulk, cx) = self.bulk(now);
         if first {
             bulk.new_session(&cx, from);

@@ -1,4 +1,4 @@
-//! Limits the air for parts that may not be needed, or that P6 does not cover.
+//! Limits the air for parts that may not be needed or that P6 does not cover, and for repeated feedback.
 
 use std::time::Duration;
 
@@ -13,6 +13,10 @@ use crate::intervals::{Intervals, ms};
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.5;
+/// The share for repeating holdings, beyond the bytes that any frame may have: these, and so many for each node. Those are
+/// enough for three busy types of every node.
+const HOLDINGS_SHARE: f64 = 0.1;
+const FREE_HOLDINGS_BYTES: [usize; 2] = [16, 4];
 /// The share for guesses, beside bulk and without it, and the air that they get at once. They get half as much behind a queue of this length.
 const GUESS_SHARE: f64 = 0.3;
 const IDLE_GUESS_SHARE: f64 = 0.5;
@@ -59,6 +63,7 @@ pub struct Budget {
     spare: Bucket,
     help: Bucket,
     late: Bucket,
+    holdings: Bucket,
     /// For copies of a node's own parts that may not be needed. It pays as if those who share it sent as much.
     guesses: Bucket,
     /// The time for which bulk makes way, and when the last pause ends.
@@ -78,6 +83,7 @@ impl Budget {
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             guesses: Bucket::new(GUESS_SHARE, GUESS_BURST, now),
             late: Bucket::new(LATE_SHARE, 0.0, now),
+            holdings: Bucket::new(HOLDINGS_SHARE, HOLDINGS_SHARE * BURST, now),
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
             jammed_until: Time::ZERO,
@@ -156,6 +162,19 @@ impl Budget {
         let price = if self.channel.is_idle { GUESS_SHARE / IDLE_GUESS_SHARE } else { 1.0 };
         let crowding = 1.0 + self.channel.queue.div_duration_f64(GUESS_QUEUE);
         self.guesses.spend(now, air * f64::from(sharers) * crowding * price / self.channel.capacity);
+    }
+
+    /// Whether a frame may have holdings that its listeners have been sent before.
+    pub fn may_repeat_holdings(&self, now: Time) -> bool {
+        self.holdings.solvent_at() <= now
+    }
+
+    /// Pays for the holdings of such a frame.
+    pub fn pay_holdings(&mut self, now: Time, bytes: usize) {
+        let [fixed, each] = FREE_HOLDINGS_BYTES;
+        let air =
+            self.intervals.base_rate.bytes_time(bytes.saturating_sub(fixed + each * self.team_size as usize));
+        self.holdings.spend(now, air.as_secs_f64() * self.team_size);
     }
 
     /// From when there is air to help a neighbour that has missed so many of the origin's tries.

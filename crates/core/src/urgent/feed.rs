@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
-use super::feedback::NEAR_TIME;
+use super::holdings::{FeedAck, NEAR_TIME, Tellings};
 use super::{BRIEF, DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
@@ -65,6 +65,8 @@ pub struct Feed {
     pub updated: Time,
     /// For each node, what it last said that it has.
     pub acks: Vec<FeedAck>,
+    /// Who knows what this node has.
+    pub told: Tellings,
     /// For each node, when a part was last sent within its hearing.
     pub sent: Vec<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
@@ -81,14 +83,6 @@ pub struct Relay {
     pub first: u64,
     pub began: Time,
     last: Time,
-}
-
-#[derive(Clone, Default)]
-pub struct FeedAck {
-    pub frontier: u64,
-    pub islands: Vec<Range<u64>>,
-    /// What was sent until then had arrived or been lost when the node said this.
-    pub covers: Time,
 }
 
 pub struct Held {
@@ -167,6 +161,7 @@ impl Feed {
             opened: Time::NEVER,
             updated: Time::ZERO,
             acks: vec![FeedAck::default(); team_size],
+            told: Tellings::default(),
             sent: vec![Time::ZERO; team_size],
             relayed: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -204,8 +199,8 @@ impl Feed {
     }
 
     /// What stands for its boot in a frontier.
-    pub fn boot_bits(&self) -> u16 {
-        self.boot.to_u64() as u16
+    pub fn boot_bits(&self) -> u32 {
+        self.boot.to_u64() as u32
     }
 
     /// One more than the newest part.
@@ -247,6 +242,7 @@ impl Feed {
 
     pub fn insert(&mut self, part: Held) {
         self.done.insert(part.seq..part.seq + 1);
+        self.told.change();
         self.opened = self.opened.min(part.arrived);
         (self.youngest, self.updated) = (self.youngest.max(part.born), part.arrived);
         self.parts.insert(self.position(part.seq), part);
@@ -271,8 +267,9 @@ impl Feed {
             self.parts.range_mut(held).for_each(|part| part.superseded = true);
             self.waiting.retain(|first, _| !dead.contains(first));
         }
-        if self.frontier() < dead.end {
+        if self.done.get(&dead.start).is_none_or(|done| done.end < dead.end) {
             self.done.insert(dead);
+            self.told.change();
         }
     }
 
@@ -401,6 +398,7 @@ impl Feed {
 
     fn forget(&mut self, parts: Range<usize>) {
         self.parts.drain(parts).for_each(|part| self.done.remove(part.seq..part.seq + 1));
+        self.told.change();
     }
 
     /// Drops the parts that have expired by anybody's clock, or were superseded a while ago.
@@ -493,12 +491,4 @@ impl Feed {
 fn is_begun(relayed: &BTreeMap<(u64, NodeId), Relay>, part: &Held) -> bool {
     let mut versions = relayed.range((part.line, NodeId(0))..=(part.line, NodeId(u8::MAX)));
     part.count > 1 && versions.any(|(_, relay)| relay.first == part.first())
-}
-
-impl FeedAck {
-    /// The parts just before the island at `place`, or after the last.
-    fn hole(&self, place: usize) -> Range<u64> {
-        let start = place.checked_sub(1).map_or(self.frontier, |before| self.islands[before].end);
-        start..self.islands.get(place).map_or(u64::MAX, |island| island.start)
-    }
 }

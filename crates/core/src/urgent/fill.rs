@@ -74,7 +74,9 @@ impl Urgent {
             let wanted = picks.first().filter(|pick| pick.reason < Purpose::Guess);
             let spare =
                 wanted.map_or(0, |pick| self.feeds[pick.feed].parts[pick.part].bytes.len() + Part::OVERHEAD);
-            self.fill_feedback(
+            self.fill_holdings(
+                now,
+                links,
                 audience,
                 holdings.take().unwrap_or_default(),
                 spare.min(draft.room().saturating_sub(FEEDBACK_BYTES)),
@@ -90,7 +92,7 @@ impl Urgent {
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Purpose::Spare && !sent.is_empty()) {
-                self.fill_feedback(audience, holdings, ask_bytes, draft);
+                self.fill_holdings(now, links, audience, holdings, ask_bytes, draft);
             }
             if matches!(reason, Purpose::Help | Purpose::Spare) && self.budget.open_at(reason) > now {
                 continue;
@@ -156,7 +158,7 @@ impl Urgent {
         }
         self.fill_confirmations(now, links, audience, draft);
         if let Some(holdings) = holdings {
-            self.fill_feedback(audience, holdings, ask_bytes, draft);
+            self.fill_holdings(now, links, audience, holdings, ask_bytes, draft);
         }
         self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
         let is_behind = left.is_some() && self.load.congestion.is_lagging(now) && self.budget.may_pause(now);

@@ -21,6 +21,7 @@ mod fill;
 mod floors;
 mod flow;
 mod hold;
+mod holdings;
 mod lateness;
 mod level;
 mod lineage;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rille_types::{DEADLINE, NodeId, Time};
 
 use super::Urgent;
-use super::feed::{Feed, FeedAck, Held};
+use super::feed::{Feed, Held};
 use super::lineage::names;
 use crate::RecordId;
 
@@ -51,11 +51,10 @@ impl Urgent {
     pub(super) fn is_premature(&self, feed: &Feed, node: NodeId) -> bool {
         let is_successor =
             |other: &Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
-        let lacks_all = |ack: &FeedAck| ack.frontier == 0 && ack.islands.is_empty();
         !feed.is_current
             && self
                 .active_feeds()
-                .any(|(_, other)| is_successor(other) && lacks_all(&other.acks[node.index()]))
+                .any(|(_, other)| is_successor(other) && other.acks[node.index()].is_empty())
     }
 
     /// Posts the records that have waited for an earlier boot's long enough.

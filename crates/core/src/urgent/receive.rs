@@ -52,6 +52,7 @@ impl Urgent {
             feed.insert(held);
         } else {
             feed.tighten(&held);
+            feed.told.doubt(envelope.sender);
         }
         self.questions.has_news |= part.relayed.is_none();
         feed.has_spoken |= part.relayed.is_none();

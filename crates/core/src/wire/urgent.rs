@@ -247,12 +247,13 @@ impl<'a> Part<'a> {
 /// What listeners and senders of parts tell each other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Feedback {
-    /// What the sender has of a type, in order of origin. It has nothing of the feeds that all such items leave out.
+    /// What the sender has of a type, in order of origin. Of a feed that all such items leave out, it has what it
+    /// last said in a [`Frontier::OfBoot`], or else nothing.
     Has {
         kind: TypeId,
         holdings: Vec<Holding>,
     },
-    /// Except that what this frame leaves out did not fit.
+    /// Except that what this frame leaves out may have changed, and did not fit.
     Withheld,
     /// All that can wait should make way: the sender has more of a backlog, or a part in danger of being late.
     More,
@@ -389,7 +390,7 @@ pub enum Frontier {
     Near(u8),
     Exact(u64),
     /// All of the number, in the feed of the boot with these low bits. The other forms are of the origin's present boot.
-    OfBoot(u16, u64),
+    OfBoot(u32, u64),
 }
 
 const EXACT_FRONTIER: u8 = 0x80;
@@ -493,7 +494,7 @@ impl Holding {
     fn decode(input: &mut Take, origin: NodeId, with_islands: bool) -> Option<Self> {
         let frontier = match input.byte()? {
             low @ ..EXACT_FRONTIER => Frontier::Near(low),
-            BOOTS_FRONTIER => Frontier::OfBoot(u16::from_le_bytes(input.array()?), input.varint()?),
+            BOOTS_FRONTIER => Frontier::OfBoot(input.u32()?, input.varint()?),
             EXACT_FRONTIER => Frontier::Exact(input.varint()?),
             _ => return None,
         };

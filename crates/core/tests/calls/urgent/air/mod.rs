@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod charges;
 mod departures;
+mod feedback;
 mod floors;
 mod freezes;
 mod level;
