@@ -13,6 +13,7 @@ impl Node {
     pub fn check_invariants(&self) {
         self.store.check_invariants();
         self.urgent.check_invariants();
+        self.scheduler.check_invariants();
         self.subscriptions
             .values()
             .for_each(|subscription| subscription.runs().check_invariants(&self.store));

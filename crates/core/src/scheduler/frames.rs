@@ -158,7 +158,7 @@ impl Scheduler {
                     self.slots.clock.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
                 }
                 &Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
-                    self.pacer.pause(now, f64::from(millis) / 1000.0);
+                    self.pacer.pauses.drain(now, ms(millis.into()));
                 }
                 _ => {}
             }
@@ -181,7 +181,7 @@ impl Scheduler {
             self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
         }
         let excess = self.delay.queue(now).max(reported) - self.queue_target() * self.tuning.pause_at;
-        self.pacer.pause(now, excess * self.tuning.pause_gain);
+        self.pacer.pauses.drain(now, Duration::from_secs_f64((excess * self.tuning.pause_gain).max(0.0)));
         self.slots.note_bid(from, congestion.map(|congestion| congestion.bid).unwrap_or_default());
         if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
             self.pacer.hear_load(now, load, is_limited);

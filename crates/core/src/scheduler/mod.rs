@@ -1,11 +1,12 @@
 //! Decides when a frame leaves, for whom, and how large it may be.
 //!
-//! The node states a [`Demand`] for each outlet, and the scheduler answers with a [`Grant`]. Three parts have a say:
+//! The node states a [`Demand`] for each outlet, and the scheduler answers with a [`Grant`]. These parts have a say:
 //!
 //! | part | question | evidence |
 //! | --- | --- | --- |
 //! | `slots` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
+//! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
 //! | `own_queue` | Has the radio sent this node's last frame? | The frames that were heard meanwhile |
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //!
@@ -17,6 +18,7 @@ mod frames;
 mod outlet;
 mod own_queue;
 mod pacer;
+mod pauses;
 mod share;
 mod slotted;
 mod slowdown;
@@ -26,7 +28,6 @@ mod timing;
 mod tuning;
 mod unicast;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
@@ -51,14 +52,11 @@ use crate::wire::Bid;
 const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 /// A queue of this share of its target does not arise between guarded slots on a radio with collisions.
 const SERIAL_QUEUE: f64 = 0.7;
-/// Between open slots, bulk would destroy the frames of a silent neighbour that has become hidden. It pauses for these seconds at a time.
-const DOUBT_PAUSE: f64 = 0.02;
+/// Between open slots, bulk would destroy the frames of a silent neighbour that has become hidden. It pauses for this
+/// long at a time.
+const DOUBT_PAUSE: Duration = ms(20);
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
-/// It makes way for this long on end at most, and then has a turn of this length. A backlog that takes longer is late
-/// anyway, and one that never crosses must not stop claims.
-const LONGEST_WAY: Duration = ms(2000);
-const BULKS_TURN: Duration = ms(1000);
 
 pub struct Scheduler {
     me: NodeId,
@@ -75,8 +73,6 @@ pub struct Scheduler {
     worth: Worth,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pressed_until: Time,
-    /// The last unbroken time for which bulk has made way.
-    way: Range<Time>,
     /// Whether this node or one that it knows of has bulk to send.
     is_busy: bool,
     is_alone: bool,
@@ -116,7 +112,6 @@ impl Scheduler {
             unicast: Unicast::new(me, size, tuning, now),
             worth: Worth::new(team.radio.broadcast, &tuning),
             pressed_until: Time::ZERO,
-            way: now..now,
             is_busy: false,
             is_alone: true,
             has_writers: false,
@@ -129,6 +124,10 @@ impl Scheduler {
             lag_told: (Time::ZERO, me),
             timer: None,
         }
+    }
+
+    pub fn check_invariants(&self) {
+        self.pacer.pauses.check_invariants();
     }
 
     /// For each outlet, the nodes that its frames are for.
@@ -171,13 +170,14 @@ impl Scheduler {
             }
             self.slots.advance(now, links, self.slowdown.step(now), self.delay.jitter());
             if self.has_writers && !self.is_guarded() && links.may_have_hidden(now, self.round()) {
-                self.pacer.pause(now, DOUBT_PAUSE);
+                self.pacer.pauses.pause(now, DOUBT_PAUSE);
             }
         }
         let latency = self.latency().as_secs_f64();
         if std::mem::replace(&mut self.is_alone, links.neighbours.is_empty()) {
             // When links return, everybody has greetings and warnings to send at once.
-            self.pacer.pause(now, self.intervals.greeting_gap.as_secs_f64() + latency);
+            self.pacer.pauses.forgive();
+            self.pacer.pauses.pause(now, self.intervals.greeting_gap + self.latency());
         }
         let (mut bids, mut known) = (PerNode::filled(Bid::default()), NodeSet::of(self.me));
         for (node, bid) in
@@ -209,7 +209,7 @@ impl Scheduler {
 
     /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.
     fn is_brief(&self, now: Time) -> bool {
-        now < self.pacer.paused_until() && self.round().as_secs_f64() > self.tuning.round * 1.1
+        now < self.pacer.pauses.until() && self.round().as_secs_f64() > self.tuning.round * 1.1
     }
 
     pub fn is_guarded(&self) -> bool {
@@ -268,13 +268,8 @@ impl Scheduler {
     /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
     pub fn make_way(&mut self, now: Time) -> Time {
         let time = self.intervals.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
-        let has_had_turn = now >= self.way.start + LONGEST_WAY + BULKS_TURN;
-        if has_had_turn || now > self.way.end && self.way.end < self.way.start + LONGEST_WAY {
-            self.way.start = now;
-        }
-        self.way.end = (now + time).min(self.way.start + LONGEST_WAY);
-        self.pacer.pause(now, (self.way.end - now).as_secs_f64());
-        self.way.end.max(now)
+        self.pacer.pauses.pause(now, time);
+        self.pacer.pauses.until().clamp(now, now + time)
     }
 
     /// Whether bulk can hold up or destroy a pressing frame. Among neighbours it costs that no more than the short queue.

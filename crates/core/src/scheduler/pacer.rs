@@ -10,6 +10,7 @@ use std::time::Duration;
 use rille_types::Time;
 
 use super::Tuning;
+use super::pauses::Pauses;
 
 /// On the wire the load has this many steps for each doubling, and this one for a load of one.
 const WIRE_STEPS: f64 = 20.0;
@@ -21,7 +22,6 @@ const MOST_LOAD: f64 = 6.0;
 const STARVED: f64 = 0.1;
 /// Among more nodes than these a node waits longer for its slots, and so it saves for longer.
 const USUAL_TEAM: f64 = 8.0;
-const LONGEST_PAUSE: f64 = 0.5;
 /// The load counts as holding bulk back for this long after it last did.
 const LIMITED_TIME: Duration = Duration::from_millis(300);
 
@@ -57,7 +57,7 @@ pub struct Pacer {
     /// The share of the air that this node's other frames have taken in the last second or so.
     plain_share: f64,
     updated: Time,
-    paused_until: Time,
+    pub pauses: Pauses,
     /// When the queue was last near its target.
     queued_at: Time,
     /// Until when the load counts as holding back this node's bulk, and that of any node in hearing.
@@ -76,7 +76,7 @@ impl Pacer {
             credit: 0.0,
             plain_share: 0.0,
             updated: now,
-            paused_until: now,
+            pauses: Pauses::new(now),
             queued_at: Time::ZERO,
             limited_until: now,
             any_limited_until: now,
@@ -90,10 +90,10 @@ impl Pacer {
 
     /// Follows the time. Returns for how long bulk has been nearly stopped since the last call.
     pub fn advance(&mut self, now: Time, around: &Conditions) -> f64 {
-        if around.has_backlog && self.credit < 0.0 && self.paused_until <= now {
+        if around.has_backlog && self.credit < 0.0 && self.pauses.until() <= now {
             (self.limited_until, self.any_limited_until) = (now + LIMITED_TIME, now + LIMITED_TIME);
         }
-        let (elapsed, unpaused) = (now - self.updated, now - self.updated.max(self.paused_until));
+        let (elapsed, unpaused) = (now - self.updated, now - self.updated.max(self.pauses.until()));
         // Nodes that start together spend their savings together, so each saves no more than its share.
         let turns = (around.known as f64 / USUAL_TEAM).max(1.0);
         let share = self.rate * self.tuning.saving_time * turns;
@@ -136,7 +136,7 @@ impl Pacer {
 
     /// When no more than `debt` of airtime is owed.
     pub fn ready_at(&self, debt: f64) -> Time {
-        self.updated.max(self.paused_until)
+        self.updated.max(self.pauses.until())
             + Duration::from_secs_f64((-self.credit - debt).max(0.0) / self.rate)
     }
 
@@ -147,17 +147,6 @@ impl Pacer {
         } else {
             self.plain_share += airtime.as_secs_f64();
         }
-    }
-
-    pub fn pause(&mut self, now: Time, seconds: f64) {
-        if seconds > 0.0 {
-            self.paused_until =
-                self.paused_until.max(now + Duration::from_secs_f64(seconds.min(LONGEST_PAUSE)));
-        }
-    }
-
-    pub fn paused_until(&self) -> Time {
-        self.paused_until
     }
 
     pub fn is_limited(&self, now: Time) -> bool {

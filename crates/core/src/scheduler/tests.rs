@@ -174,7 +174,7 @@ fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
     let mut scheduler = Scheduler::new(&team, &Intervals::new(&team), *TUNING, NodeId(0), Time::ZERO);
     let is_free = |now: &Time| {
         scheduler.make_way(*now);
-        scheduler.pacer.paused_until() <= *now
+        scheduler.pacer.pauses.until() <= *now
     };
     let free: Vec<_> = (1..=900).map(|step| Time::ZERO + ms(step * 10)).filter(is_free).collect();
     assert!(free.len() > 250 && free[0] > Time::ZERO + ms(1900), "{free:?}");

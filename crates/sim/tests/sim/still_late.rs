@@ -91,12 +91,7 @@ fn a_large_team_still_jams_a_slow_radio() {
     expect_break(Promise::P4, "large-team-jams-slow-radio");
 }
 
-/// These three are known only under their own seeds. A change of frames may hide one without curing it.
-#[test]
-fn a_value_still_never_reaches_one_node_of_a_large_team() {
-    expect_break_within(7710892..=7710892, Promise::P4, "did not end", "value-never-arrives-in-large-team");
-}
-
+/// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {
     expect_break_within(7710450..=7710450, Promise::Service, "air to spare", "refused-with-air-to-spare");

@@ -164,7 +164,7 @@ impl Scheduler {
             is_guarded: false,
             is_home: false,
             // Each teammate needs its own, and a meeting's would make records late.
-            reports: if now < self.pacer.paused_until() { Reports::None } else { Reports::InSlot },
+            reports: if now < self.pacer.pauses.until() { Reports::None } else { Reports::InSlot },
             takes_bulk: reason == Reason::Bulk
                 || asking.is_fresh() && asking.bulk_at(EARLY) <= now && is_last(),
             is_doubtful,
@@ -252,7 +252,7 @@ impl AskingPeer<'_> {
         let Self { scheduler, now, outlet, peer, demand, .. } = *self;
         let (intervals, backed_off) = (&scheduler.intervals, self.backed_off());
         let answer = if demand.is_asked { outlet.after(intervals.answer_gap) } else { Time::NEVER };
-        let paused = scheduler.pacer.paused_until().max(scheduler.unicast.meeting_paid_at);
+        let paused = scheduler.pacer.pauses.until().max(scheduler.unicast.meeting_paid_at);
         let report = match peer.unacknowledged.as_secs_f64() >= scheduler.tuning.window / 2.0 {
             // The teammate's window needs a frame to stay open.
             true => now,

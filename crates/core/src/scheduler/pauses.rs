@@ -1,0 +1,97 @@
+//! Stops this node's bulk for a while, and sees to it that no cause, nor all together, stops it for good.
+//!
+//! Invariant: over any stretch, pauses count for at most [`LONGEST`] more than twice the time between them. When they have
+//! reached that, bulk has a [`TURN`] in which nothing pauses it.
+
+use std::time::Duration;
+
+use rille_types::Time;
+
+use crate::intervals::ms;
+
+/// The longest single pause. Its cause is looked at again by then.
+const STEP: Duration = ms(500);
+/// A backlog of warnings that takes longer than this is late anyway, and one that never crosses must not stop claims.
+const LONGEST: Duration = ms(2000);
+/// Long enough for several of this node's slots.
+const TURN: Duration = ms(1000);
+/// A pause for a queue counts this many times less. Bulk that is sent into a jam mostly makes other records late: at the
+/// full price, half as many more were on a faded channel.
+const QUEUE_DISCOUNT: u32 = 5;
+
+pub struct Pauses {
+    until: Time,
+    /// How much of [`LONGEST`] will be used by then.
+    used: Duration,
+}
+
+impl Pauses {
+    pub fn new(now: Time) -> Self {
+        Self { until: now, used: Duration::ZERO }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.used <= LONGEST, "bulk has paused for {:?}", self.used);
+    }
+
+    /// When the last pause ends.
+    pub fn until(&self) -> Time {
+        self.until
+    }
+
+    /// Pauses for `time` from now, as far as that is allowed.
+    pub fn pause(&mut self, now: Time, time: Duration) {
+        self.extend(now, time, 1);
+    }
+
+    /// The same, so that a queue in the radios can drain.
+    pub fn drain(&mut self, now: Time, time: Duration) {
+        self.extend(now, time, QUEUE_DISCOUNT);
+    }
+
+    fn extend(&mut self, now: Time, time: Duration, discount: u32) {
+        let (free, start) = (now - self.until, self.until.max(now));
+        if time.is_zero() || self.used == LONGEST && free < TURN {
+            return;
+        }
+        self.used = self.used.saturating_sub(free.mul_f64(LONGEST.div_duration_f64(TURN)));
+        let price = ((now + time.min(STEP) - start) / discount).min(LONGEST - self.used);
+        (self.until, self.used) = (start + price * discount, self.used + price);
+    }
+
+    /// Notes that there has been nobody to send to, so that the pauses so far have cost nothing.
+    pub fn forgive(&mut self) {
+        self.used = Duration::ZERO;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_that_never_drains_leaves_bulk_a_turn() {
+        let mut pauses = Pauses::new(Time::ZERO);
+        let first_free = (0..20_000).find(|millis| {
+            pauses.drain(Time::ZERO + ms(*millis), ms(100));
+            pauses.until() <= Time::ZERO + ms(*millis)
+        });
+        assert_eq!(first_free, Some(10_000));
+    }
+
+    #[test]
+    fn bulk_has_a_third_of_the_time_however_pauses_are_renewed() {
+        for (gap, length) in [(1, 20), (19, 20), (21, 20), (100, 500), (510, 3000)] {
+            let (mut pauses, mut free) = (Pauses::new(Time::ZERO), 0);
+            for millis in 0..60_000 {
+                let now = Time::ZERO + ms(millis);
+                if millis % gap == 0 {
+                    pauses.pause(now, ms(length));
+                }
+                pauses.check_invariants();
+                free += u64::from(now >= pauses.until());
+            }
+            assert!((19_000..25_000).contains(&free), "{gap}, {length}: {free}");
+        }
+    }
+}
