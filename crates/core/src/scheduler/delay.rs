@@ -17,6 +17,11 @@ const MOST_JITTER: f64 = 0.2;
 const QUEUE_MEMORY: f64 = 0.5;
 /// The usual wait covers about this many frames.
 const USUAL_FRAMES: f64 = 64.0;
+/// The usual report covers as many, and no more than this time: the listeners of a jammed node seldom speak.
+const USUAL_TIME: f64 = 4.0;
+/// The longest wait that is taken for no queue while bulk is slow, and while it can be no slower. On a channel that has
+/// faded far enough, slow bulk makes a queue too, so the first is one that records can bear.
+const MOST_FLOORS: [f64; 2] = [0.05, 0.2];
 
 pub struct Delay {
     tuning: Tuning,
@@ -33,8 +38,9 @@ pub struct Delay {
     jitter: f64,
     /// The wait that has lasted although bulk had nearly stopped, and so is no queue.
     floor: f64,
-    /// The mean of the queues that neighbours report. Only they see this node's own.
+    /// The mean of the queues that neighbours report. Only they see this node's own. And their mean for long.
     reported: f64,
+    usual_reported: f64,
 }
 
 impl Delay {
@@ -51,6 +57,7 @@ impl Delay {
             jitter: 0.0,
             floor: 0.0,
             reported: 0.0,
+            usual_reported: 0.0,
         }
     }
 
@@ -71,6 +78,8 @@ impl Delay {
         self.wait += (wait - self.wait) * gain;
         self.reported += (reported - self.reported) * gain;
         self.usual_wait += (wait - self.usual_wait) / USUAL_FRAMES;
+        let usual_gain = USUAL_FRAMES.recip().max(elapsed.min(QUEUE_MEMORY) / USUAL_TIME);
+        self.usual_reported += (reported - self.usual_reported) * usual_gain;
         self.floor = self.floor.min(self.usual_wait);
     }
 
@@ -96,12 +105,13 @@ impl Delay {
 
     /// As much of that as many frames have waited.
     pub fn lasting_queue(&self, now: Time) -> f64 {
-        self.queue(now).min(self.usual_wait)
+        self.queue(now).min(self.usual_wait.max(self.usual_reported))
     }
 
-    /// Notes that bulk has been nearly stopped for `elapsed`.
-    pub fn note_starved(&mut self, elapsed: f64) {
-        self.floor += (self.usual_wait - self.floor) * elapsed;
+    /// Notes that bulk has been nearly stopped for `elapsed`. `is_least`: whether it can be no slower.
+    pub fn note_starved(&mut self, elapsed: f64, is_least: bool) {
+        let lasting = self.usual_wait.min(MOST_FLOORS[usize::from(is_least)]);
+        self.floor += (lasting - self.floor).max(0.0) * elapsed;
     }
 
     /// The wait that few frames exceed, whatever its cause.

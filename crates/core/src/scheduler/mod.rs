@@ -204,7 +204,7 @@ impl Scheduler {
                 latency,
             },
         );
-        self.delay.note_starved(starved);
+        self.delay.note_starved(starved, self.pacer.is_least());
     }
 
     /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.

@@ -134,6 +134,11 @@ impl Pacer {
         if total < STARVED { learnt } else { 0.0 }
     }
 
+    /// Whether the load is within half a doubling of its least.
+    pub fn is_least(&self) -> bool {
+        self.load < LEAST_LOAD + 0.5
+    }
+
     /// When no more than `debt` of airtime is owed.
     pub fn ready_at(&self, debt: f64) -> Time {
         self.updated.max(self.pauses.until())

@@ -28,3 +28,21 @@ fn most_are_in_time_if_it_loses_frames_too() {
     shares.sort_by(f64::total_cmp);
     assert!(shares[15] < 0.2, "{shares:?}");
 }
+
+#[test]
+fn warnings_are_in_time_again_within_ten_seconds_of_a_fall_to_a_twentieth() {
+    let scenario = crate::common::scenario(
+        "ab",
+        r#"
+        duration = "60s"
+        settle = "0s"
+        radio = { rate_bps = 5_000_000, loss = 0.0, frame_overhead_us = 100, queue_frames = 700 }
+        topology = [{ at = "5s", rate_bps = 250_000 }]
+        load = [
+          { type = "warning", nodes = ["a"], every = "100ms", arrivals = "periodic", bytes = 8, from = "5s" },
+          { type = "tile", nodes = ["a"], bytes = 20000, backlog = 400 },
+        ]"#,
+    );
+    let report = rille_sim::simulate(&scenario).unwrap().report;
+    assert!(report.urgent.count > 500 && report.urgent.late < 100, "{report}");
+}
