@@ -51,6 +51,9 @@ fn payload(args: &Args) -> Result<Vec<u8>> {
 fn read_payload(source: impl Read) -> Result<Vec<u8>> {
     let mut payload = Vec::new();
     source.take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut payload)?;
-    ensure!(payload.len() <= MAX_RECORD_BYTES, "a record may have at most 16 MiB");
+    ensure!(
+        payload.len() <= MAX_RECORD_BYTES,
+        "a record may have at most 16 MiB; `rille send` takes any size"
+    );
     Ok(payload)
 }

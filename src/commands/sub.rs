@@ -63,7 +63,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn open(client: &Client, args: &Args) -> Result<Subscription> {
     let mut kinds = args.kinds.clone();
     if kinds.is_empty() {
-        kinds.extend(client.status().await?.types.into_iter().map(|kind| kind.name));
+        kinds.extend(
+            client.status().await?.types.into_iter().filter(|kind| !kind.files).map(|kind| kind.name),
+        );
     }
     let start = match &args.cursor {
         Some(cursor) => Start::Cursor(cursor.clone()),

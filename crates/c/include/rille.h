@@ -2,7 +2,7 @@
 //
 // Errors     A call that can fail returns a rille_code, and rille_error_message() then names the cause.
 //            A null pointer is RILLE_INVALID, except where a call allows one, or for an array of no items.
-// Text       Text is UTF-8 and ends with a zero byte. Other text is RILLE_INVALID. Payloads are any bytes.
+// Text       Text is UTF-8 and ends with a zero byte. Other text is RILLE_INVALID. Payloads and paths are any bytes.
 // Ownership  A call keeps none of its arguments. What it gives through its last argument is the caller's, with all that
 //            this points to, and is NULL unless the code is RILLE_OK. Each call says how to free it.
 // Threads    Each call says which threads may make it. None may be made in a signal handler, or on a handle from
@@ -41,9 +41,31 @@ typedef enum {
   RILLE_NODE_DOWN = 9,
   // The node went away during a call that is not safe to repeat. It may or may not have taken effect.
   RILLE_OUTCOME_UNKNOWN = 10,
+  // A file or a folder on the program's side cannot be used, or a file has changed while it was read.
+  RILLE_FILE = 11,
   // The system refused a thread or a descriptor, the node is of another version, or the library has a bug.
-  RILLE_FAILED = 11,
+  RILLE_FAILED = 12,
 } rille_code;
+
+// How far a file has got at one node.
+typedef enum {
+  // It is sent only to those who ask.
+  RILLE_FILE_OFFERED = 2,
+  // The origin keeps it for the recipients that lack it.
+  RILLE_FILE_SENDING = 3,
+  // Every recipient has had it whole, has removed it or has been retired.
+  RILLE_FILE_DELIVERED = 4,
+  // It has not all arrived.
+  RILLE_FILE_RECEIVING = 5,
+  // The recipient's disk has no room for it. It asks again once it has.
+  RILLE_FILE_NO_ROOM = 6,
+  // The recipient has all of it, fsynced and checked.
+  RILLE_FILE_WHOLE = 7,
+  // The recipient has removed it.
+  RILLE_FILE_REMOVED = 8,
+  // The origin no longer has it, or its copy is damaged. It must be sent again.
+  RILLE_FILE_LOST = 9,
+} rille_file_state;
 
 // The state of the link to a teammate.
 typedef enum {
@@ -100,8 +122,11 @@ typedef enum {
 typedef enum {
   // The teammate has fsynced the record.
   RILLE_REPLICATED = 1,
-  // The record expired, or was lost or overtaken after a disk fault.
-  RILLE_EXPIRED = 2,
+  // The record is lost, has been overtaken after a disk fault, or will not reach such a teammate.
+  RILLE_LOST = 2,
+  // It may have arrived, and no answer can come any more. It is time-sensitive and has expired, or the teammate has been
+  // retired.
+  RILLE_UNCONFIRMED = 3,
 } rille_replication;
 
 // A client of one node. It reconnects by itself, and remembers the versions that it has handed over.
@@ -115,6 +140,46 @@ typedef struct rille_subscription rille_subscription;
 
 // An open watch of the tasks.
 typedef struct rille_watch rille_watch;
+
+// How a file is sent. With all fields zero, it goes to every recipient, in turns with the node's other files.
+typedef struct {
+  // The name that recipients get, if not the file's own.
+  const char *name;
+  // Only announces it, until a recipient asks.
+  bool offer;
+  // Queues all of it at once, so that a teammate can carry it. Later files of the type then wait behind it.
+  bool carry;
+} rille_file_options;
+
+// What a file's origin has last heard from one recipient.
+typedef struct {
+  const char *node;
+  rille_file_state state;
+  uint64_t bytes;
+} rille_recipient;
+
+// A file, as this node sees it.
+typedef struct {
+  // Tells it from other files of the same name. Never 0.
+  uint64_t id;
+  const char *kind;
+  const char *name;
+  const char *origin;
+  uint64_t size;
+  uint8_t sha256[32];
+  rille_file_state state;
+  // How much of it this node has had.
+  uint64_t bytes;
+  // Only at the origin.
+  const rille_recipient *recipients;
+  size_t recipient_count;
+} rille_transfer;
+
+// Some files.
+typedef struct {
+  const rille_transfer *items;
+  size_t count;
+} rille_transfers;
 
 // Bytes for the program to store.
 typedef struct {
@@ -283,6 +348,38 @@ uint64_t rille_now_us(void);
 // Why this thread's last failed call did not return `RILLE_OK`. The text is the library's, and lasts until the thread's
 // next such call. Any thread.
 const char *rille_error_message(void);
+
+// Gives the node the file at `path` to send, and returns once its copy is fsynced. Giving it the same file again, while that
+// is on its way, changes nothing. `options` and `file` may be NULL; free what `file` gets with `rille_free`. It reads on
+// a passing thread. Any thread.
+rille_code rille_send_file(const rille_client *client,
+                           const char *kind,
+                           const char *path,
+                           const rille_file_options *options,
+                           int32_t timeout_ms,
+                           const rille_transfer **file);
+
+// Waits until a teammate's file is on the node, asking for it if it is only offered, and saves it whole in the folder `into`.
+// With an `id` of 0 it takes the newest of that name. It never replaces a file, and the node keeps its copy until
+// `rille_remove_file`. `file` may be NULL; free what it gets with `rille_free`. It writes on a passing thread. Any thread.
+rille_code rille_receive_file(const rille_client *client,
+                              const char *kind,
+                              const char *name,
+                              uint64_t id,
+                              const char *into,
+                              int32_t timeout_ms,
+                              const rille_transfer **file);
+
+// Frees the node's copy of a file, or declines one that is on its way. At its origin, this cancels it for the teammates that
+// do not have it whole. `id` may be 0 unless several files have that name. Any thread.
+rille_code rille_remove_file(const rille_client *client,
+                             const char *kind,
+                             const char *name,
+                             uint64_t id,
+                             int32_t timeout_ms);
+
+// Gives every file that the node sends or is a recipient of, oldest first. Free them with `rille_free`. Any thread.
+rille_code rille_list_transfers(const rille_client *client, int32_t timeout_ms, const rille_transfers **files);
 
 // Gives the versions of `latest` values that this client has written or handed over. Store them, and no value regresses
 // across a restart of the program either. Free the bytes with `rille_free`. Any thread.

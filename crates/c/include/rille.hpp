@@ -235,6 +235,19 @@ public:
     List<rille_tasks> claims(Timeout timeout = {}) const { return call<List<rille_tasks>>(rille_claims, timeout.ms); }
     Watch watch_claims(Timeout timeout = {}) const { return Watch(call<Watch::Handle>(rille_watch_claims, timeout.ms)); }
 
+    Owned<rille_transfer> send_file(Text kind, Text path, rille_file_options options = {}, Timeout timeout = {}) const {
+        return call<Owned<rille_transfer>>(rille_send_file, kind.c_str, path.c_str, &options, timeout.ms);
+    }
+    Owned<rille_transfer> receive_file(Text kind, Text name, Text into, Timeout timeout = {}, uint64_t id = 0) const {
+        return call<Owned<rille_transfer>>(rille_receive_file, kind.c_str, name.c_str, id, into.c_str, timeout.ms);
+    }
+    void remove_file(Text kind, Text name, uint64_t id = 0, Timeout timeout = {}) const {
+        detail::check(rille_remove_file(handle(), kind.c_str, name.c_str, id, timeout.ms));
+    }
+    List<rille_transfers> transfers(Timeout timeout = {}) const {
+        return call<List<rille_transfers>>(rille_list_transfers, timeout.ms);
+    }
+
     std::string save_floors() const { return detail::take_bytes(rille_save_floors, handle()); }
     void restore_floors(std::string_view floors) const {
         detail::check(rille_restore_floors(handle(), floors.data(), floors.size()));

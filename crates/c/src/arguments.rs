@@ -1,6 +1,8 @@
 //! Checks what a C program passes in. Each error names the argument.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, OsStr, c_char, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::Duration;
 
 use crate::error::{Code, Failure, Result};
@@ -10,7 +12,7 @@ pub(crate) fn required<T>(name: &str, argument: Option<T>) -> Result<T> {
     argument.ok_or_else(|| Failure::invalid(format!("`{name}` is a null pointer")))
 }
 
-pub(crate) unsafe fn c_text<'a>(name: &str, pointer: *const c_char) -> Result<&'a CStr> {
+unsafe fn c_text<'a>(name: &str, pointer: *const c_char) -> Result<&'a CStr> {
     required(name, (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }))
 }
 
@@ -18,6 +20,13 @@ pub(crate) unsafe fn text<'a>(name: &str, pointer: *const c_char) -> Result<&'a 
     unsafe { c_text(name, pointer) }?.to_str().map_err(|error| {
         Failure::invalid(format!("`{name}` is not UTF-8 from byte {} on", error.valid_up_to()))
     })
+}
+
+pub(crate) unsafe fn path<'a>(name: &str, pointer: *const c_char) -> Result<&'a Path> {
+    match unsafe { c_text(name, pointer) }?.to_bytes() {
+        [] => Err(Failure::invalid(format!("`{name}` is empty"))),
+        path => Ok(Path::new(OsStr::from_bytes(path))),
+    }
 }
 
 pub(crate) unsafe fn array<'a, T>(name: &str, pointer: *const T, count: usize) -> Result<&'a [T]> {

@@ -1,14 +1,13 @@
 //! The client's handle, and the threads on which its calls run.
 
-use std::ffi::{OsStr, c_char};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::c_char;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::yield_now;
 
-use crate::arguments::{c_text, required, time_limit};
+use crate::arguments::{path, required, time_limit};
 use crate::error::{Code, Failure, Result};
 use crate::owned::{close, open};
 
@@ -66,12 +65,9 @@ pub(crate) async fn within<T>(
 pub unsafe extern "C" fn rille_open(path: *const c_char, patience_ms: i32, client: *mut *mut Client) -> Code {
     unsafe {
         open("client", client, || {
-            let path = c_text("path", path)?.to_bytes();
-            if path.is_empty() {
-                return Err(Failure::invalid("`path` is empty; give the node's directory or its socket"));
-            }
+            let path = self::path("path", path)?;
             let calls = Builder::new_current_thread().enable_all().build()?;
-            let inner = calls.block_on(async { rille_client::Client::new(OsStr::from_bytes(path)) });
+            let inner = calls.block_on(async { rille_client::Client::new(path) });
             let inner = inner.with_patience(time_limit(patience_ms).unwrap_or(Duration::MAX));
             Ok(Client { inner, calls: Arc::new(calls), streams: Arc::default() })
         })

@@ -32,8 +32,10 @@ pub enum Code {
     RilleNodeDown = 9,
     /// The node went away during a call that is not safe to repeat. It may or may not have taken effect.
     RilleOutcomeUnknown = 10,
+    /// A file or a folder on the program's side cannot be used, or a file has changed while it was read.
+    RilleFile = 11,
     /// The system refused a thread or a descriptor, the node is of another version, or the library has a bug.
-    RilleFailed = 11,
+    RilleFailed = 12,
 }
 
 #[derive(Debug)]
@@ -73,6 +75,7 @@ impl From<Error> for Failure {
             Error::Retired(_) => Code::RilleRetired,
             Error::NodeDown { .. } => Code::RilleNodeDown,
             Error::OutcomeUnknown(_) => Code::RilleOutcomeUnknown,
+            Error::File(_) => Code::RilleFile,
             _ => Code::RilleFailed,
         };
         Self::new(code, error.to_string())

@@ -10,6 +10,7 @@
 mod arguments;
 mod client;
 mod error;
+mod files;
 mod floors;
 mod owned;
 mod polled;

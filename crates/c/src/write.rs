@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::time::Duration;
 
-use rille_client::{MAX_MESSAGE_BYTES, clock};
+use rille_client::{Confirmation, MAX_MESSAGE_BYTES, clock};
 
 use crate::arguments::{array, bytes, required, text};
 use crate::client::Client;
@@ -34,15 +34,19 @@ pub struct Receipts {
 pub enum Replication {
     /// The teammate has fsynced the record.
     RilleReplicated = 1,
-    /// The record expired, or was lost or overtaken after a disk fault.
-    RilleExpired = 2,
+    /// The record is lost, has been overtaken after a disk fault, or will not reach such a teammate.
+    RilleLost = 2,
+    /// It may have arrived, and no answer can come any more. It is time-sensitive and has expired, or the teammate has been
+    /// retired.
+    RilleUnconfirmed = 3,
 }
 
-impl From<rille_client::Replication> for Replication {
-    fn from(replication: rille_client::Replication) -> Self {
-        match replication {
-            rille_client::Replication::Replicated => Self::RilleReplicated,
-            rille_client::Replication::Expired => Self::RilleExpired,
+impl From<Confirmation> for Replication {
+    fn from(confirmation: Confirmation) -> Self {
+        match confirmation {
+            Confirmation::Received => Self::RilleReplicated,
+            Confirmation::Lost => Self::RilleLost,
+            Confirmation::Unknown => Self::RilleUnconfirmed,
         }
     }
 }
@@ -161,11 +165,8 @@ unsafe fn wait(
     guard(|| unsafe {
         let (client, receipt) = (required("client", client)?, &Receipt::read(receipt)?);
         let replication = required("replication", std::ptr::NonNull::new(replication))?;
-        let outcome = match node {
-            Some(node) => client.call(timeout_ms, client.inner.wait_received(receipt, text("node", node)?)),
-            None => client.call(timeout_ms, client.inner.wait_replicated(receipt)),
-        };
-        replication.write(outcome?.into());
+        let node = node.map(|node| text("node", node)).transpose()?;
+        replication.write(client.call(timeout_ms, client.inner.confirm(receipt, node))?.into());
         Ok(())
     })
 }

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <cstring>
+#include <fstream>
 #include <functional>
 #include <iostream>
 #include <map>
@@ -120,7 +121,7 @@ static void expiry() {
     std::this_thread::sleep_for(2200ms);
     const auto gap = warnings.next();
     EXPECT(gap->kind == RILLE_GAP && gap->record.id.seq == receipt->id.seq);
-    EXPECT(client.wait_replicated(*receipt) != RILLE_REPLICATED);
+    EXPECT(client.wait_replicated(*receipt) == RILLE_UNCONFIRMED);
     const auto finding = client.write("finding", "", "");
     EXPECT(thrown_by([&] { client.wait_replicated(*finding, 50ms); }) == RILLE_TIMED_OUT);
     EXPECT(thrown_by([&] { (void)client.claim("site", 50ms); }) == RILLE_TIMED_OUT);
@@ -143,6 +144,22 @@ static void tasks() {
     EXPECT(lander.claim("site")->kind == RILLE_GRANTED && lander.complete("site")->kind == RILLE_DONE);
     EXPECT(rover.claim("site")->kind == RILLE_ALREADY_COMPLETED);
     EXPECT(lander.claims()->items[0].state == RILLE_TASK_COMPLETED);
+}
+
+static void files() {
+    const Client lander(nodes[0]), rover(nodes[1]);
+    const std::string content(300'000, 'x'), source = nodes[0] + "/../source"s, folder = nodes[0] + "/.."s;
+    std::ofstream(source) << content;
+    const auto sent = lander.send_file("file", source, {"scan.laz", true, false});
+    EXPECT(sent->state == RILLE_FILE_OFFERED && sent->size == content.size() && sent->recipient_count == 2);
+    const auto got = rover.receive_file("file", "scan.laz", folder, 60s);
+    EXPECT(got->id == sent->id && got->origin == "lander"s && !std::memcmp(got->sha256, sent->sha256, 32));
+    std::ifstream saved(folder + "/scan.laz");
+    EXPECT(std::string(std::istreambuf_iterator<char>(saved), {}) == content);
+    rover.remove_file("file", "scan.laz", got->id);
+    EXPECT(rover.transfers()->items[0].state == RILLE_FILE_REMOVED);
+    REFUSED(rille_send_file(lander.handle(), "file", "/no/such", nullptr, -1, nullptr), RILLE_FILE, "/no/such");
+    EXPECT(thrown_by([&] { rover.receive_file("file", "other", folder, 50ms); }) == RILLE_TIMED_OUT);
 }
 
 static void restarts() {
@@ -239,7 +256,7 @@ int main(int, char **arguments) {
     nodes = arguments + 2;
     const std::map<std::string, void (*)()> cases = {
         {"records", records},   {"places", places},   {"expiry", expiry},     {"tasks", tasks},
-        {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes},
+        {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes}, {"files", files},
     };
     cases.at(arguments[1])();
 }

@@ -40,6 +40,9 @@ pub enum Error {
     /// The node went away during a call that is not safe to repeat. It may or may not have taken effect.
     #[error("the node went away before it answered, so the call may or may not have taken effect: {0}")]
     OutcomeUnknown(String),
+    /// A file or a folder on the program's side cannot be used, or a file has changed while it was read.
+    #[error("{0}")]
+    File(String),
     /// The node's answer does not fit this version of the API.
     #[error("the node's answer has no {0}; is it of another version?")]
     BadAnswer(&'static str),

@@ -29,6 +29,7 @@ mod client;
 pub mod clock;
 mod connection;
 mod error;
+mod files;
 mod floors;
 mod given;
 mod read;
@@ -48,7 +49,8 @@ pub mod proto {
 pub use claims::{ClaimWatch, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
 pub use error::{Error, Result};
-pub use proto::{Newcomer, Policy, RecordId, Status, Task, Urgency};
+pub use files::{PIECE_BYTES, Sending, check_file_name};
+pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};
 pub use read::{Scan, Value, Values};
 pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 #[doc(hidden)]

@@ -33,6 +33,7 @@ impl Schema {
             to: None,
             limits: None,
             compress: false,
+            files: false,
         });
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         Self {

@@ -167,7 +167,7 @@ pub fn furnish_node(
     }
     write_team_file(&dir.team_file(), team_file)?;
     write_key(&dir.key_file(), key)?;
-    replace_file(&dir.name_file(), &format!("{name}\n"), READABLE)
+    replace_file(&dir.name_file(), format!("{name}\n"), READABLE)
 }
 
 /// The nodes that a directory lists as added to the team.
@@ -179,7 +179,7 @@ pub fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
 }
 
 pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result<()> {
-    replace_file(&dir.newcomer_file(), &newcomers.to_toml(), READABLE)
+    replace_file(&dir.newcomer_file(), newcomers.to_toml(), READABLE)
 }
 
 /// The text of a team file, and what it says for a team that has grown by `newcomers`.
@@ -214,7 +214,7 @@ pub fn read_key(path: &Path) -> Result<TeamKey> {
 
 /// Writes a key file that only its owner can read.
 pub fn write_key(path: &Path, key: &TeamKey) -> Result<()> {
-    replace_file(path, &format!("{}\n", hex::encode(key.0)), OWNER_ONLY)
+    replace_file(path, format!("{}\n", hex::encode(key.0)), OWNER_ONLY)
 }
 
 /// Opens the log's directory, which is made if it is missing.
@@ -258,14 +258,14 @@ pub fn create_dir(path: &Path, mode: u32) -> Result<()> {
 }
 
 /// After a power cut the file is as it was, or whole.
-fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<()> {
     let draft = path.with_added_extension("new");
     let write = || {
         keep_signs_of_move(path, None)?;
         // A draft left by a crash might have wider permissions.
         let _ = fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(content.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
         sync_parent(path)

@@ -24,6 +24,7 @@ mod rest;
 mod room;
 mod shared;
 mod steady;
+mod transfers;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -48,6 +49,7 @@ use crate::driver::{Driver, Exit, REOPEN_PAUSE};
 use crate::link::Link;
 use crate::rest::Rest;
 use crate::shared::Shared;
+use crate::transfers::Transfers;
 
 /// How long a stopping node lets its last replies drain to clients.
 const FAREWELL: Duration = Duration::from_millis(500);
@@ -169,7 +171,8 @@ async fn serve_team(
         }
     });
     let driver = Driver::new(shared.clone(), link)?;
-    let server = api::Server::start(listeners, shared.clone());
+    let transfers = Transfers::start(&shared.identity, dir)?;
+    let server = api::Server::start(listeners, shared.clone(), transfers.clone());
     if !sockets.contains(&dir.socket()) {
         tasks.spawn(room::serve_once_there_is_room(server.clone(), dir.socket()));
     }
@@ -177,7 +180,9 @@ async fn serve_team(
         tracing::info!("{} is serving at {}", shared.identity.name(), socket.display());
     }
 
-    let exit = driver.run(stop).await.map_err(Failure::ToRun)?;
+    let exit = driver.run(stop).await;
+    transfers.stop().await;
+    let exit = exit.map_err(Failure::ToRun)?;
 
     let _ = tokio::time::timeout(FAREWELL, server.stop()).await;
     tasks.shutdown().await;

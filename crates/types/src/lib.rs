@@ -21,8 +21,8 @@ pub use node_dir::NodeDir;
 pub use node_set::NodeSet;
 pub use per_node::PerNode;
 pub use team::{
-    DEADLINE, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey, TypeDef, Urgency,
-    UrgentLimits,
+    DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,
+    TypeDef, Urgency, UrgentLimits,
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{

@@ -64,6 +64,11 @@ impl NodeDir {
         self.0.join("log")
     }
 
+    /// The files that are on their way, or have arrived and wait to be fetched.
+    pub fn files(&self) -> PathBuf {
+        self.0.join("files")
+    }
+
     /// Where applications connect while the node runs.
     pub fn socket(&self) -> PathBuf {
         self.0.join(Self::SOCKET)

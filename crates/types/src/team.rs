@@ -10,6 +10,8 @@ use crate::{NodeId, NodeSet, TypeId};
 pub const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The longest key of a record, and the longest name of a task or a cursor.
 pub const MAX_KEY_BYTES: usize = 255;
+/// The type that a team with files gets by itself, in which nodes tell each other of them.
+pub const FILE_NOTES: &str = "rille.files";
 /// The time within which a time-sensitive record reaches a neighbour (P6).
 pub const DEADLINE: Duration = Duration::from_millis(500);
 /// The most air that a large time-sensitive record may take. It also waits to be announced, and for its fsync.
@@ -48,6 +50,11 @@ impl Team {
     /// Looks a type up by name.
     pub fn type_id(&self, name: &str) -> Option<TypeId> {
         self.types.iter().position(|def| def.name == name).map(|index| TypeId(index as u8))
+    }
+
+    /// Whether any type carries files.
+    pub fn has_files(&self) -> bool {
+        self.types.iter().any(|def| def.files)
     }
 
     /// Every node.
@@ -106,6 +113,8 @@ pub struct TypeDef {
     pub limits: Option<UrgentLimits>,
     /// Whether payloads are compressed when that makes them smaller.
     pub compress: bool,
+    /// Whether its records are the chunks of files.
+    pub files: bool,
 }
 
 impl TypeDef {

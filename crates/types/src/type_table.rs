@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::team_checks::check_names;
 use crate::{
-    DurationText, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef, Urgency, UrgentLimits,
-    any_case,
+    DurationText, FILE_NOTES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef, Urgency,
+    UrgentLimits, any_case,
 };
 
 /// The most types that a team can declare.
@@ -41,6 +41,9 @@ pub struct TypeTable {
     /// See [`TypeDef::compress`].
     #[serde(default = "yes")]
     pub compress: bool,
+    /// See [`TypeDef::files`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub files: bool,
 }
 
 fn yes() -> bool {
@@ -61,6 +64,7 @@ impl TypeTable {
             max_bytes: None,
             max_rate: None,
             compress: true,
+            files: false,
         }
     }
 
@@ -71,9 +75,13 @@ impl TypeTable {
             self.refuse_limits()?;
             None
         };
-        let Self { policy, urgency, priority, compress, .. } = *self;
+        let Self { policy, urgency, priority, compress, files, .. } = *self;
+        if files && (policy != Policy::All || limits.is_some()) {
+            let cause = format!("{:?} cannot carry files, whose chunks must all arrive", self.name);
+            return Err(Mistake::new("files", cause, "set policy = \"all\" and urgency = \"key\""));
+        }
         let to = self.to.as_ref().map(|names| self.recipients(names, nodes)).transpose()?;
-        Ok(TypeDef { name: self.name.clone(), policy, to, urgency, priority, limits, compress })
+        Ok(TypeDef { name: self.name.clone(), policy, to, urgency, priority, limits, compress, files })
     }
 
     fn recipients(&self, names: &[String], nodes: &[String]) -> Result<NodeSet, Mistake> {
@@ -137,17 +145,21 @@ impl TypeTable {
 
 /// Checks a file's `[[type]]` tables.
 pub fn check_types(tables: &[TypeTable], nodes: &[String], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
-    if tables.len() > MAX_TYPES {
-        let cause = format!("there are {} types, and a team can have {MAX_TYPES}", tables.len());
-        return Err(Mistake::new(
-            format!("type.{MAX_TYPES}"),
-            cause,
-            "merge types, and tell them apart by key",
-        ));
+    let has_files = tables.iter().any(|table| table.files);
+    let most = MAX_TYPES - usize::from(has_files);
+    if tables.len() > most {
+        let team = if has_files { "a team with files" } else { "a team" };
+        let cause = format!("there are {} types, and {team} can have {most}", tables.len());
+        return Err(Mistake::new(format!("type.{most}"), cause, "merge types, and tell them apart by key"));
     }
     check_names("type", tables.iter().map(|table| table.name.as_str()))?;
+    if let Some(index) = tables.iter().position(|table| has_files && table.name == FILE_NOTES) {
+        let cause = format!("a team with files needs the name {FILE_NOTES:?} for itself");
+        return Err(Mistake::new(format!("type.{index}.name"), cause, "choose another name"));
+    }
+    let notes = has_files.then(|| TypeTable::new(FILE_NOTES, Policy::Latest, Urgency::MissionCritical));
     let check = |(index, table): (usize, &TypeTable)| {
         table.check(nodes, radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
     };
-    tables.iter().enumerate().map(check).collect()
+    tables.iter().chain(&notes).enumerate().map(check).collect()
 }

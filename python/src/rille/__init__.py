@@ -26,7 +26,7 @@ from ._records import Confirmation, Deletion, Gap, NewRecord, Receipt, Record, R
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
-from .rille_pb2 import Peer, Status, Waiting
+from .rille_pb2 import Peer, Status, Transfer, Waiting
 
 __all__ = [
     "AlreadyCompleted",
@@ -64,6 +64,7 @@ __all__ = [
     "Subscription",
     "Task",
     "TooLarge",
+    "Transfer",
     "Value",
     "Values",
     "Waiting",

@@ -10,6 +10,7 @@ from weakref import WeakSet
 
 from google.protobuf.message import Message
 
+from . import _files
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline, M
 from ._errors import Invalid, Overtaken
@@ -136,6 +137,50 @@ class AsyncClient:
         """Forgets a named cursor, so that it no longer keeps records from being pruned."""
         request = partial(proto.DeleteCursorRequest, cursor=cursor)
         await self._call_in_order("DeleteCursor", request, proto.Empty, once=False)
+
+    async def send_file(
+        self,
+        kind: str,
+        path: str | os.PathLike[str],
+        *,
+        name: str | None = None,
+        offer: bool = False,
+        carry: bool = False,
+    ) -> proto.Transfer:
+        """Gives the node a file to send, and returns once its copy is fsynced.
+
+        With `offer` it is only announced, until a recipient asks. With `carry` all of it is queued at once,
+        so that a teammate can carry it. Giving the same file again, while it is on its way, changes nothing.
+        """
+        name = Path(path).name if name is None else name
+        file = proto.Transfer(kind=kind, name=name, offered=offer, carry=carry)
+        return await _files.send(self._connection, Path(path), file)
+
+    async def receive_file(
+        self,
+        kind: str,
+        name: str,
+        *,
+        into: str | os.PathLike[str] = ".",
+        id: int | None = None,
+        timeout: float | None = None,
+    ) -> proto.Transfer:
+        """Waits for a teammate's file, asking for it if it is only offered, and saves it in a folder.
+
+        Of several with that name it takes the newest, or the one with `id`. It appears only whole, checked
+        and fsynced. Another file with its name is never replaced: that raises `FileExistsError`. The node
+        keeps its copy until `remove_file`.
+        """
+        request = proto.FileRequest(kind=kind, name=name, id=id)
+        return await _files.receive(self._connection, request, Path(into), Deadline(timeout))
+
+    async def remove_file(self, kind: str, name: str, *, id: int | None = None) -> None:
+        """Frees the node's copy of a file, or declines it. At its origin, this cancels it."""
+        await self._connection.call("RemoveFile", proto.FileRequest(kind=kind, name=name, id=id), proto.Empty)
+
+    async def transfers(self) -> list[proto.Transfer]:
+        """Every file that the node sends or is a recipient of, oldest first."""
+        return list((await self._connection.call("ListTransfers", proto.Empty(), proto.Transfers)).transfers)
 
     async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""

@@ -1,5 +1,6 @@
 //! What the commands that talk to a running node share.
 
+pub mod files;
 pub mod records;
 pub mod saving;
 pub mod status;

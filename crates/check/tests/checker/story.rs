@@ -23,7 +23,16 @@ pub fn setup() -> Setup {
     let def = |name: &str, policy, urgency| {
         let urgent = urgency == Urgency::TimeSensitive;
         let limits = urgent.then(|| UrgentLimits::new(Duration::from_secs(2), None, None, &radio));
-        TypeDef { name: name.to_owned(), policy, urgency, priority: 0, to: None, limits, compress: false }
+        TypeDef {
+            name: name.to_owned(),
+            policy,
+            urgency,
+            priority: 0,
+            to: None,
+            limits,
+            compress: false,
+            files: false,
+        }
     };
     let types = vec![
         def("finding", Policy::All, Urgency::MissionCritical),

@@ -39,7 +39,7 @@ use crate::intervals::Intervals;
 use crate::link::Links;
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
-use crate::store::{self, AbsentReaders, Store, StoreEvent};
+use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
 use crate::subscription::{DeadMarks, Subscription, cursors};
 use crate::urgent::Urgent;
 use crate::wire::Sealer;
@@ -319,7 +319,9 @@ impl Node {
         self.absent_readers.take_if(|absent| !absent.wait(now, has_room));
         self.note_subscribed();
         if tight {
-            self.prune(now, has_room);
+            self.prune(now, has_room, Pruning::All);
+        } else if self.store.holds_spent_chunks() {
+            self.prune(now, true, Pruning::Chunks);
         }
         if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
@@ -332,8 +334,9 @@ impl Node {
         self.store.note_subscribed(!self.subscriptions.is_empty(), self.absent_readers.as_ref());
     }
 
-    fn prune(&mut self, now: Time, spare_readers: bool) {
-        if self.absent_readers.is_none()
+    fn prune(&mut self, now: Time, spare_readers: bool, what: Pruning) {
+        if what == Pruning::All
+            && self.absent_readers.is_none()
             && cursors::names(&self.store).iter().all(|name| name == cursors::CLAIMS)
         {
             self.store.prune_left_out();
@@ -346,12 +349,14 @@ impl Node {
             (keeps_up || spare_readers).then_some(Subscription::runs(reader))
         });
         let readers: Vec<_> = places.iter().chain(readers).collect();
+        // The one reader of chunks has a cursor.
+        let absent_readers = self.absent_readers.as_ref().filter(|_| what == Pruning::All);
         let passed = |store: &Store, no| {
-            let absent = self.absent_readers.as_ref().map(|absent| absent.passed(no));
+            let absent = absent_readers.map(|absent| absent.passed(no));
             readers.iter().map(|reader| reader.passed(store, no)).chain(absent).min().unwrap_or(u64::MAX)
         };
-        let pruned = self.store.prune(now, passed);
-        if some_lag && spare_readers {
+        let pruned = self.store.prune(now, what, passed);
+        if what == Pruning::All && some_lag && spare_readers {
             self.room_waits.note_spared(now, self.store.unread_bytes());
         }
         if !pruned.is_empty() {

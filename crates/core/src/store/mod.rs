@@ -38,6 +38,7 @@ pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};
 pub use room::absent::AbsentReaders;
 pub use room::claims::most_room_of_tasks;
+pub use room::prune::Pruning;
 pub use room::transit::Transit;
 pub use runs::run::Run;
 pub use runs::seek::Presence;

@@ -30,6 +30,7 @@ pub fn with_lasting_types() -> Script {
             to: None,
             limits,
             compress: false,
+            files: false,
         });
     }
     (0..2).for_each(|node| script.restart(node));

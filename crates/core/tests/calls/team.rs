@@ -51,6 +51,7 @@ impl Script {
             to: None,
             limits: None,
             compress: false,
+            files: false,
         };
         let team = Team {
             name: "test".into(),
@@ -103,6 +104,7 @@ impl Script {
             to: None,
             limits: Some(UrgentLimits::new(expiry, None, None, &self.team.radio)),
             compress: false,
+            files: false,
         });
         (0..self.nodes.len()).for_each(|node| self.restart(node));
         kind

@@ -36,6 +36,7 @@ fn team(broadcast: bool) -> Team {
         to: None,
         limits: (urgency == Urgency::TimeSensitive).then_some(limits),
         compress: true,
+        files: false,
     };
     let (nodes, types) =
         (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());

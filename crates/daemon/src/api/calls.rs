@@ -20,6 +20,7 @@ use super::writes::Writer;
 use super::{packing, replies, requests, status, strangers, streams};
 use crate::growth;
 use crate::shared::Shared;
+use crate::transfers::Transfers;
 
 type Reply<T> = Result<Response<T>>;
 type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
@@ -33,6 +34,7 @@ pub struct Calls {
     outbox: Outbox,
     task_order: Order,
     cursor_order: Order,
+    transfers: Transfers,
 }
 
 /// Lets the node forget a wait for replication when its caller leaves.
@@ -49,7 +51,7 @@ impl Drop for Wait<'_> {
 }
 
 impl Calls {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>, transfers: Transfers) -> Self {
         let (writer, subscriber) = (Writer::new(shared.clone()), Subscriber::new(shared.clone()));
         Self {
             writer,
@@ -58,6 +60,7 @@ impl Calls {
             outbox: Outbox::new(),
             task_order: Order::default(),
             cursor_order: Order::default(),
+            transfers,
             shared,
         }
     }
@@ -294,6 +297,23 @@ impl node_server::Node for Calls {
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {
         Ok(self.subscriber.watch_claims())
+    }
+
+    async fn send_file(&self, request: Request<proto::FilePiece>) -> Reply<proto::Transfer> {
+        Ok(self.transfers.send(request.into_inner()).await?.into())
+    }
+
+    async fn receive_file(&self, request: Request<proto::FileRequest>) -> Reply<proto::FilePiece> {
+        Ok(self.transfers.receive(request.into_inner()).await?.into())
+    }
+
+    async fn remove_file(&self, request: Request<proto::FileRequest>) -> Reply<Empty> {
+        self.transfers.remove(request.into_inner()).await?;
+        Ok(Empty {}.into())
+    }
+
+    async fn list_transfers(&self, _: Request<Empty>) -> Reply<proto::Transfers> {
+        Ok(proto::Transfers { transfers: self.transfers.list().await? }.into())
     }
 
     async fn resume(&self, _: Request<Empty>) -> Reply<proto::Resumption> {

@@ -28,6 +28,7 @@ use super::calls::Calls;
 use super::inbox::{self, Inbox};
 use crate::files::ACCEPT_PAUSE;
 use crate::shared::Shared;
+use crate::transfers::Transfers;
 
 /// The most that HTTP/2 allows, so that calls which wait for their turn never stall another on their connection.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -67,10 +68,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(listeners: Vec<UnixListener>, shared: Arc<Shared>) -> Arc<Self> {
+    pub fn start(listeners: Vec<UnixListener>, shared: Arc<Shared>, transfers: Transfers) -> Arc<Self> {
         let server = Arc::new(Self {
             // Replies have no limit: one key can have a value of the largest size from each origin.
-            service: NodeServer::new(Calls::new(shared.clone())).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            service: NodeServer::new(Calls::new(shared.clone(), transfers))
+                .max_decoding_message_size(MAX_MESSAGE_BYTES),
             limits: inbox::Limits::new(),
             shared,
             surplus: Arc::new(Semaphore::new(SURPLUS)),

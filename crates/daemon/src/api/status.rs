@@ -5,25 +5,30 @@ use std::time::Duration;
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
 use rille_core::{Counters, Link, Node, PeerStatus, Status, Waiting};
-use rille_types::{MAX_RECORD_BYTES, NodeId, Policy, Team, TypeId, Urgency};
+use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
 use crate::directory::Identity;
 
 pub fn status(identity: &Identity, status: Status) -> proto::Status {
     let team = &*identity.team;
+    let is_shown = |name: &str| !(team.has_files() && name == FILE_NOTES);
     proto::Status {
         team: team.name.clone(),
         node: identity.name().to_owned(),
         boot: status.boot.to_u64(),
-        types: team.type_ids().map(|kind| record_type(team, kind, &status)).collect(),
+        types: team
+            .type_ids()
+            .filter(|kind| is_shown(&team.types[kind.index()].name))
+            .map(|kind| record_type(team, kind, &status))
+            .collect(),
         rate_bps: team.radio.rate_bps,
         peers: status.peers.iter().map(|each| peer(team, each)).collect(),
         catching_up: status.catching_up.iter().map(|kind| type_name(team, *kind)).collect(),
         in_step: status.in_step,
         voting: status.voting,
         pending_claims: status.pending_claims.into_iter().map(|each| pending_claim(team, each)).collect(),
-        cursors: status.cursors,
+        cursors: status.cursors.into_iter().filter(|name| is_shown(name)).collect(),
         disk_used: status.disk_used,
         disk_room: status.disk_room,
         channel_share: status.channel_share,
@@ -68,6 +73,7 @@ fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType 
         policy: policy(team, kind),
         urgency: urgency.into(),
         priority: def.priority,
+        files: def.files,
         expiry_us: def.limits.map(|limits| micros(limits.expiry)),
         max_bytes: def.limits.map_or(largest, |limits| limits.max_bytes as u64),
         max_rate: def.limits.map(|limits| limits.max_rate),

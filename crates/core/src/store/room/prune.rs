@@ -27,12 +27,29 @@ pub struct Sweep {
     superseded: RangeSet<u64>,
 }
 
+/// Which records are pruned.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pruning {
+    /// Those of every type, because room is short.
+    All,
+    /// Only the chunks of files. A file lies outside the log, whose history would take the room that the next one needs.
+    Chunks,
+}
+
 impl Store {
+    /// Whether a run of chunks has a whole step of bytes that are owed to nobody.
+    pub fn holds_spent_chunks(&self) -> bool {
+        let mut runs =
+            self.schema.ids().filter(|kind| self.schema[*kind].files).flat_map(|kind| self.runs_of(kind));
+        runs.any(|(no, run)| self.unowed_end(no).min(run.durable()) >= run.pruned + STEP_BYTES)
+    }
+
     /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
     /// ones that are expired or superseded. Returns the runs that it shortened.
-    pub fn prune(&mut self, now: Time, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
+    pub fn prune(&mut self, now: Time, what: Pruning, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
         let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
         let kinds = self.schema.ids().filter(|kind| !self.schema.is_bulk_latest(*kind));
+        let kinds = kinds.filter(|kind| what == Pruning::All || self.schema[*kind].files);
         let unpruned = kinds.flat_map(|kind| self.runs_of(kind)).filter(|(_, run)| run.pruned < run.end);
         let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.

@@ -1,0 +1,86 @@
+//! The team's notes on files, as far as this node has them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rille_client::{Client, Record, check_file_name};
+use rille_types::{FILE_NOTES, Team, TypeDef};
+
+use super::notes::{FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
+
+pub struct Catalog {
+    pub client: Client,
+    pub team: Arc<Team>,
+    pub me: String,
+    pub manifests: BTreeMap<FileId, (Manifest, Source)>,
+    /// By recipient. One may come before its manifest.
+    progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
+}
+
+impl Catalog {
+    pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
+        Self { client, team, me, manifests: BTreeMap::new(), progress: BTreeMap::new() }
+    }
+
+    /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.
+    pub fn learn(&mut self, record: &Record) -> Option<FileId> {
+        let (id, note) = (parse_id(&record.key)?, postcard::from_bytes(&record.payload).ok()?);
+        if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
+            let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
+            let is_sound = *origin == record.id.origin
+                && self.file_type(kind).is_some()
+                && check_file_name(name).is_ok();
+            (is_first && is_sound).then_some(())?;
+        }
+        self.enter(id, &record.id.origin, note);
+        Some(id)
+    }
+
+    /// Saves a note of this node's.
+    pub async fn write(&mut self, id: FileId, note: Note) -> rille_client::Result<()> {
+        self.client.write(FILE_NOTES, &id_text(id), encode(&note)).await?;
+        self.enter(id, &self.me.clone(), note);
+        Ok(())
+    }
+
+    /// Deletes every node's note on a file.
+    pub async fn delete(&mut self, id: FileId) -> rille_client::Result<()> {
+        self.client.delete(FILE_NOTES, &id_text(id)).await?;
+        self.forget(id);
+        Ok(())
+    }
+
+    pub fn forget(&mut self, id: FileId) {
+        self.manifests.remove(&id);
+        self.progress.remove(&id);
+    }
+
+    pub fn progress(&self, id: FileId, node: &str) -> Option<&Progress> {
+        self.progress.get(&id)?.get(node)
+    }
+
+    pub fn file_type(&self, kind: &str) -> Option<&TypeDef> {
+        self.team.types.iter().find(|def| def.files && def.name == kind)
+    }
+
+    /// The nodes that are owed the files which `origin` sends as `kind`.
+    pub fn recipients<'a>(&'a self, kind: &str, origin: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+        let to = self.file_type(kind).map(|def| def.to.unwrap_or(self.team.everyone()));
+        let names =
+            to.into_iter().flat_map(|to| to.iter()).map(|node| self.team.nodes[node.index()].as_str());
+        names.filter(move |name| *name != origin)
+    }
+
+    pub fn is_for_me(&self, manifest: &Manifest) -> bool {
+        self.recipients(&manifest.kind, &manifest.origin).any(|name| name == self.me)
+    }
+
+    fn enter(&mut self, id: FileId, origin: &str, note: Note) {
+        match note {
+            Note::Manifest(manifest, source) => drop(self.manifests.insert(id, (manifest, source))),
+            Note::Progress(progress) => {
+                drop(self.progress.entry(id).or_default().insert(origin.into(), progress))
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What nodes tell each other of a file, as `docs/internals/files.md` lists it.
+
+use std::ops::Range;
+
+use rille_client::proto::transfer::State;
+use serde::{Deserialize, Serialize};
+
+/// Names a file. It is random, and never 0.
+pub type FileId = u64;
+
+/// A value of the type of notes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    Manifest(Manifest, Source),
+    Progress(Progress),
+}
+
+/// What never changes about a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub kind: String,
+    pub name: String,
+    pub origin: String,
+    pub size: u64,
+    pub sha256: [u8; 32],
+    pub offered: bool,
+    pub carry: bool,
+    /// Orders files. It is the origin's wall clock in milliseconds, or above every file that the origin knew.
+    pub sent_ms: u64,
+}
+
+/// Whether the origin still has its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Kept,
+    Delivered,
+    Lost,
+}
+
+/// How far a recipient has got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub stage: Stage,
+    pub bytes: u64,
+    pub ask: Option<Ask>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    Receiving,
+    NoRoom,
+    Whole,
+    Removed,
+    /// It has twice arrived with a wrong checksum, so the origin's copy is damaged.
+    Damaged,
+}
+
+impl Stage {
+    pub fn is_done(self) -> bool {
+        matches!(self, Self::Whole | Self::Removed)
+    }
+
+    pub fn state(self) -> State {
+        match self {
+            Self::Receiving => State::Receiving,
+            Self::NoRoom => State::NoRoom,
+            Self::Whole => State::Whole,
+            Self::Removed => State::Removed,
+            Self::Damaged => State::Lost,
+        }
+    }
+}
+
+/// What a recipient lacked at the end of a pass.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ask {
+    pub pass: u32,
+    pub ranges: Vec<Range<u64>>,
+}
+
+/// What a record of a file's type is, by its key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Piece {
+    Chunk { offset: u64 },
+    EndOf { pass: u32 },
+}
+
+impl Piece {
+    pub fn key(self, id: FileId) -> String {
+        match self {
+            Self::Chunk { offset } => format!("{id:016x}+{offset}"),
+            Self::EndOf { pass } => format!("{id:016x}.{pass}"),
+        }
+    }
+
+    pub fn parse(key: &str) -> Option<(FileId, Self)> {
+        let (id, rest) = key.split_at_checked(16)?;
+        let piece = match rest.split_at_checked(1)? {
+            ("+", offset) => Self::Chunk { offset: offset.parse().ok()? },
+            (".", pass) => Self::EndOf { pass: pass.parse().ok()? },
+            _ => return None,
+        };
+        Some((parse_id(id)?, piece))
+    }
+}
+
+/// The key of a file's notes, and its name in `files/`.
+pub fn id_text(id: FileId) -> String {
+    format!("{id:016x}")
+}
+
+pub fn parse_id(text: &str) -> Option<FileId> {
+    FileId::from_str_radix(text, 16).ok().filter(|id| *id != 0 && id_text(*id) == text)
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}

@@ -1,0 +1,278 @@
+//! Puts teammates' files together from their chunks, and tells their origins how far that has got.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::task::JoinSet;
+
+use super::catalog::Catalog;
+use super::notes::{Ask, FileId, Manifest, Note, Piece, Progress, Source, Stage};
+use super::shelf::{Saved, Shelf};
+
+/// How often a recipient says how many bytes it has, and tries again to find room. A note takes about 60 bytes of air.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The most ranges in one ask, which keeps a note within 2 kB. The rest is asked for after the next pass.
+const ASKED_RANGES: usize = 128;
+
+/// A teammate's file that this node wants or has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Incoming {
+    pub manifest: Manifest,
+    pub stage: Stage,
+    held: RangeSet<u64>,
+    ask: Option<Ask>,
+    has_failed_check: bool,
+    #[serde(skip)]
+    is_unsaved: bool,
+    #[serde(skip)]
+    is_being_checked: bool,
+    /// When the origin was last told, or the file was taken on.
+    #[serde(skip, default = "Instant::now")]
+    told_at: Instant,
+    /// False if a marker may have been missed. A note then has the origin write another.
+    #[serde(skip)]
+    is_told: bool,
+}
+
+impl Incoming {
+    pub fn bytes(&self) -> u64 {
+        self.held.iter().map(|range| range.end - range.start).sum()
+    }
+
+    fn lacking(&self, pass: u32) -> Option<Ask> {
+        let ranges: Vec<_> = self.held.gaps(&(0..self.manifest.size)).take(ASKED_RANGES).collect();
+        (!ranges.is_empty()).then_some(Ask { pass, ranges })
+    }
+
+    /// Drops what has arrived.
+    fn start_again(&mut self, stage: Stage) {
+        (self.stage, self.held, self.ask, self.is_unsaved, self.is_told) =
+            (stage, RangeSet::new(), None, true, false);
+    }
+
+    fn find_room(&mut self, shelf: &Shelf, id: FileId) {
+        match shelf.make(id, self.manifest.size) {
+            Ok(_) => self.start_again(Stage::Receiving),
+            Err(error) => self.give_up_room(shelf, id, error),
+        }
+    }
+
+    fn give_up_room(&mut self, shelf: &Shelf, id: FileId, error: anyhow::Error) {
+        if self.stage != Stage::NoRoom {
+            tracing::warn!(
+                "cannot take {:?} from {} for now: {error:#}",
+                self.manifest.name,
+                self.manifest.origin
+            );
+            self.start_again(Stage::NoRoom);
+            let _ = shelf.open(id).and_then(|file| file.set_len(0));
+        }
+    }
+
+    fn save(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        if self.stage == Stage::Receiving
+            && let Err(error) = shelf.open(id).and_then(|file| file.sync_data())
+        {
+            self.give_up_room(shelf, id, error.into());
+        }
+        shelf.save(id, &Saved::Incoming(self.clone())).inspect(|()| self.is_unsaved = false)
+    }
+}
+
+#[derive(Default)]
+pub struct Receiver {
+    pub files: BTreeMap<FileId, Incoming>,
+    /// Each gives a file, and the checksum of its bytes.
+    checks: JoinSet<(FileId, io::Result<[u8; 32]>)>,
+}
+
+impl Receiver {
+    /// Takes on a file that is sent to this node unasked, unless it has had it.
+    pub fn note_manifest(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) {
+        if catalog.manifests.get(&id).is_some_and(|(_, source)| *source == Source::Kept) {
+            self.expect(catalog, shelf, id);
+        }
+    }
+
+    fn expect(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) {
+        let is_removed = catalog.progress(id, &catalog.me).is_some_and(|own| own.stage == Stage::Removed);
+        if let Some((manifest, _)) = catalog.manifests.get(&id)
+            && !(manifest.offered || is_removed || self.files.contains_key(&id))
+            && catalog.is_for_me(manifest)
+        {
+            self.begin(shelf, id, manifest);
+        }
+    }
+
+    /// Asks for a file that is only offered, or that was removed here.
+    pub fn ask_for(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) {
+        let file = self.begin(shelf, id, manifest);
+        // If the origin is past that pass, it answers with a marker.
+        file.ask = file.lacking(0).filter(|_| file.stage == Stage::Receiving);
+    }
+
+    fn begin(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) -> &mut Incoming {
+        let mut file = Incoming {
+            manifest: manifest.clone(),
+            stage: Stage::Receiving,
+            held: RangeSet::new(),
+            ask: None,
+            has_failed_check: false,
+            is_unsaved: true,
+            is_being_checked: false,
+            told_at: Instant::now(),
+            is_told: false,
+        };
+        file.find_room(shelf, id);
+        self.files.entry(id).insert_entry(file).into_mut()
+    }
+
+    /// Takes a chunk or a marker from `origin`, or drops it.
+    pub fn take(
+        &mut self,
+        catalog: &Catalog,
+        shelf: &Shelf,
+        id: FileId,
+        piece: Piece,
+        origin: &str,
+        payload: &[u8],
+    ) {
+        // The chunks of a file that its origin has lost may all be on their way.
+        if catalog.manifests.get(&id).is_some_and(|(_, source)| *source == Source::Lost) {
+            self.expect(catalog, shelf, id);
+        }
+        let Some(file) = self.files.get_mut(&id) else { return };
+        if file.stage != Stage::Receiving || file.is_being_checked || file.manifest.origin != origin {
+            return;
+        }
+        file.is_unsaved = true;
+        match piece {
+            Piece::EndOf { pass } => file.ask = file.lacking(pass),
+            Piece::Chunk { offset } => {
+                let range = offset..offset.saturating_add(payload.len() as u64);
+                if range.end <= file.manifest.size && !range.is_empty() {
+                    match shelf.open(id).and_then(|bytes| bytes.write_all_at(payload, offset)) {
+                        Ok(()) => file.held.insert(range),
+                        Err(error) => file.give_up_room(shelf, id, error.into()),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Some records of `origin` will never come, and a marker may be among them.
+    pub fn note_gap(&mut self, origin: &str) {
+        self.files
+            .values_mut()
+            .filter(|file| file.manifest.origin == origin)
+            .for_each(|file| file.is_told = false);
+    }
+
+    /// The origin has cancelled a file, or has forgotten it. One that has all arrived stays.
+    pub fn note_deletion(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        let has_arrived =
+            |file: &Incoming| file.stage != Stage::Removed && file.bytes() == file.manifest.size;
+        if self.files.get(&id).is_some_and(|file| !has_arrived(file)) {
+            shelf.remove_all(id)?;
+            self.files.remove(&id);
+        }
+        Ok(())
+    }
+
+    /// Frees a file's bytes, or declines it.
+    pub fn remove(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) -> Result<()> {
+        if !self.files.contains_key(&id) {
+            self.begin(shelf, id, manifest);
+        }
+        shelf.remove_bytes(id)?;
+        let file = self.files.get_mut(&id).expect("it was there, or has just been begun");
+        // A whole file's state is saved, and without its bytes it means the same. So this works on a full disk too.
+        let was_whole = file.stage == Stage::Whole;
+        (file.stage, file.ask, file.is_unsaved) = (Stage::Removed, None, false);
+        if was_whole { Ok(()) } else { file.save(shelf, id) }
+    }
+
+    /// Starts the checks that are due, and writes the notes.
+    pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
+        for (&id, file) in &mut self.files {
+            let is_due = file.told_at.elapsed() >= REPORT_INTERVAL;
+            if file.stage == Stage::NoRoom && is_due {
+                file.find_room(shelf, id);
+                file.told_at = Instant::now();
+            }
+            let progress = Progress { stage: file.stage, bytes: file.bytes(), ask: file.ask.clone() };
+            if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
+                if !std::mem::replace(&mut file.is_being_checked, true) {
+                    let shelf = shelf.clone();
+                    self.checks.spawn_blocking(move || (id, checksum(&shelf, id)));
+                }
+                continue;
+            }
+            let told = catalog.progress(id, &catalog.me);
+            let is_news = told.map_or((Stage::Receiving, &None), |told| (told.stage, &told.ask))
+                != (file.stage, &file.ask);
+            let is_moving = file.stage == Stage::Receiving && (!file.is_told || told != Some(&progress));
+            if (is_news || is_moving && is_due) && catalog.manifests.contains_key(&id) {
+                catalog.write(id, Note::Progress(progress)).await?;
+                (file.told_at, file.is_told) = (Instant::now(), true);
+            }
+        }
+        // The note now keeps a removed file from being taken on again.
+        self.files
+            .extract_if(.., |_, file| file.stage == Stage::Removed)
+            .try_for_each(|(id, _)| shelf.remove_all(id))
+    }
+
+    /// Returns once a check has ended.
+    pub async fn checked(&mut self) -> (FileId, io::Result<[u8; 32]>) {
+        match self.checks.join_next().await {
+            Some(outcome) => outcome.expect("a check neither panics nor is aborted"),
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn finish_check(&mut self, shelf: &Shelf, id: FileId, found: io::Result<[u8; 32]>) -> Result<()> {
+        let is_waiting = |file: &&mut Incoming| file.is_being_checked && file.stage == Stage::Receiving;
+        let Some(file) = self.files.get_mut(&id).filter(is_waiting) else { return Ok(()) };
+        file.is_being_checked = false;
+        match found {
+            Ok(found) if found == file.manifest.sha256 => {
+                let whole = Incoming { stage: Stage::Whole, ask: None, is_unsaved: false, ..file.clone() };
+                shelf.save(id, &Saved::Incoming(whole.clone()))?;
+                *file = whole;
+            }
+            Ok(_) => {
+                tracing::warn!(
+                    "{:?} from {} has arrived with a wrong checksum",
+                    file.manifest.name,
+                    file.manifest.origin
+                );
+                let is_second = std::mem::replace(&mut file.has_failed_check, true);
+                file.start_again(if is_second { Stage::Damaged } else { Stage::Receiving });
+            }
+            Err(error) => file.give_up_room(shelf, id, error.into()),
+        }
+        Ok(())
+    }
+
+    /// Makes all that has been taken durable.
+    pub fn save(&mut self, shelf: &Shelf) -> Result<()> {
+        self.files
+            .iter_mut()
+            .filter(|(_, file)| file.is_unsaved)
+            .try_for_each(|(id, file)| file.save(shelf, *id))
+    }
+}
+
+/// Syncs a file's bytes, and reads them.
+fn checksum(shelf: &Shelf, id: FileId) -> io::Result<[u8; 32]> {
+    let (mut file, mut checksum) = (shelf.open(id)?, Sha256::new());
+    file.sync_data()?;
+    io::copy(&mut file, &mut checksum).map(|_| checksum.finalize().into())
+}

@@ -1,0 +1,231 @@
+//! Writes the chunks of this node's files: in turns, and only a little ahead of the radio.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use rangemap::RangeSet;
+use rille_client::Status;
+use rille_client::proto::peer::Link;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use super::catalog::Catalog;
+use super::notes::{FileId, Manifest, Note, Piece, Source};
+use super::shelf::{Saved, Shelf};
+
+/// How many seconds of the radio's rate may be written and not yet replicated. A new file waits that long for its turn.
+/// `journal/files.md` has the runs behind these constants.
+const WINDOW_SECONDS: f64 = 2.0;
+/// A chunk is this share of the window, within [`CHUNK_BYTES`].
+const CHUNKS_IN_WINDOW: f64 = 4.0;
+const CHUNK_BYTES: RangeInclusive<u64> = 2 << 10..=64 << 10;
+/// How often a window's progress is saved. A start fills the window at once, so a crash soon after would repeat all of it.
+const SAVES_IN_WINDOW: f64 = 4.0;
+/// The window counts bytes before they are compressed. It grows with the type's ratio so far, up to this many times.
+const MOST_COMPRESSION: f64 = 16.0;
+/// How many of its files that have ended a node keeps listed. Each costs every node about 1 kB of memory.
+const ENDED_FILES: usize = 1000;
+
+/// A file that this node keeps for its recipients.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub manifest: Manifest,
+    pass: u32,
+    /// What the pass has still to write.
+    queue: RangeSet<u64>,
+    /// Whether the pass's marker has been written since a recipient last spoke. A start writes it once more.
+    #[serde(skip)]
+    is_marked: bool,
+    #[serde(skip)]
+    is_unsaved: bool,
+    #[serde(skip)]
+    pub is_cancelled: bool,
+}
+
+#[derive(Default)]
+pub struct Sender {
+    pub files: BTreeMap<FileId, Outgoing>,
+    last_turn: FileId,
+    /// Each wait for a chunk's replication gives the bytes that it takes of the window.
+    waits: JoinSet<f64>,
+    unreplicated: f64,
+    /// The bytes of the chunks that a crash would have written again.
+    unsaved: u64,
+    /// The node's status, for who is retired, what is owed and how well each type compresses.
+    pub status: Status,
+}
+
+impl Sender {
+    /// Takes on a file whose bytes are fsynced.
+    pub fn add(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+        let queue =
+            Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
+        let file = Outgoing {
+            is_marked: manifest.offered,
+            manifest,
+            pass: 0,
+            queue,
+            is_unsaved: false,
+            is_cancelled: false,
+        };
+        shelf.save(id, &Saved::Outgoing(file.clone()))?;
+        self.files.insert(id, file);
+        Ok(())
+    }
+
+    /// A recipient has written a note. It may have missed the marker, or have come since.
+    pub fn note_progress(&mut self, catalog: &Catalog, id: FileId, node: &str) {
+        if let (Some(file), Some(progress)) = (self.files.get_mut(&id), catalog.progress(id, node)) {
+            file.is_marked &= progress.stage.is_done();
+        }
+    }
+
+    /// Does all that waits for no room in the window.
+    pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
+        let retired = self.status.peers.iter().filter(|peer| peer.link() == Link::Retired);
+        let retired: BTreeSet<_> = retired.map(|peer| peer.node.as_str()).collect();
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            let file = self.files.get_mut(&id).expect("it has just been listed");
+            let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
+            let notes: Vec<_> = recipients
+                .filter(|node| !retired.contains(node))
+                .map(|node| catalog.progress(id, node))
+                .collect();
+            // A type that the team file has lost for now has no recipients, and its files wait.
+            if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
+                continue;
+            }
+            let is_delivered =
+                !file.manifest.offered && notes.iter().all(|note| note.is_some_and(|it| it.stage.is_done()));
+            if file.queue.is_empty() {
+                let asks = notes
+                    .iter()
+                    .filter_map(|note| note.as_ref()?.ask.as_ref())
+                    .filter(|ask| ask.pass == file.pass);
+                let asked = asks
+                    .flat_map(|ask| &ask.ranges)
+                    .map(|range| range.start..range.end.min(file.manifest.size));
+                file.queue.extend(asked.filter(|range| !range.is_empty()));
+                if !file.queue.is_empty() {
+                    (file.pass, file.is_marked) = (file.pass.wrapping_add(1), false);
+                }
+            }
+
+            let source = if is_delivered { Source::Delivered } else { Source::Kept };
+            if file.is_cancelled {
+                catalog.delete(id).await?;
+            } else if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
+                catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await?;
+            }
+            if file.is_cancelled || is_delivered {
+                shelf.remove_all(id)?;
+                self.files.remove(&id);
+            } else if file.queue.is_empty() && !file.is_marked {
+                catalog
+                    .client
+                    .write(&file.manifest.kind, &Piece::EndOf { pass: file.pass }.key(id), "")
+                    .await?;
+                file.is_marked = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the team of this node's files that it has lost with a disk, and forgets the oldest of those that have ended.
+    pub async fn tidy(&mut self, catalog: &mut Catalog) -> Result<()> {
+        let ended = catalog
+            .manifests
+            .iter()
+            .filter(|(id, (it, _))| it.origin == catalog.me && !self.files.contains_key(id));
+        let mut ended: Vec<_> =
+            ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
+        ended.sort_by_key(|(_, manifest, _)| std::cmp::Reverse(manifest.sent_ms));
+        for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
+            if source == Source::Kept {
+                catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
+            } else if place >= ENDED_FILES {
+                catalog.delete(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The file whose turn it is, if a chunk may be written now.
+    pub fn next_turn(&self, catalog: &Catalog) -> Option<FileId> {
+        // An absent recipient is owed every chunk, which must leave the disk to other records.
+        let owed = self
+            .status
+            .peers
+            .iter()
+            .map(|peer| peer.owed_key + peer.owed_mission_critical)
+            .max()
+            .unwrap_or(0);
+        let has_room = owed <= self.status.disk_used.saturating_add(self.status.disk_room) / 4;
+        let has_window = self.unreplicated < window_bytes(catalog);
+        let mut turns = self
+            .files
+            .range((Excluded(self.last_turn), Unbounded))
+            .chain(self.files.range(..=self.last_turn));
+        let is_ready = |(id, file): &(&FileId, &Outgoing)| {
+            !file.queue.is_empty()
+                && !file.is_cancelled
+                && (has_window || file.manifest.carry)
+                && catalog.manifests.contains_key(id)
+        };
+        turns.find(is_ready).filter(|_| has_room).map(|(id, _)| *id)
+    }
+
+    pub async fn write_chunk(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
+        let file = self.files.get_mut(&id).expect("it is that file's turn");
+        self.last_turn = id;
+        let most = ((window_bytes(catalog) / CHUNKS_IN_WINDOW) as u64)
+            .clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
+        let next = file.queue.first().expect("a file has a turn only for a chunk");
+        let (offset, length, kind) = (next.start, most.min(next.end - next.start), &file.manifest.kind);
+        let receipt = catalog
+            .client
+            .write(kind, &Piece::Chunk { offset }.key(id), shelf.read(id, offset, length)?)
+            .await?;
+        file.queue.remove(offset..offset + length);
+        file.is_unsaved = true;
+
+        // Until the next status, so that a carried file does not run far past its share of the disk.
+        self.status.peers.iter_mut().for_each(|peer| peer.owed_key += length);
+        if !file.manifest.carry {
+            let counts = self.status.types.iter().find(|counts| counts.name == *kind);
+            let ratio =
+                counts.map_or(1.0, |counts| counts.written_bytes as f64 / counts.sent_bytes.max(1) as f64);
+            let (client, bytes) =
+                (catalog.client.clone(), length as f64 / ratio.clamp(1.0, MOST_COMPRESSION));
+            self.unreplicated += bytes;
+            // However it ends, the chunk is no longer waited for. A recipient that lacks it asks again.
+            self.waits.spawn(async move { client.wait_replicated(&receipt).await.map_or(bytes, |_| bytes) });
+        }
+        self.unsaved += length;
+        if self.unsaved as f64 >= window_bytes(catalog) / SAVES_IN_WINDOW { self.save(shelf) } else { Ok(()) }
+    }
+
+    /// Returns once a chunk has left the window.
+    pub async fn replicated(&mut self) {
+        match self.waits.join_next().await {
+            Some(bytes) => self.unreplicated -= bytes.expect("a wait neither panics nor is aborted"),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Saves how far each pass has got. A crash only repeats the chunks since.
+    pub fn save(&mut self, shelf: &Shelf) -> Result<()> {
+        for (id, file) in self.files.iter_mut().filter(|(_, file)| file.is_unsaved) {
+            shelf.save(*id, &Saved::Outgoing(file.clone()))?;
+            file.is_unsaved = false;
+        }
+        self.unsaved = 0;
+        Ok(())
+    }
+}
+
+fn window_bytes(catalog: &Catalog) -> f64 {
+    WINDOW_SECONDS * catalog.team.radio.rate_bps as f64 / 8.0
+}

@@ -1,0 +1,61 @@
+//! The files that applications are still giving to the node.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use sha2::{Digest, Sha256};
+
+use super::notes::FileId;
+use super::shelf::{Shelf, UNSYNCED_BYTES};
+
+/// How long an upload may pause before its room is freed. A client that then goes on starts again.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The most uploads at once. Each keeps a file open, of the hundred that the log and the clients leave.
+const MOST: usize = 32;
+
+pub struct Upload {
+    file: File,
+    checksum: Sha256,
+    pub size: u64,
+    pub bytes: u64,
+    touched: Instant,
+}
+
+impl Upload {
+    /// Returns the checksum once all of the file is fsynced.
+    pub fn append(&mut self, data: &[u8]) -> Result<Option<[u8; 32]>> {
+        self.file.write_all(data)?;
+        self.checksum.update(data);
+        let before = self.bytes;
+        (self.bytes, self.touched) = (before + data.len() as u64, Instant::now());
+        let is_whole = self.bytes == self.size;
+        if is_whole || before / UNSYNCED_BYTES != self.bytes / UNSYNCED_BYTES {
+            self.file.sync_data()?;
+        }
+        Ok(is_whole.then(|| self.checksum.clone().finalize().into()))
+    }
+}
+
+#[derive(Default)]
+pub struct Uploads(pub BTreeMap<FileId, Upload>);
+
+impl Uploads {
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MOST
+    }
+
+    pub fn begin(&mut self, shelf: &Shelf, id: FileId, size: u64) -> Result<()> {
+        let file = shelf.make(id, size).inspect_err(|_| drop(shelf.remove_all(id)))?;
+        self.0.insert(id, Upload { file, checksum: Sha256::new(), size, bytes: 0, touched: Instant::now() });
+        Ok(())
+    }
+
+    pub fn drop_abandoned(&mut self, shelf: &Shelf) -> Result<()> {
+        self.0
+            .extract_if(.., |_, upload| upload.touched.elapsed() > PATIENCE)
+            .try_for_each(|(id, _)| shelf.remove_all(id))
+    }
+}

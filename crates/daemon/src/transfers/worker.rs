@@ -1,0 +1,206 @@
+//! The thread's loop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rille_client::proto::{FilePiece, FileRequest};
+use rille_client::{Client, Event, Record, Start, Subscription};
+use rille_types::{FILE_NOTES, NodeDir, Team};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::catalog::Catalog;
+use super::notes::{Piece, Stage, id_text, parse_id};
+use super::receiver::Receiver;
+use super::sender::Sender;
+use super::shelf::{Saved, Shelf, UNSYNCED_BYTES};
+use super::uploads::Uploads;
+use super::{Answer, Call};
+
+/// How often progress is saved, and how long a failed step waits before it is tried again.
+const TICK: Duration = Duration::from_secs(1);
+
+pub struct Worker {
+    pub catalog: Catalog,
+    pub shelf: Shelf,
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub uploads: Uploads,
+    /// The calls for files that are not whole yet.
+    pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
+    /// The bytes of chunks that the cursor has not passed, if there are any events.
+    unacknowledged: Option<u64>,
+    /// Why steps are left out until the next tick, such as a full disk.
+    failure: Option<String>,
+    last_logged: Option<String>,
+}
+
+/// Works until it is cancelled. If the node or the folder cannot be read, it starts again from the disk.
+pub async fn run(team: Arc<Team>, me: String, dir: NodeDir, mut calls: mpsc::Receiver<Call>) {
+    let mut last_cause = String::new();
+    loop {
+        let client = Client::new(dir.socket()).with_patience(Duration::MAX);
+        let mut worker = Worker::new(Catalog::new(client, team.clone(), me.clone()), Shelf(dir.files()));
+        let Err(error) = worker.serve(&mut calls).await else { return };
+        let cause = format!("files are held up: {error:#}");
+        if std::mem::replace(&mut last_cause, cause.clone()) != cause {
+            tracing::warn!("{cause}");
+        }
+        let retry_at = Instant::now() + TICK;
+        while let Ok(Some(call)) = timeout_at(retry_at, calls.recv()).await {
+            call.refuse(tonic::Status::unavailable(&cause));
+        }
+    }
+}
+
+impl Worker {
+    fn new(catalog: Catalog, shelf: Shelf) -> Self {
+        let (sender, receiver, uploads, waiting, unacknowledged, failure, last_logged) = Default::default();
+        Self { catalog, shelf, sender, receiver, uploads, waiting, unacknowledged, failure, last_logged }
+    }
+
+    async fn serve(&mut self, calls: &mut mpsc::Receiver<Call>) -> Result<()> {
+        let (mut notes, mut chunks) = self.open().await?;
+        let mut tick_at = Instant::now();
+        loop {
+            let turn = self.sender.next_turn(&self.catalog).filter(|_| self.failure.is_none());
+            let outcome = tokio::select! {
+                call = calls.recv() => {
+                    let Some(call) = call else { return Ok(()) };
+                    self.answer(call);
+                    Ok(())
+                }
+                note = notes.next() => self.take_note(note?.context("the notes have ended")?, true),
+                chunk = chunks.next() => {
+                    self.take_chunk(chunk?.context("the chunks have ended")?).await;
+                    let is_due = self.unacknowledged >= Some(UNSYNCED_BYTES) && self.failure.is_none();
+                    if is_due { self.acknowledge(&chunks).await } else { Ok(()) }
+                }
+                (id, found) = self.receiver.checked(), if self.failure.is_none() => {
+                    self.receiver.finish_check(&self.shelf, id, found)
+                }
+                () = self.sender.replicated() => Ok(()),
+                Some(id) = async { turn } => self.sender.write_chunk(&self.catalog, &self.shelf, id).await,
+                () = sleep_until(tick_at) => {
+                    tick_at = Instant::now() + TICK;
+                    self.tick(&chunks).await
+                }
+            };
+            self.note_outcome(outcome);
+            self.answer_waiting();
+            if self.failure.is_none() {
+                let sent = self.sender.settle(&mut self.catalog, &self.shelf).await;
+                let received = self.receiver.settle(&mut self.catalog, &self.shelf).await;
+                self.note_outcome(sent.and(received));
+            }
+        }
+    }
+
+    /// Reads the folder and the notes so far. Returns the subscriptions to further notes, and to chunks.
+    async fn open(&mut self) -> Result<(Subscription, Subscription)> {
+        for (id, saved, has_bytes) in self.shelf.load().with_context(|| self.shelf.0.display().to_string())? {
+            match saved {
+                Saved::Outgoing(file) => {
+                    self.sender.files.entry(id).or_insert(file).is_cancelled = !has_bytes
+                }
+                Saved::Incoming(mut file) => {
+                    if !has_bytes && file.stage != Stage::NoRoom {
+                        file.stage = Stage::Removed;
+                    }
+                    self.receiver.files.insert(id, file);
+                }
+            }
+        }
+        let (client, team) = (self.catalog.client.clone(), self.catalog.team.clone());
+        let kinds = team.types.iter().filter(|def| def.files).map(|def| &def.name);
+        let chunks = client.subscribe(kinds, Start::Cursor(FILE_NOTES.into())).await?;
+        let mut past = client.replay([FILE_NOTES], Start::beginning()).await?;
+        while let Some(note) = past.next().await? {
+            self.take_note(note, false)?;
+        }
+        // Only now, since this node's note may say that it has had a file.
+        for id in self.catalog.manifests.keys() {
+            self.receiver.note_manifest(&self.catalog, &self.shelf, *id);
+        }
+        self.sender.status = client.status().await?;
+        Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
+    }
+
+    fn take_note(&mut self, note: Event, is_new: bool) -> Result<()> {
+        match note {
+            Event::Record(record) => self.learn(&record, is_new),
+            Event::Deletion(deletion) => {
+                let Some(id) = parse_id(&deletion.key) else { return Ok(()) };
+                self.catalog.forget(id);
+                if self.sender.files.remove(&id).is_some() {
+                    self.shelf.remove_all(id)?;
+                }
+                self.receiver.note_deletion(&self.shelf, id)?;
+            }
+            Event::Gap(_) => {}
+        }
+        Ok(())
+    }
+
+    fn learn(&mut self, note: &Record, is_new: bool) {
+        if let Some(id) = self.catalog.learn(note).filter(|_| is_new) {
+            self.sender.note_progress(&self.catalog, id, &note.id.origin);
+            self.receiver.note_manifest(&self.catalog, &self.shelf, id);
+        }
+    }
+
+    async fn take_chunk(&mut self, event: Event) {
+        let bytes = self.unacknowledged.get_or_insert(0);
+        match event {
+            Event::Record(Record { id: place, key, payload, .. }) => {
+                *bytes += payload.len() as u64;
+                let Some((id, piece)) = Piece::parse(&key).filter(|_| place.origin != self.catalog.me) else {
+                    return;
+                };
+                // The manifest may have come in the same frame, and wait in the other subscription.
+                if !self.catalog.manifests.contains_key(&id)
+                    && let Ok(notes) = self.catalog.client.get_each_origin(FILE_NOTES, &id_text(id)).await
+                {
+                    notes.records.iter().for_each(|note| self.learn(note, true));
+                }
+                self.receiver.take(&self.catalog, &self.shelf, id, piece, &place.origin, &payload);
+            }
+            Event::Gap(place) => self.receiver.note_gap(&place.origin),
+            Event::Deletion(_) => {}
+        }
+    }
+
+    async fn tick(&mut self, chunks: &Subscription) -> Result<()> {
+        if self.failure.take().is_none() {
+            self.last_logged = None;
+        }
+        let freed = self.uploads.drop_abandoned(&self.shelf);
+        let acknowledged = self.acknowledge(chunks).await;
+        if !self.sender.files.is_empty() {
+            self.sender.status = self.catalog.client.status().await?;
+        }
+        freed
+            .and(acknowledged)
+            .and(self.sender.save(&self.shelf))
+            .and(self.sender.tidy(&mut self.catalog).await)
+    }
+
+    async fn acknowledge(&mut self, chunks: &Subscription) -> Result<()> {
+        self.receiver.save(&self.shelf)?;
+        if self.unacknowledged.is_some() {
+            self.catalog.client.acknowledge(FILE_NOTES, chunks.token()).await?;
+            self.unacknowledged = None;
+        }
+        Ok(())
+    }
+
+    fn note_outcome(&mut self, outcome: Result<()>) {
+        if let Err(error) = outcome {
+            let cause = self.failure.insert(format!("{error:#}"));
+            if self.last_logged.replace(cause.clone()).is_none() {
+                tracing::warn!("files are held up: {cause}");
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+"""Passes files to the node and back through its socket. The caller's thread reads and writes the disk."""
+
+import errno
+import hashlib
+import os
+import secrets
+import stat
+from pathlib import Path
+
+from . import rille_pb2 as proto
+from ._connection import Connection, Deadline
+from ._errors import Invalid
+
+# The most of a file that one call carries.
+_PIECE_BYTES = 192 << 10
+
+
+async def send(connection: Connection, path: Path, file: proto.Transfer) -> proto.Transfer:
+    # Before it is opened, which for a pipe would wait.
+    if not stat.S_ISREG(path.stat().st_mode):
+        raise Invalid(f"{path} is not a regular file")
+    with path.open("rb", buffering=0) as source:
+        before = os.fstat(source.fileno())
+        file.size = before.st_size
+        while True:
+            data = os.pread(source.fileno(), _PIECE_BYTES, file.bytes)
+            now = os.fstat(source.fileno())
+            found = (len(data), now.st_size, now.st_mtime_ns)
+            if found != (min(_PIECE_BYTES, file.size - file.bytes), before.st_size, before.st_mtime_ns):
+                raise OSError(f"{path} has changed while it was read, so nothing was sent")
+            file = await connection.call("SendFile", proto.FilePiece(file=file, data=data), proto.Transfer)
+            if file.state != proto.Transfer.STATE_UPLOADING:
+                return file
+
+
+async def receive(
+    connection: Connection, request: proto.FileRequest, folder: Path, deadline: Deadline
+) -> proto.Transfer:
+    async def fetch() -> proto.FilePiece:
+        return await connection.call("ReceiveFile", request, proto.FilePiece, timeout=deadline.left())
+
+    if request.name in ("", ".", "..") or "/" in request.name:
+        raise Invalid(f"{request.name!r} is not a file's name: give one without folders")
+    # Before the wait, which may take hours.
+    handle = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        piece, path = await fetch(), folder / request.name
+        file, data = piece.file, piece.data
+        if not _has_content(path, file):
+            draft, checksum = _new_draft(folder, file.id), hashlib.sha256()
+            try:
+                with draft.open("xb") as output:
+                    while data:
+                        checksum.update(data)
+                        request.id, request.offset = file.id, request.offset + output.write(data)
+                        data = (await fetch()).data if request.offset < file.size else b""
+                    output.flush()
+                    os.fsync(output.fileno())
+                if checksum.digest() != file.sha256:
+                    raise OSError(f"the node's copy of {file.name!r} has been damaged; have it sent again")
+                # Unlike a rename, this replaces nothing.
+                os.link(draft, path)
+            finally:
+                draft.unlink(missing_ok=True)
+        os.fsync(handle)
+        return file
+    finally:
+        os.close(handle)
+
+
+def _has_content(path: Path, file: proto.Transfer) -> bool:
+    """Whether `path` is this file already. Raises if something else is there."""
+    if not os.path.lexists(path):
+        return False
+    found, checksum = path.lstat(), hashlib.sha256()
+    if stat.S_ISREG(found.st_mode) and found.st_size == file.size:
+        with path.open("rb") as there:
+            while data := there.read(_PIECE_BYTES):
+                checksum.update(data)
+        if checksum.digest() == file.sha256:
+            return True
+    raise FileExistsError(errno.EEXIST, "another file has that name", str(path))
+
+
+def _new_draft(folder: Path, transfer: int) -> Path:
+    """A hidden name. It removes the drafts that a killed program has left of the same transfer."""
+    prefix = f".rille-{transfer:016x}-"
+    for left in folder.glob(f"{prefix}*"):
+        left.unlink(missing_ok=True)
+    return folder / f"{prefix}{secrets.token_hex(4)}"

@@ -1,0 +1,86 @@
+//! `rille receive`
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rille_client::proto::transfer::State;
+use rille_client::{Client, Error, Transfer};
+
+use super::client::{Output, PENDING, Target, Timeout, files, text};
+
+/// How often the node is asked for files that have arrived.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Save teammates' files in a folder, as they arrive
+#[derive(clap::Args)]
+pub struct Args {
+    /// A type with `files = true`
+    #[arg(value_name = "TYPE")]
+    kind: String,
+    /// Only this file, which is asked for if it is only offered
+    name: Option<String>,
+    /// The folder. A file that is there is never replaced
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    into: PathBuf,
+    /// Which one, of several with that name. The default is the newest
+    #[arg(long, requires = "name", value_parser = files::parse_id)]
+    id: Option<u64>,
+    /// Leave the node its copy, for other programs
+    #[arg(long)]
+    keep: bool,
+    /// Stop after the files that have arrived so far
+    #[arg(long, conflicts_with = "name")]
+    no_follow: bool,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    args.target.run(async |client| {
+        let has_files = client.status().await?.types.iter().any(|kind| kind.files && kind.name == args.kind);
+        ensure!(has_files, "the team file has no type {:?} with `files = true`", args.kind);
+        args.into.read_dir().with_context(|| format!("cannot save in {}", args.into.display()))?;
+        let client = client.with_patience(Duration::MAX);
+        let work = async {
+            match &args.name {
+                Some(name) => take(&client, &args, name, args.id).await.map(|()| ExitCode::SUCCESS),
+                None => take_all(&client, &args).await,
+            }
+        };
+        Ok(args.timeout.wait(work).await?.unwrap_or(PENDING.into()))
+    })
+}
+
+async fn take(client: &Client, args: &Args, name: &str, id: Option<u64>) -> rille_client::Result<()> {
+    let file = client.receive_file(&args.kind, name, id, &args.into).await?;
+    args.output.answer(&file);
+    if args.keep { Ok(()) } else { client.remove_file(&args.kind, name, Some(file.id)).await }
+}
+
+/// A file that cannot be saved is named, stays on the node, and holds up no other.
+async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode> {
+    let (mut tried, mut status) = (BTreeSet::new(), ExitCode::SUCCESS);
+    loop {
+        let is_new =
+            |file: &Transfer| file.kind == args.kind && file.state() == State::Whole && tried.insert(file.id);
+        for file in client.transfers().await?.into_iter().filter(is_new).collect::<Vec<_>>() {
+            match take(client, args, &file.name, Some(file.id)).await {
+                Err(error @ (Error::File(_) | Error::Invalid(_))) => {
+                    status = rille_program::failure(anyhow::anyhow!(text::safe(error)));
+                }
+                outcome => outcome?,
+            }
+        }
+        if args.no_follow {
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
