@@ -1,0 +1,65 @@
+# Files
+
+## The problem
+
+A field trial of 0.5.0 cut files into 1 MiB records by hand. A stream is ordered, so a 19-byte file that was written next waited
+for all of the large one: 507 s behind 40 MB, and 19 minutes behind 300 MB. There was no progress and no way to cancel.
+
+## Where it lives
+
+| option | verdict |
+| --- | --- |
+| Larger records | A record is whole in memory in the request, the node and the reader, and every disk keeps room for the largest. |
+| Chunks in each client | Three implementations, and a transfer stops when its program does. |
+| A client inside the daemon | Chosen. One implementation, which resumes with the node. The core needs no new message. |
+
+A prototype of the window alone, on 0.5.0, brought 19 bytes behind 4 MiB over two hops from 80 s to 5 s. The 4 MiB took 90 s either way.
+
+## How a recipient knows that it must ask again
+
+This was the only hard part. Chunks are ordinary records, so they are missing only after a gap, a drop or a lost disk.
+
+| option | what is wrong with it |
+| --- | --- |
+| Ask after a stall | Links are down 60% of the time. A rover that slept for 20 minutes would ask for all that is already queued for it, and the origin would write that again. |
+| Ask at each gap, drop and bad checksum | Four rules, each with state that must survive a crash, and a gap can come before the manifest. It too asks for what is on its way. |
+| The origin waits until the recipient has its last chunk, and then for a fresh report | Two more round trips, a wait for each recipient, and the origin must order its own boots. |
+| A marker in the chunks' own stream | Chosen. Whoever reads it has seen all of that pass. An ask names the pass, and only the last pass counts. |
+
+A marker can itself be missed. Timers would pile markers up for an absent rover. So the origin writes one when a recipient that is not done
+writes a note, and a recipient writes a note after a gap or a start. Nothing is written while nobody speaks.
+
+## Calls
+
+The design had four streaming calls. They are unary: the node answers a piece with how many bytes it has, so a restart needs no
+rule of its own, and the Python transport needed nothing new. The price is that an abandoned upload is noticed only after a minute.
+`ListTransfers` is polled.
+
+`receive_file` does not remove the node's copy. If it did, a crash between the two would leave a program unable to tell a file that
+it has from one that never came. Removing by name is refused if several files have it: every rover may call its map `map.pgm`,
+and a program that removed the one it had fetched would otherwise cancel its own.
+
+## Wrong guesses
+
+- **Saving the sender's progress once a second was enough.** A start fills the window in a tenth of a second. With ten kills in 7 s at
+  20 Mbps, a 12 MB file was written 3.8 times over, and the test took 46 s. It is now saved four times a window too.
+- **The core needs no change.** Without a budget the log keeps history until the disk is nearly full, so the chunks of old files would
+  leave no room for a new one. Chunks that nobody is owed are now pruned 4 MiB at a time. That ignores the ten minutes for which a restarted node
+  waits for its subscribers, because the one reader has a cursor.
+
+## Measured
+
+`python/benchmark_files.py`, two real nodes on loopback, the dev profile, at a load of 35 to 45 on 32 cores. One run each. The file's time
+includes giving it to the node and fetching it. These are from before the second kind of save.
+
+| | plain records | the file | the nodes grew by |
+| --- | --- | --- | --- |
+| 5 MB at 1 Mbps | 0.94 Mbit/s | 0.94 | 1 MB |
+| 100 MB at 20 Mbps | 17.84 | 17.19 | 2 MB |
+| 1 GB at 100 Mbps, ten kills at each end | | 56.2 | 13 MB |
+
+## Left open
+
+- The simulator does not play files, since they lie in the daemon. So no swarm draws them, and a kill is the only power cut that they have met.
+- The window follows the team's one `rate_bps`. With a rate for each link it must follow the best link.
+- A start forgets the window, so each boot out of range queues two more seconds.
