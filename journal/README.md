@@ -1,0 +1,72 @@
+# The journal
+
+One file for each design decision: the problem, what was tried with its numbers, and the choice. An entry stays when its design is
+replaced. Entries name files as they were then. `bugs/` has a file for each bug, by area, and
+[results-0.6](results-0.6.md) the goals of the coming release beside what was measured.
+
+## Storage
+
+| entry | question | choice |
+| --- | --- | --- |
+| [byte-runs](byte-runs.md) | What is replicated? | Ranges of one sequence of bytes for each origin and type. |
+| [log](log.md) | How is that stored? | Checksummed segments with a small table. |
+| [boots](boots.md) | What does a restart add? | A row, and not a run. |
+| [long-missions](long-missions.md) | What grows in a year? | Its runs at rest were replaced by [boots](boots.md). |
+| [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |
+| [full-disks](full-disks.md) | How do full nodes drain? | They agree on one stretch of one run. |
+| [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
+
+## Identity and disk faults
+
+| entry | question | choice |
+| --- | --- | --- |
+| [values](values.md) | Which `latest` value wins after a disk fault? | Raised versions. Replaced by [epochs](epochs.md). |
+| [epochs](epochs.md) | The same. | A hold until a teammate has answered, and then a new epoch. |
+| [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
+| [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
+| [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |
+| [fingerprints](fingerprints.md) | How is a clone told from a restore? | By its hardware and its path. |
+| [assumptions](assumptions.md) | What does the code assume of the kernel and its libraries? | |
+
+## The air
+
+| entry | question | choice |
+| --- | --- | --- |
+| [baseline](baseline.md) | What does the simplest design deliver? | The figures that later ones are compared with. |
+| [channel-access](channel-access.md), [link-up](link-up.md), [sender-choice](sender-choice.md) | Who sends when? | Turns and windows. Replaced by [scheduler](scheduler.md). |
+| [scheduler](scheduler.md) | The same. | Home slots, and an election for the rest of each round. |
+| [unicast-probes](unicast-probes.md) | The same, without broadcast. | Receipts and tries. |
+| [coding](coding.md) | What does a frame carry? | The XOR of what different listeners lack. |
+| [link-quality](link-quality.md), [map-levels](map-levels.md), [hot-values](hot-values.md), [other-workloads](other-workloads.md) | Which bytes go first, and for whom? | Weights by type, link and place. |
+| [summaries](summaries.md) | What does control traffic cost a large team? | |
+| [recipients](recipients.md) | What do nodes do with a type that is not for them? | They carry `all` records, and keep `latest` values. |
+| [urgent](urgent.md), [urgent-tries](urgent-tries.md), [late-records](late-records.md), [late-records-in-0.5](late-records-in-0.5.md) | How do records arrive within 500 ms? | As many tries as the measured loss needs, mostly in frames that leave anyway. |
+| [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |
+
+## Claims
+
+| entry | question | choice |
+| --- | --- | --- |
+| [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
+| [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
+
+## Interfaces
+
+| entry | question | choice |
+| --- | --- | --- |
+| [daemon](daemon.md), [local-speed](local-speed.md) | How does a node serve its programs? | One thread, and one for commits. |
+| [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
+| [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
+| [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
+| [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | |
+
+## Testing
+
+| entry | question |
+| --- | --- |
+| [simulator](simulator.md), [checker](checker.md), [carrier-sense-radio](carrier-sense-radio.md) | How is a shift played in virtual time, and judged? |
+| [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md) | What have random teams and faults found? |
+| [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
+| [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
+| [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |
+| [test-corrections](test-corrections.md) | Which tests were changed, why, and who checked that? |
