@@ -76,7 +76,7 @@ impl GivenUp {
             holes.push(take_range(input, holes.last().map_or(0, |hole| hole.end))?);
         }
         let start = take_offset(input)?;
-        let vague = start..start + take_offset(input)?;
+        let vague = span([&(start..start + take_offset(input)?)]);
         let forfeit = take_offset(input)?.checked_sub(1);
         Some(Self { holes, vague, forfeit })
     }

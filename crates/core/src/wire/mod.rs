@@ -14,6 +14,8 @@ mod said;
 mod schedule;
 mod seal;
 mod tag;
+#[cfg(test)]
+mod tests;
 mod urgent;
 mod values;
 
@@ -128,38 +130,5 @@ impl Draft {
             _ => self.bytes.control += size,
         }
         true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rille_types::{BootId, NodeId, NodeSet, Time};
-
-    use super::*;
-
-    #[test]
-    fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
-        let echo = |top| {
-            let (node, boot, stamp) = (NodeId(3), BootId::from_u64(9), Time(TICK_MICROS));
-            let (ask, ask_types) = (true, false);
-            Item::Echo(Echo {
-                node,
-                boot,
-                stamp,
-                held_micros: 0,
-                ask,
-                ask_types,
-                roster_digest: 1,
-                types_digest: 2,
-                greeting: Greeting { top, epoch: 2, has_met: top > 0, is_behind: false, is_new: false },
-            })
-        };
-        let preamble =
-            Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };
-        let mut draft = Draft::new(preamble, 200);
-        assert!(!draft.push_sparing(&echo(5), 160));
-        assert!(draft.push(&echo(0)) && draft.push(&echo(7)));
-        assert_eq!(draft.bytes.control, 19 + 11);
-        assert_eq!(parse(&draft.buffer[seal::HEADER_BYTES..]).unwrap().1, [echo(0), echo(7)]);
     }
 }

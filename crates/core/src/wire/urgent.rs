@@ -226,7 +226,7 @@ impl<'a> Part<'a> {
         let (index, count) = if sliced { (input.varint()?, input.varint()?) } else { (0, 1) };
         let first = seq.checked_sub(index).filter(|_| index < count)?;
         let mut earlier = || if all_dead { Some(first) } else { first.checked_sub(input.varint()?) };
-        let (dead_before, dead_from) = (earlier()?, earlier()?);
+        let (dead_before, dead_from) = (earlier().filter(|before| all_dead || *before < first)?, earlier()?);
         let (age_millis, bytes) = (take_millis(input)?, input.sized()?);
         Some(Self {
             relayed,
@@ -313,8 +313,9 @@ impl Owed {
 
     fn decode(input: &mut Take) -> Option<Self> {
         let count = input.byte().filter(|count| usize::from(*count) <= NodeId::PLACES)?;
-        let bytes =
-            |step: u8| step.checked_sub(1).map_or(0, |step| (f64::from(step) / Self::STEPS).exp2() as u64);
+        let bytes = |step: u8| {
+            step.checked_sub(1).map_or(0, |step| (f64::from(step) / Self::STEPS).exp2().round() as u64)
+        };
         let most = input.array()?.map(bytes);
         Some(Self { most, each: input.bytes(count.into())?.iter().copied().map(bytes).collect() })
     }

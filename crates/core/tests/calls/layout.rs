@@ -16,9 +16,11 @@ fn sources_in(folder: &Path, parent: &[String]) -> Vec<Source> {
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         let name = path.file_stem().unwrap().to_str().unwrap();
         let module = [parent, &Vec::from_iter((name != "mod").then(|| name.to_owned()))].concat();
-        if path.is_dir() {
+        if name == "tests" {
+            continue;
+        } else if path.is_dir() {
             sources.extend(sources_in(&path, &module));
-        } else if name != "tests" {
+        } else {
             let text = fs::read_to_string(&path).unwrap();
             let lines = text.split("#[cfg(test)]\nmod tests {").next().unwrap().lines();
             let code: Vec<_> = lines.filter(|line| !line.trim_start().starts_with("//")).collect();
