@@ -1,6 +1,7 @@
 //! Sets of nodes.
 
 use std::fmt;
+use std::num::NonZero;
 use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
@@ -83,9 +84,13 @@ impl NodeSet {
     /// The members, lowest first.
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = NodeId> + Clone {
-        let mut bits = self.0;
+        // A word at a time, which is quicker where the second is empty.
+        let (mut bits, mut high, mut first) = (self.0 as u64, (self.0 >> 64) as u64, 0);
         std::iter::from_fn(move || {
-            let lowest = (bits != 0).then(|| NodeId(bits.trailing_zeros() as u8))?;
+            if bits == 0 {
+                (bits, first) = (NonZero::new(std::mem::take(&mut high))?.get(), 64);
+            }
+            let lowest = NodeId(first + bits.trailing_zeros() as u8);
             bits &= bits - 1;
             Some(lowest)
         })
@@ -93,6 +98,7 @@ impl NodeSet {
 }
 
 impl FromIterator<NodeId> for NodeSet {
+    #[inline]
     fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
         nodes.into_iter().fold(Self::EMPTY, |set, node| set | Self::of(node))
     }

@@ -2,31 +2,44 @@
 
 use std::ops::{Index, IndexMut};
 
-use smallvec::SmallVec;
-
 use crate::NodeId;
 
 /// The places that need no allocation. Some tables are made for each piece of bulk that a frame could carry.
-const INLINE_PLACES: usize = 16;
+const INLINE_PLACES: usize = 32;
 
 /// A value for each node of a team of any size.
 ///
-/// Every node starts with the same value. The table takes room only up to the highest place that has been changed.
-#[derive(Clone, Debug, Default)]
+/// Every node starts with the same value. Beyond a small team's places, the table takes room only up to the highest
+/// that has been changed.
+#[derive(Clone, Debug)]
 pub struct PerNode<T> {
-    values: SmallVec<[T; INLINE_PLACES]>,
+    first: [T; INLINE_PLACES],
+    rest: Vec<T>,
     initial: T,
 }
 
-impl<T> PerNode<T> {
+impl<T: Clone> PerNode<T> {
     /// A table in which every node has `initial`.
+    #[inline]
     pub fn filled(initial: T) -> Self {
-        Self { values: SmallVec::new(), initial }
+        Self { first: std::array::repeat(initial.clone()), rest: Vec::new(), initial }
     }
 
     /// The values in the order of their nodes, at least up to the last that has been changed.
     pub fn values(&self) -> impl Iterator<Item = &T> {
-        self.values.iter()
+        self.first.iter().chain(&self.rest)
+    }
+
+    #[cold]
+    fn rest_mut(&mut self, index: usize) -> &mut T {
+        self.rest.resize(self.rest.len().max(index + 1), self.initial.clone());
+        &mut self.rest[index]
+    }
+}
+
+impl<T: Clone + Default> Default for PerNode<T> {
+    fn default() -> Self {
+        Self::filled(T::default())
     }
 }
 
@@ -35,23 +48,28 @@ impl<T> Index<NodeId> for PerNode<T> {
 
     #[inline]
     fn index(&self, node: NodeId) -> &T {
-        self.values.get(node.index()).unwrap_or(&self.initial)
+        match node.index().checked_sub(INLINE_PLACES) {
+            None => &self.first[node.index()],
+            Some(index) => self.rest.get(index).unwrap_or(&self.initial),
+        }
     }
 }
 
 impl<T: Clone> IndexMut<NodeId> for PerNode<T> {
     #[inline]
     fn index_mut(&mut self, node: NodeId) -> &mut T {
-        if self.values.len() <= node.index() {
-            self.values.resize(node.index() + 1, self.initial.clone());
+        match node.index().checked_sub(INLINE_PLACES) {
+            None => &mut self.first[node.index()],
+            Some(index) => self.rest_mut(index),
         }
-        &mut self.values[node.index()]
     }
 }
 
 /// The values of the first places, in order. Later ones have the default.
-impl<T: Default> FromIterator<T> for PerNode<T> {
+impl<T: Clone + Default> FromIterator<T> for PerNode<T> {
     fn from_iter<I: IntoIterator<Item = T>>(values: I) -> Self {
-        Self { values: values.into_iter().collect(), initial: T::default() }
+        let mut table = Self::default();
+        (0..=u8::MAX).map(NodeId).zip(values).for_each(|(node, value)| table[node] = value);
+        table
     }
 }

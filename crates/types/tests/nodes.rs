@@ -17,8 +17,9 @@ fn a_set_holds_every_place() {
 fn a_table_takes_room_only_up_to_the_highest_place_that_was_changed() {
     let mut table = PerNode::filled(7);
     table[NodeId(2)] += 1;
+    table[NodeId(40)] += 2;
     assert_eq!(table[NodeId(127)], 7);
-    assert!(table.values().eq(&[7, 7, 8]));
+    assert_eq!((table.values().count(), table.values().last()), (41, Some(&9)));
     table[NodeId(127)] = 9;
-    assert_eq!([2, 126, 127].map(|place| table[NodeId(place)]), [8, 7, 9]);
+    assert_eq!([2, 40, 126, 127].map(|place| table[NodeId(place)]), [8, 9, 7, 9]);
 }
