@@ -271,9 +271,7 @@ impl Bulk {
     pub fn owed(&self, store: &Store) -> PerNode<[u64; 2]> {
         let (mut owed, teammates) = (PerNode::filled([0; 2]), store.teammates());
         for (no, run) in store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims) {
-            for node in
-                (teammates & store.owed_to(no)).iter().filter(|node| run.acked[node.index()] < run.end)
-            {
+            for node in (teammates & store.owed_to(no)).iter().filter(|node| run.ack(*node).to < run.end) {
                 let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
                 owed[node][usize::from(is_key)] += self.owed_of(store, no, node);
             }

@@ -5,12 +5,10 @@ mod left_out;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rille_log::{Log, RunNo};
+use rille_log::Log;
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
-use super::runs::given_up::GivenUpByRun;
-use super::runs::pages;
-use super::runs::pledge::Pledges;
+use super::runs::Runs;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::values::ceiling::Ceiling;
 use super::values::clock::VersionClock;
@@ -18,10 +16,9 @@ use super::values::damage::Damage;
 use super::values::digest::Digests;
 use super::values::hold::Hold;
 use super::values::versions::Versions;
-use super::{Run, Stage, Store, restore};
+use super::{Stage, Store, restore};
 use crate::OpenError;
 use crate::schema::Schema;
-use crate::wire::{Ancestry, RunName};
 
 /// Stages the mark that says whose log this is.
 pub fn format(log: &mut Log, team: &Team, me: NodeId) {
@@ -51,7 +48,7 @@ impl Store {
             ),
             ceiling,
             wall_ms: 0,
-            pledges: Pledges::load(&log),
+            runs: Runs::new(&log, &schema),
             transit: table::load(&log, &[table::TRANSIT]),
             obstacles: Default::default(),
             room_of_tasks: 0,
@@ -59,18 +56,14 @@ impl Store {
             waiting_for_room: BTreeSet::new(),
             unentered_at_start: BTreeMap::new(),
             contested: Default::default(),
-            given_up: GivenUpByRun::default(),
             living: BTreeMap::new(),
             births: Default::default(),
             sweeps: BTreeMap::new(),
-            by_kind: vec![Vec::new(); schema.types.len()],
             versions: Versions::load(&log, me, size, schema.types.len()),
             digests: Digests::new(schema.types.len()),
             hold: Hold::load(&log),
             first_stage: None,
             stored_format: stored_format.unwrap_or(table::FORMAT),
-            spare_witness: Default::default(),
-            last_records: Default::default(),
             damage: Damage::default(),
             chains: Default::default(),
             pins: Default::default(),
@@ -81,14 +74,6 @@ impl Store {
             boot,
             retired: NodeSet::EMPTY,
             in_range: NodeSet::EMPTY,
-            runs: Vec::new(),
-            by_name: BTreeMap::new(),
-            extended: BTreeSet::new(),
-            unsaved_pages: pages::Unsaved::default(),
-            sought: BTreeMap::new(),
-            own_ancestry: Vec::new(),
-            staged: Vec::new(),
-            unsaved_acks: BTreeSet::new(),
             events: BTreeSet::new(),
         };
         super::runs::written::review(&mut store.log);
@@ -103,7 +88,7 @@ impl Store {
         let is_behind = blank || damaged || restored || stored_format == Some(1) && was_behind;
         store.first_stage = Some(match () {
             () if is_behind => Stage::Behind,
-            () if store.runs.is_empty() && store.log.get(&[table::STANDING]).is_none() => Stage::NewLog,
+            () if store.run_count() == 0 && store.log.get(&[table::STANDING]).is_none() => Stage::NewLog,
             () => Stage::Start,
         });
         store.upgrade(stored_format.unwrap_or(table::FORMAT));
@@ -117,117 +102,13 @@ impl Store {
         store.take_shelved_writes();
         store.room_of_tasks = store.count_room_of_tasks();
         store.load_overdraft();
-        store.own_ancestry = store.schema.ids().map(|kind| store.ancestry_of_next_run(kind)).collect();
+        store.note_own_ancestry();
         Ok(store)
     }
 
     /// The type that has this number on the disk, if the team file still has it.
     pub fn kind_of(&self, type_number: u16) -> Option<TypeId> {
         self.type_numbers.iter().position(|number| *number == type_number).map(|index| TypeId(index as u8))
-    }
-
-    fn load_runs(&mut self, is_damaged: impl Fn(TypeId) -> bool) {
-        let stored: Vec<(RunNo, StoredRun, usize, Option<u64>)> = table::tagged(&self.log, table::RUN)
-            .filter_map(|(key, value)| {
-                let (run, mut rest) = table::split(value);
-                Some((
-                    RunNo::from_be_bytes(key.try_into().ok()?),
-                    run,
-                    table::take(&mut rest),
-                    table::take(&mut rest),
-                ))
-            })
-            .collect();
-        // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.
-        let named = stored.last().map_or(0, |(no, ..)| *no as usize + 1);
-        self.runs.resize_with(named.max(self.log.runs().last().map_or(0, |no| *no as usize + 1)), || None);
-        let mut nameless: BTreeSet<_> = self.log.runs().into_iter().collect();
-        let mut links = Vec::new();
-        for (no, stored, later_boots, listed_end) in stored {
-            let Some(later_boots) =
-                pages::load(&self.log, no, later_boots).filter(|_| self.has_place_for(&stored))
-            else {
-                self.log.delete(&table::key(table::RUN, &no.to_be_bytes()));
-                // The log then keeps the number from being given to another run.
-                self.log.void(no, 0..1);
-                continue;
-            };
-            nameless.remove(&no);
-            let Some(kind) = self.kind_of(stored.type_number) else { continue };
-            let mut run = self.stored_run(no, kind, &stored, later_boots);
-            run.applied = if is_damaged(kind) { 0 } else { stored.applied };
-            self.insert_run(no, run);
-            if let Some(end) = listed_end.filter(|_| is_damaged(kind)) {
-                self[no].end = end;
-                self.drop_unlisted(no, end);
-            }
-            let done = self.stored_ranges(no);
-            let run = &mut self[no];
-            (run.settled, run.done) = (done.clone(), done);
-            run.end = run.top().max(stored.applied).max(run.last_span().start);
-            self.load_given_up(no);
-            self.load_skipped(no, is_damaged(kind));
-            self.load_before_damage(no, is_damaged(kind));
-            // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.
-            self[no].end = self[no].end.max(self.furthest_said(no)).max(self.end_before_damage(no));
-            // A crash may have come between the two commits that write a page.
-            self.touch_last_page(no);
-            match self[no].span(0).offset {
-                0 => links.push(no),
-                // Other runs may start in an overrun, and can find it only through its parent.
-                _ => self.link(no, stored.ancestry),
-            }
-        }
-        for no in nameless {
-            // Teammates send the bytes again, under their names.
-            let end = self.log.held(no).last().map_or(0, |range| range.end);
-            self.log.discard(no, 0..end);
-        }
-        links.into_iter().for_each(|no| self.link(no, self[no].ancestry));
-        for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
-            // The next boot must read the run anew too, if a hole keeps this one from it.
-            if is_damaged(self[no].name.kind) && self.schema.is_tabled(self[no].name.kind) {
-                self.save_run(no);
-            }
-        }
-    }
-
-    /// A run's boots, how much of it is pruned, and what teammates have acknowledged.
-    pub(super) fn stored_run(
-        &self,
-        no: RunNo,
-        kind: TypeId,
-        stored: &StoredRun,
-        later_boots: Vec<(BootId, u64)>,
-    ) -> Run {
-        let name = RunName { kind, origin: stored.origin, boot: stored.boot };
-        let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
-        (run.later_boots, run.pruned) = (later_boots, stored.pruned);
-        self.load_acks(no, &mut run);
-        run
-    }
-
-    /// Damage may have taken the span that an overrun follows. That boot's bytes would then come back in two runs.
-    fn has_place_for(&self, run: &StoredRun) -> bool {
-        let Some(kind) = self.kind_of(run.type_number) else { return true };
-        let name = RunName { kind, origin: run.origin, boot: run.boot };
-        match run.ancestry.parent() {
-            Some((boot, len)) if boot == run.boot => {
-                self.nearest(name, u64::MAX).is_some_and(|(_, span)| span.position(len) == span.end)
-            }
-            _ => true,
-        }
-    }
-
-    fn ancestry_of_next_run(&self, kind: TypeId) -> Ancestry {
-        match self.head(kind).map(|no| &self[no]) {
-            Some(run) if run.end > 0 => {
-                let last = run.id_at(run.end);
-                Ancestry::After { boot: last.boot, len: last.seq }
-            }
-            Some(run) => run.ancestry,
-            None => Ancestry::First,
-        }
     }
 }
 

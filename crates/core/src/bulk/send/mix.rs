@@ -153,7 +153,7 @@ impl Bulk {
     }
 
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
-        cx.store[no].sent = cx.store[no].sent.max(range.end);
+        cx.store.note_sent(no, range.end);
         let view = &mut self.views[no as usize];
         if (self.intervals.frame_bytes * 2 / 3..self.intervals.frame_bytes)
             .contains(&((range.end - range.start) as usize))

@@ -49,7 +49,7 @@ impl Bulk {
         if store.has_carriers(no) {
             routes.takers &= routes.owed;
         }
-        let lacks = |node: &NodeId| store[no].acked[node.index()] < store[no].top();
+        let lacks = |node: &NodeId| store[no].ack(*node).to < store[no].top();
         for target in (routes.owed & store.teammates()).iter().filter(lacks) {
             match cx.links.nearer_to(cx.now, target).map(|nearer| nearer & carriers) {
                 None => routes.takers = direct,
@@ -72,7 +72,7 @@ impl Bulk {
             self.views[no as usize].nodes[carrier.index()]
                 .prefix
                 .min(run.end)
-                .saturating_sub(run.acked[target.index()])
+                .saturating_sub(run.ack(target).to)
         });
         waiting.sum()
     }

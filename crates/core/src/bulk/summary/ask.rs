@@ -110,7 +110,7 @@ impl Bulk {
             // them. Any others may be left to a relay or to another holder, which knows that they have arrived.
             let View { known, nodes, spread, .. } = &mut self.views[no as usize];
             let is_unconfirmed = |node: &NodeId| {
-                let (acked, told_at) = (run.acked[node.index()], nodes[node.index()].told_at);
+                let (acked, told_at) = (run.ack(*node).to, nodes[node.index()].told_at);
                 let is_left = told_at + LONGEST_SILENCE < cx.now;
                 let is_unsent = || is_left || acked < run.pruned || spread.at(acked).done.contains(*node);
                 acked < run.end && told_at + PATIENCE < cx.now && is_unsent()

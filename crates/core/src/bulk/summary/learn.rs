@@ -93,7 +93,7 @@ impl Bulk {
     pub(in crate::bulk) fn presume(&mut self, cx: &Context, no: RunNo, node: NodeId) {
         let (run, view) = (&cx.store[no], &mut self.views[no as usize]);
         let (session, last) = (cx.links.peer(node).session.as_ref(), run.last_span());
-        let acked = run.acked[node.index()].min(last.start);
+        let acked = run.ack(node).to.min(last.start);
         // Earlier boots' bytes may have reached it since, and only claim messages are cheaper to send than to ask about.
         let is_plain = acked == last.start || cx.class(no) == Class::Claims;
         if node == run.name.origin && session.is_some_and(|session| session.boot == last.name.boot) {
@@ -225,7 +225,7 @@ impl Bulk {
         while let Some((parent, len)) = cx.store[no].parent {
             let view = &mut self.views[parent as usize];
             let node = &mut view.nodes[from.index()];
-            if node.rooted && node.prefix >= len && cx.store[parent].acked[from.index()] >= len {
+            if node.rooted && node.prefix >= len && cx.store[parent].ack(from).to >= len {
                 // The rest of the chain was marked with it, unless more of the chain has been learned since.
                 if cx.store[parent]
                     .parent

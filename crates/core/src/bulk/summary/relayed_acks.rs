@@ -353,8 +353,7 @@ impl Bulk {
 
 /// Whether there is anything to pass on.
 fn says_something(store: &Store, (no, node): Pair) -> bool {
-    let has_figure =
-        |run: &Run| (1..u64::MAX).contains(&run.acked[node.index()]) || store.setbacks(no, node) > 0;
+    let has_figure = |run: &Run| (1..u64::MAX).contains(&run.ack(node).to) || store.setbacks(no, node) > 0;
     store.get(no).is_some_and(|run| store.schema.is_bulk(run.name.kind) && has_figure(run))
         && store.keepers(no).contains(node)
 }

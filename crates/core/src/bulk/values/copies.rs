@@ -74,8 +74,7 @@ impl Bulk {
         for copy @ Place { run: no, end, .. } in cx.store.loans() {
             if let Some(run) = cx.store.get(no).filter(|run| run.prefix() >= end) {
                 let neighbours = cx.sharing(no) & cx.store.teammates();
-                let lacking: NodeSet =
-                    neighbours.iter().filter(|node| run.acked[node.index()] < end).collect();
+                let lacking: NodeSet = neighbours.iter().filter(|node| run.ack(*node).to < end).collect();
                 let limit = |node: NodeId| self.views[no as usize].nodes[node.index()].limit;
                 if run.applied < end
                     || lacking.iter().any(|node| limit(node).is_none_or(|limit| limit >= end))

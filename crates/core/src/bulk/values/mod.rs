@@ -67,7 +67,7 @@ impl Bulk {
 
     pub(super) fn fill_values(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
-        self.level.cross_off(|no, node| said(no, node).min(cx.store[no].acked[node.index()]));
+        self.level.cross_off(|no, node| said(no, node).min(cx.store[no].ack(node).to));
         self.level.fill(cx, listeners, draft);
         self.matching.fill(cx, listeners, draft);
         self.teller.hasten(cx.now, self.matching.addressees());
@@ -81,7 +81,7 @@ impl Bulk {
 
     /// Whether the present boot of `node` has said that it needs no more bytes of a value.
     fn has_passed(&self, store: &Store, node: NodeId, value: Current) -> bool {
-        self.prefix_of(node, value.run).min(store[value.run].acked[node.index()]) >= value.end
+        self.prefix_of(node, value.run).min(store[value.run].ack(node).to) >= value.end
     }
 
     /// Whether so much of a type is on its way here, or to the table, that tables differ for that reason. The successors of skipped values

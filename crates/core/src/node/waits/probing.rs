@@ -131,7 +131,7 @@ impl Node {
             return;
         };
         let is_skipped = |value: &Current| {
-            nodes.iter().all(|node| self.store[value.run].acked[node.index()] >= value.end)
+            nodes.iter().all(|node| self.store[value.run].ack(node).to >= value.end)
                 && calls.iter().all(|call| self.waits.questions[call].copied != Some(*value))
         };
         if let Some(value) = self.store.current(id.kind, key, id.origin).filter(is_skipped) {

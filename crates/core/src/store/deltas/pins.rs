@@ -139,7 +139,7 @@ impl Store {
             };
             let (origin, boot_end) = (run.name.origin, run.span_at(value.start).end);
             let knows =
-                self.get(tombstone.run).is_some_and(|deleter| deleter.acked[origin.index()] >= tombstone.end);
+                self.get(tombstone.run).is_some_and(|deleter| deleter.ack(origin).to >= tombstone.end);
             if knows || self.retired.contains(origin) || run.applied >= boot_end {
                 let end = before.get(&value).map(|end| end.unwrap_or(run.end.min(boot_end)));
                 match end.is_some_and(|end| run.applied >= end) {

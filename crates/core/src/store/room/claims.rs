@@ -114,11 +114,7 @@ impl Store {
     }
 
     fn acked_in_range(&self, no: RunNo) -> u64 {
-        (self.keepers(no) & self.in_range)
-            .iter()
-            .map(|node| self[no].acked[node.index()])
-            .min()
-            .unwrap_or(u64::MAX)
+        (self.keepers(no) & self.in_range).iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
     }
 
     fn claims_window(&self) -> u64 {

@@ -119,10 +119,10 @@ impl Store {
     fn note_obstacles(&mut self, no: RunNo, passed: u64) {
         let run = &self[no];
         let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
-        let lagging: NodeSet = teammates.iter().filter(|node| run.acked[node.index()] < run.top()).collect();
+        let lagging: NodeSet = teammates.iter().filter(|node| run.ack(*node).to < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
         for node in lagging.iter() {
-            let owed = self.held_bytes(no, self[no].acked[node.index()]..u64::MAX);
+            let owed = self.held_bytes(no, self[no].ack(node).to..u64::MAX);
             *self.obstacles.owed.entry(node).or_default() += owed;
         }
         if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
@@ -156,9 +156,7 @@ impl Store {
             self.obstacles.in_windows.remove(&no);
         }
         if end > self[no].pruned {
-            self.log.discard(no, 0..end);
-            self[no].pruned = end;
-            self.save_run(no);
+            self.prune_until(no, end);
         }
         has_freed
     }

@@ -17,8 +17,7 @@ type Saved = (Vec<u64>, BTreeMap<NodeId, u64>, Vec<(u64, bool)>);
 
 impl Run {
     pub fn ack(&self, node: NodeId) -> Ack {
-        let (from, is_rooted) = self.ack_starts[node.index()];
-        Ack { from, to: self.acked[node.index()], is_rooted }
+        self.acks[node.index()]
     }
 
     /// What this node acknowledges.
@@ -30,11 +29,9 @@ impl Run {
 impl Store {
     /// Returns whether that is a change.
     pub fn set_ack(&mut self, no: RunNo, node: NodeId, ack: Ack) -> bool {
-        let (run, index) = (&mut self[no], node.index());
-        let changed = run.ack(node) != ack;
+        let changed = std::mem::replace(&mut self.runs.get_mut(no).acks[node.index()], ack) != ack;
         if changed {
-            (run.acked[index], run.ack_starts[index]) = (ack.to, (ack.from, ack.is_rooted));
-            self.unsaved_acks.insert(no);
+            self.runs.unsaved_acks.insert(no);
         }
         changed
     }
@@ -42,7 +39,7 @@ impl Store {
     /// Notes that this node may acknowledge the bytes before `end` without having had their records.
     pub fn note_skipped(&mut self, no: RunNo, end: u64) {
         if end > self[no].skipped && self.schema.is_bulk(self[no].name.kind) {
-            self[no].skipped = end;
+            self.runs.get_mut(no).skipped = end;
             self.save_skipped(no);
             self.repeat_run(no);
         }
@@ -59,7 +56,7 @@ impl Store {
     /// Any void may be a skip if the entry is in doubt. One in an `all` run always is.
     pub(in crate::store) fn load_skipped(&mut self, no: RunNo, is_damaged: bool) {
         let saved = table::load(&self.log, &table::key(table::SKIPPED, &no.to_be_bytes()));
-        self[no].skipped = saved.unwrap_or(0);
+        self.runs.get_mut(no).skipped = saved.unwrap_or(0);
         if saved.is_none() && self.schema.is_bulk(self[no].name.kind) {
             self.upgrade_skips(no);
             self.save_skipped(no);
@@ -100,7 +97,7 @@ impl Store {
 
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
     pub fn save_acks(&mut self) {
-        for no in std::mem::take(&mut self.unsaved_acks) {
+        for no in std::mem::take(&mut self.runs.unsaved_acks) {
             self.save_acked(no, self.saved_acks(no).1);
             self.note_replicated(no);
         }
@@ -116,15 +113,16 @@ impl Store {
         let mut setbacks = self.saved_acks(no).1;
         setbacks.insert(node, count);
         self.save_acked(no, setbacks);
-        self.staged.push((no, 0..0));
+        self.runs.staged.push((no, 0..0));
     }
 
     /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record.
     pub(in crate::store) fn load_acks(&self, no: RunNo, run: &mut Run) {
         let (acked, _, starts) = self.saved_acks(no);
-        for (index, &to) in acked.iter().enumerate().take(run.acked.len()) {
+        for (index, (ack, to)) in run.acks.iter_mut().zip(acked).enumerate() {
             let unknown = (if to == u64::MAX { 0 } else { to }, false);
-            (run.acked[index], run.ack_starts[index]) = (to, starts.get(index).copied().unwrap_or(unknown));
+            let (from, is_rooted) = starts.get(index).copied().unwrap_or(unknown);
+            *ack = Ack { from, to, is_rooted };
         }
     }
 
@@ -134,7 +132,9 @@ impl Store {
     }
 
     fn save_acked(&mut self, no: RunNo, setbacks: BTreeMap<NodeId, u64>) {
-        let entry = table::encode(&(&self[no].acked, setbacks, &self[no].ack_starts));
+        let (ends, starts) = self[no].acks.iter().map(|ack| (ack.to, (ack.from, ack.is_rooted))).unzip();
+        let saved: Saved = (ends, setbacks, starts);
+        let entry = table::encode(&saved);
         self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
         self.repeat_run(no);
     }
@@ -167,20 +167,13 @@ impl Store {
         }
     }
 
-    /// The highest position in a run that has been acknowledged, skipped or given up.
-    pub(in crate::store) fn furthest_said(&self, no: RunNo) -> u64 {
-        let (acked, given_up) =
-            (self[no].acked.iter().copied().filter(|acked| *acked < u64::MAX), self.given_up(no));
-        acked.chain(given_up.edges()).chain(given_up.forfeit).fold(self[no].skipped, u64::max)
-    }
-
     /// The prefix of a run that every keeper has acknowledged.
     pub fn acked_by_all(&self, no: RunNo) -> u64 {
-        self.keepers(no).iter().map(|node| self[no].acked[node.index()]).min().unwrap_or(u64::MAX)
+        self.keepers(no).iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
     }
 
     /// The longest prefix of a run that a keeper has acknowledged.
     pub(in crate::store) fn acked_by_any(&self, no: RunNo) -> u64 {
-        self.keepers(no).iter().map(|node| self[no].acked[node.index()]).max().unwrap_or(0)
+        self.keepers(no).iter().map(|node| self[no].ack(node).to).max().unwrap_or(0)
     }
 }

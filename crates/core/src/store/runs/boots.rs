@@ -21,7 +21,7 @@ impl Store {
             // Whatever waited for the ancestry, here or further down the chain, looks again after the commit.
             let mut open = vec![no];
             while let Some(run) = open.pop() {
-                self.staged.push((run, 0..0));
+                self.runs.staged.push((run, 0..0));
                 open.extend(&self[run].children);
             }
         }
@@ -29,22 +29,13 @@ impl Store {
     }
 
     pub(super) fn add_run(&mut self, name: RunName, ancestry: Ancestry) -> RunNo {
-        let no = self.runs.len() as RunNo;
-        self.runs.push(None);
-        self.insert_run(no, Run::new(name, ancestry, self.schema.team.nodes.len()));
+        let no = self.run_count() as RunNo;
+        self.runs.insert(no, Run::new(name, ancestry, self.schema.team.nodes.len()));
         self.link(no, ancestry);
         self.save_run(no);
         self.save_skipped(no);
-        self.staged.push((no, 0..0));
+        self.runs.staged.push((no, 0..0));
         no
-    }
-
-    pub(in crate::store) fn insert_run(&mut self, no: RunNo, run: Run) {
-        let name = run.name;
-        self.by_name.extend((run.span(0).offset == 0).then_some((name, no)));
-        self.extended.extend((run.span_count() > 1).then_some((name.kind, name.origin, no)));
-        self.by_kind[name.kind.index()].push(no);
-        self.runs[no as usize] = Some(run);
     }
 
     /// Makes a boot the next span of the run that it continues, if that run ends where the boot starts.
@@ -59,15 +50,16 @@ impl Store {
             return None;
         }
         self.learn_end(no, start);
-        self[no].later_boots.push((name.boot, start));
+        self.runs.get_mut(no).later_boots.push((name.boot, start));
         if self.is_current(no) {
-            (self[no].reached, self[no].sent) = (start, start);
+            let run = self.runs.get_mut(no);
+            (run.reached, run.sent) = (start, start);
         }
         self.set_ack(no, name.origin, Ack::WRITER);
-        self.extended.insert((name.kind, name.origin, no));
+        self.runs.extended.insert((name.kind, name.origin, no));
         self.touch_last_page(no);
         self.save_run(no);
-        self.staged.push((no, 0..0));
+        self.runs.staged.push((no, 0..0));
         Some(no)
     }
 
@@ -75,7 +67,7 @@ impl Store {
     pub fn own_run(&mut self, kind: TypeId) -> RunNo {
         let name = RunName { kind, origin: self.me, boot: self.boot };
         self.find(&name).unwrap_or_else(|| {
-            let ancestry = match self.own_ancestry[kind.index()] {
+            let ancestry = match self.runs.own_ancestry[kind.index()] {
                 Ancestry::After { boot, len } if self.may_continue(kind) => Ancestry::Continues { boot, len },
                 other => other,
             };
@@ -117,7 +109,7 @@ impl Store {
 
     /// Links a run to its parent. One that is not known, after damage, gets a run that is known only by name.
     pub(in crate::store) fn link(&mut self, no: RunNo, ancestry: Ancestry) {
-        self[no].ancestry = ancestry;
+        self.runs.get_mut(no).ancestry = ancestry;
         if let Some((boot, len)) = ancestry.parent() {
             let name = RunName { boot, ..self[no].name };
             self.meet(name, Ancestry::Unknown);
@@ -126,8 +118,8 @@ impl Store {
             if parent != no
                 && (self[no].children.is_empty() || self.ancestors(parent).all(|(run, _)| run != no))
             {
-                self[no].parent = Some((parent, span.position(len)));
-                self[parent].children.push(no);
+                self.runs.get_mut(no).parent = Some((parent, span.position(len)));
+                self.runs.get_mut(parent).children.push(no);
             }
         }
         self.update_rooted(no);
@@ -157,7 +149,7 @@ impl Store {
                 Some((parent, len)) => self[parent].rooted && self[parent].durable() >= len,
                 None => self[no].ancestry != Ancestry::Unknown,
             };
-            if std::mem::replace(&mut self[no].rooted, rooted) != rooted || no == first {
+            if std::mem::replace(&mut self.runs.get_mut(no).rooted, rooted) != rooted || no == first {
                 open.extend(&self[no].children);
             }
         }

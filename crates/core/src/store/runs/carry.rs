@@ -64,7 +64,7 @@ impl Store {
                 Some(to) => table::save(&mut self.log, &key, &to),
                 None => self.log.delete(&key),
             }
-            let runs = self.by_kind[kind.index()].clone();
+            let runs = self.runs.by_kind[kind.index()].clone();
             let was_keeper = match before {
                 None if is_unknown => runs.iter().any(|no| self.holds_delivered(*no)),
                 _ => before.is_none_or(|to| to.contains(self.me)),
@@ -98,7 +98,7 @@ impl Store {
 
     /// Notes what the keepers have, if the `to` is `likely` to be the same. Otherwise carriers would be sent all of it again.
     fn presume_delivered(&mut self, no: RunNo, likely: bool) {
-        let delivered = self.acked_by_all(no).min(self.furthest_said(no));
+        let delivered = self.acked_by_all(no).min(self.runs.furthest_said(no));
         let delivered = if self.holds_delivered(no) { 0 } else { delivered };
         match likely && self.has_carriers(no) {
             true => table::save(&mut self.log, &presumed_key(no), &delivered),
@@ -108,7 +108,7 @@ impl Store {
 
     /// That note, as long as nothing has been heard of what a keeper has.
     pub fn presumed(&self, no: RunNo, node: NodeId) -> Option<u64> {
-        let is_unheard = self[no].acked[node.index()] == 0 && self.has_carriers(no);
+        let is_unheard = self[no].ack(node).to == 0 && self.has_carriers(no);
         is_unheard
             .then(|| table::load(&self.log, &presumed_key(no)))?
             .filter(|_| self.setbacks(no, node) == 0)
@@ -116,7 +116,7 @@ impl Store {
 
     /// How much of a run all keepers have, if that rests on such a note. No carrier needs it.
     pub fn presumed_by_all(&self, no: RunNo) -> Option<u64> {
-        let has = |node| self.presumed(no, node).unwrap_or(self[no].acked[node.index()]);
+        let has = |node| self.presumed(no, node).unwrap_or(self[no].ack(node).to);
         let mut keepers = self.keepers(no).iter();
         keepers
             .any(|node| self.presumed(no, node).is_some())
@@ -168,7 +168,7 @@ impl Store {
 
     /// Counts what a carrier has let go as missing again.
     pub fn forget_delivered(&mut self, no: RunNo) {
-        if std::mem::take(&mut self[no].delivered) > 0 {
+        if std::mem::take(&mut self.runs.get_mut(no).delivered) > 0 {
             self.recount(no);
         }
     }
@@ -176,11 +176,11 @@ impl Store {
     /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
         let delivered = self.presumed_by_all(no).unwrap_or(self.acked_by_all(no)).min(self[no].end);
-        let before = std::mem::replace(&mut self[no].delivered, delivered);
+        let before = std::mem::replace(&mut self.runs.get_mut(no).delivered, delivered);
         if delivered > before {
             self.log.discard(no, self.kept(no).min(delivered)..delivered);
-            self[no].done.insert(0..delivered);
-            self[no].settled.insert(0..delivered);
+            self.runs.get_mut(no).done.insert(0..delivered);
+            self.runs.get_mut(no).settled.insert(0..delivered);
             self.update_rooted(no);
         } else if delivered < before {
             self.recount(no);

@@ -22,6 +22,13 @@ pub struct GivenUpByRun {
     forfeiting: NodeSet,
 }
 
+impl GivenUpByRun {
+    /// The highest position that it names in a run.
+    pub(super) fn furthest(&self, no: RunNo) -> u64 {
+        self.by_run.get(&no).and_then(|given_up| given_up.edges().chain(given_up.forfeit).max()).unwrap_or(0)
+    }
+}
+
 impl Store {
     pub(in crate::store) fn load_given_up(&mut self, no: RunNo) {
         // Version 0.2.0 did not say why bytes are void, and damage can take the entry.
@@ -42,8 +49,8 @@ impl Store {
 
     /// What is known to be lost of a run. An `all` run is forfeit from its start if it follows a forfeit.
     pub fn given_up(&self, no: RunNo) -> GivenUp {
-        let own = |no| self.given_up.by_run.get(&no).cloned().unwrap_or_default();
-        let inherits = self.given_up.forfeiting.contains(self[no].name.origin)
+        let own = |no| self.runs.given_up.by_run.get(&no).cloned().unwrap_or_default();
+        let inherits = self.runs.given_up.forfeiting.contains(self[no].name.origin)
             && self.is_ordered(no)
             && self.ancestors(no).any(|(run, len)| own(run).is_forfeit(len));
         if inherits { GivenUp { forfeit: Some(0), ..own(no) } } else { own(no) }
@@ -95,7 +102,7 @@ impl Store {
     }
 
     pub fn learn_given_up(&mut self, no: RunNo, news: &GivenUp) {
-        let known = self.given_up.by_run.get(&no);
+        let known = self.runs.given_up.by_run.get(&no);
         let given_up = known.map_or(news.clone(), |known| known.join(news));
         if known != Some(&given_up) {
             table::save(&mut self.log, &key(no), &given_up);
@@ -143,9 +150,9 @@ impl Store {
 
     fn remember_given_up(&mut self, no: RunNo, given_up: GivenUp) {
         if given_up.forfeit.is_some() {
-            self.given_up.forfeiting.insert(self[no].name.origin);
+            self.runs.given_up.forfeiting.insert(self[no].name.origin);
         }
-        self.given_up.by_run.insert(no, given_up);
+        self.runs.given_up.by_run.insert(no, given_up);
     }
 }
 

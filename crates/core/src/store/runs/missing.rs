@@ -27,17 +27,19 @@ impl Store {
     pub fn measure_last_records(&mut self, origin: NodeId) {
         for no in self.record_runs(origin).filter(|no| self[*no].children.is_empty()).collect::<Vec<_>>() {
             let durable = self[no].durable();
-            if self.last_records.0.get(&no).is_none_or(|(seen, _)| *seen != durable) && !self.is_carried(no) {
+            if self.runs.last_records.0.get(&no).is_none_or(|(seen, _)| *seen != durable)
+                && !self.is_carried(no)
+            {
                 let Some(start) = self.boundary_before(no, durable) else {
                     // Until the disk shows otherwise, the record counts as incomplete.
-                    self.last_records.0.insert(no, (u64::MAX, durable + 1));
+                    self.runs.last_records.0.insert(no, (u64::MAX, durable + 1));
                     continue;
                 };
                 let end = match (start < durable).then(|| Reader::default().skim(self, no, start)) {
                     Some(Step::Wait { needed }) => needed,
                     _ => durable,
                 };
-                self.last_records.0.insert(no, (durable, end));
+                self.runs.last_records.0.insert(no, (durable, end));
             }
         }
     }
@@ -45,7 +47,7 @@ impl Store {
     pub fn missing_of(&self, origin: NodeId) -> u64 {
         let missing = |no: RunNo| {
             // A run that another follows may end inside a record for good.
-            let measured = self.last_records.0.get(&no).filter(|_| self[no].children.is_empty());
+            let measured = self.runs.last_records.0.get(&no).filter(|_| self[no].children.is_empty());
             let end = self[no].end.max(measured.map_or(0, |(_, end)| *end));
             self[no].done.gaps(&(0..end)).map(|gap| gap.end - gap.start).sum::<u64>()
         };

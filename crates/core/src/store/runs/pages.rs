@@ -53,14 +53,14 @@ impl Store {
     /// Has the next two commits write the page with the run's last boot.
     pub(in crate::store) fn touch_last_page(&mut self, no: RunNo) {
         if let Some(row) = self[no].later_boots.len().checked_sub(1) {
-            self.unsaved_pages.changed.entry(no).or_insert(row / PAGE_ROWS);
+            self.runs.unsaved_pages.changed.entry(no).or_insert(row / PAGE_ROWS);
         }
     }
 
     /// Stages the pages for the commit that starts now.
     pub(super) fn save_pages(&mut self) {
-        let changed = std::mem::take(&mut self.unsaved_pages.changed);
-        let again = std::mem::replace(&mut self.unsaved_pages.written_once, changed.clone());
+        let changed = std::mem::take(&mut self.runs.unsaved_pages.changed);
+        let again = std::mem::replace(&mut self.runs.unsaved_pages.written_once, changed.clone());
         for (no, first) in changed.into_iter().chain(again) {
             for page in first..self[no].later_boots.len().div_ceil(PAGE_ROWS) {
                 let run = &self[no];

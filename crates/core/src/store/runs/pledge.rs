@@ -45,7 +45,7 @@ impl Pledges {
 
 impl Store {
     pub fn set_outgrown(&mut self, is_outgrown: bool) {
-        self.pledges.is_outgrown = is_outgrown;
+        self.runs.pledges.is_outgrown = is_outgrown;
     }
 
     /// Whether this node may say that it lacks something, once `others` have said so or are excused.
@@ -55,7 +55,7 @@ impl Store {
     pub fn may_sign_after(&self, others: NodeSet) -> bool {
         let team = &self.schema.team;
         let later = team.everyone() - NodeSet::all(team.founders().len().max(self.me.index() + 1));
-        !self.pledges.is_outgrown && others.covers(later)
+        !self.runs.pledges.is_outgrown && others.covers(later)
     }
 
     /// The boot in which this disk began to inquire. As far as it knows, no other disk has run since.
@@ -96,10 +96,10 @@ impl Store {
 
     /// Refuses what `nodes` send of a run before `end`. Returns whether a restart would keep that pledge.
     pub fn pledge(&mut self, no: RunNo, end: u64, nodes: NodeSet) -> bool {
-        let before = self.pledges.given.get(&no).copied().unwrap_or_default();
+        let before = self.runs.pledges.given.get(&no).copied().unwrap_or_default();
         let after = (end.max(before.0), nodes | before.1);
         if !nodes.is_empty() && after != before {
-            self.pledges.given.insert(no, after);
+            self.runs.pledges.given.insert(no, after);
             table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &after);
             self.stage_pledge(no);
         }
@@ -108,18 +108,18 @@ impl Store {
 
     /// Has a commit make durable what has just been promised about a run.
     pub(in crate::store) fn stage_pledge(&mut self, no: RunNo) {
-        self.pledges.staged.insert(no);
-        self.staged.push((no, 0..0));
+        self.runs.pledges.staged.insert(no);
+        self.runs.staged.push((no, 0..0));
     }
 
     /// Whether a restart would keep all that this node has promised about a run.
     pub fn is_pledged(&self, no: RunNo) -> bool {
-        !self.pledges.staged.contains(&no) && !self.pledges.committing.contains(&no)
+        !self.runs.pledges.staged.contains(&no) && !self.runs.pledges.committing.contains(&no)
     }
 
     /// Whether this node has pledged not to take the byte at `offset` from `node`.
     pub fn refuses(&self, no: RunNo, offset: u64, node: NodeId) -> bool {
-        self.pledges.given.get(&no).is_some_and(|(end, nodes)| offset < *end && nodes.contains(node))
+        self.runs.pledges.given.get(&no).is_some_and(|(end, nodes)| offset < *end && nodes.contains(node))
     }
 }
 

@@ -150,7 +150,7 @@ impl Reader {
                     return Step::Gap { end: start };
                 }
                 Some(Decoded::Invalid) if store[no].searched == (offset..start) || start == offset => {
-                    store[no].searched = offset..start + 1;
+                    store.runs.get_mut(no).searched = offset..start + 1;
                 }
                 // A short record may start here, unless a whole one is found within it.
                 Some(_) => {}
@@ -184,7 +184,7 @@ impl Reader {
             };
             let Decoded::Short { needed, sure } = decoded else { return Some(decoded) };
             if sure {
-                store[no].glimpsed = offset..offset + needed as u64;
+                store.runs.get_mut(no).glimpsed = offset..offset + needed as u64;
             }
             let lacks_head = !sure && self.buffer.len() < MAX_HEAD_BYTES;
             if self.buffer.len() >= readable || needed > readable && !lacks_head {

@@ -7,7 +7,7 @@ use rille_log::RunNo;
 use rille_types::{BootId, NodeSet};
 
 use crate::store::values::stale::Spared;
-use crate::wire::{Ancestry, RunName};
+use crate::wire::{Ack, Ancestry, RunName};
 
 pub struct Run {
     /// Its stream and its first boot. A record's identity is [`id_at`](Self::id_at).
@@ -38,10 +38,8 @@ pub struct Run {
     pub delivered: u64,
     /// The records before this have been entered in the table of current values.
     pub applied: u64,
-    /// For each node, the prefix that it has said it has fsynced.
-    pub acked: Vec<u64>,
-    /// For each node, the rest of its [`ack`](Self::ack).
-    pub(super) ack_starts: Vec<(u64, bool)>,
+    /// By node.
+    pub(super) acks: Vec<Ack>,
     /// This node may have passed records before this without having them.
     pub skipped: u64,
     /// No byte from here on has been sent in this boot.
@@ -58,8 +56,7 @@ pub struct Run {
 impl Run {
     pub fn new(name: RunName, ancestry: Ancestry, team_size: usize) -> Self {
         // An origin has what it wrote, until it says otherwise.
-        let acked =
-            (0..team_size).map(|node| if node == name.origin.index() { u64::MAX } else { 0 }).collect();
+        let ack = |node| if node == name.origin.index() { Ack::WRITER } else { Ack::default() };
         Self {
             name,
             ancestry,
@@ -75,8 +72,7 @@ impl Run {
             pruned: 0,
             delivered: 0,
             applied: 0,
-            acked,
-            ack_starts: vec![(0, false); team_size],
+            acks: (0..team_size).map(ack).collect(),
             skipped: 0,
             sent: 0,
             listeners: NodeSet::EMPTY,

@@ -98,18 +98,18 @@ impl Store {
             stored.filter(|query| query.seq == seq).map_or(Some(self.boot), |query| query.asked_in);
         let Some(boot) = asked_in else { return Presence::Absent };
         table::save(&mut self.log, &key, &StoredQuery { seq, asked_in });
-        self.sought.insert(name, (RecordId { seq, ..place }, boot));
+        self.runs.sought.insert(name, (RecordId { seq, ..place }, boot));
         Presence::Sought
     }
 
     /// Whether teammates are being asked about a boot.
     pub fn is_sought(&self, name: RunName) -> bool {
-        self.sought.contains_key(&name)
+        self.runs.sought.contains_key(&name)
     }
 
     /// Whether a token's mark for a boot that is not known here may still imply that other boots were read.
     pub fn may_imply_more(&self, name: RunName) -> bool {
-        self.is_sought(name) && !self.spare_witness.needless.contains(&name)
+        self.is_sought(name) && !self.runs.spare_witness.needless.contains(&name)
     }
 
     /// On how many disks a boot must be known before its mark may imply others: more than may be lost at once. An `all` type
@@ -120,30 +120,30 @@ impl Store {
 
     /// Says whether this boot has learned of every node that the team had when it began.
     pub fn set_team_known(&mut self, is_known: bool) {
-        self.spare_witness.is_team_known = is_known;
+        self.runs.spare_witness.is_team_known = is_known;
     }
 
     /// Takes the word of the teammates that do not know a place. If only one is missing, too few disks had its boot.
     pub fn note_denials(&mut self, place: RecordId, signed: NodeSet) {
         let has_spare = self.schema[place.kind].policy == Policy::All
-            && self.spare_witness.is_team_known
+            && self.runs.spare_witness.is_team_known
             && self.retired.is_empty()
             && self.schema.team.founders().len() >= self.witnesses(place.kind);
         if has_spare && (self.teammates() - signed).len() == 1 {
-            self.spare_witness.needless.insert(place.into());
+            self.runs.spare_witness.needless.insert(place.into());
         }
     }
 
     /// The open queries: each a place, and the boot in which this disk began to ask for it.
     pub fn queries(&self) -> impl Iterator<Item = (RecordId, BootId)> {
-        self.sought.values().copied()
+        self.runs.sought.values().copied()
     }
 
     /// Ends the query for a place that has turned up, or that no teammate knows.
     pub fn end_query(&mut self, place: RecordId) {
         let key = self.query_key(place.into());
-        self.sought.remove(&place.into());
-        self.spare_witness.needless.remove(&place.into());
+        self.runs.sought.remove(&place.into());
+        self.runs.spare_witness.needless.remove(&place.into());
         match self.locate(place) {
             Some(_) => self.log.delete(&key),
             None => {

@@ -101,9 +101,9 @@ impl Store {
     }
 
     pub(in crate::store) fn first_span(&self, name: RunName) -> Option<(RunNo, Span)> {
-        self.by_name.get(&name).map(|no| (*no, self[*no].span(0))).or_else(|| {
+        self.runs.by_name.get(&name).map(|no| (*no, self[*no].span(0))).or_else(|| {
             let runs =
-                self.extended.range((name.kind, name.origin, 0)..=(name.kind, name.origin, RunNo::MAX));
+                self.runs.extended.range((name.kind, name.origin, 0)..=(name.kind, name.origin, RunNo::MAX));
             runs.rev().find_map(|&(.., no)| Some((no, self[no].span_of(name.boot)?)))
         })
     }

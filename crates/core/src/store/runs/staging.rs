@@ -39,18 +39,18 @@ impl Store {
 
     pub(in crate::store) fn stage(&mut self, no: RunNo, range: Range<u64>) {
         self.learn_end(no, range.end);
-        self[no].reached = self[no].reached.max(range.end);
-        self[no].done.insert(range.clone());
-        match self.staged.last_mut() {
+        self.runs.get_mut(no).reached = self[no].reached.max(range.end);
+        self.runs.get_mut(no).done.insert(range.clone());
+        match self.runs.staged.last_mut() {
             Some((last, before)) if *last == no && before.end == range.start => before.end = range.end,
-            _ => self.staged.push((no, range)),
+            _ => self.runs.staged.push((no, range)),
         }
     }
 
     /// What the commit that starts now will make durable.
     pub fn take_staged(&mut self) -> Staged {
         // These bytes must not depend on an older commit for their name, because it may be damaged already.
-        let written = self.staged.iter().filter(|(_, range)| !range.is_empty());
+        let written = self.runs.staged.iter().filter(|(_, range)| !range.is_empty());
         for no in written.map(|(no, _)| *no).collect::<BTreeSet<_>>() {
             let kind = self[no].name.kind;
             let is_only_copy = self.is_current(no) && !self.schema.is_urgent(kind);
@@ -64,8 +64,8 @@ impl Store {
             self.repeat_run(no);
         }
         self.save_pages();
-        self.pledges.begin_commit();
-        std::mem::take(&mut self.staged)
+        self.runs.pledges.begin_commit();
+        std::mem::take(&mut self.runs.staged)
     }
 
     /// Has the next commit say again what a run is, how many boots it has, and where it ends.
@@ -76,16 +76,16 @@ impl Store {
 
     /// The most pressing class that waits for a commit.
     pub fn staged_class(&self) -> Option<Class> {
-        self.staged.iter().map(|(no, _)| Class::of(&self.schema, self[*no].name.kind)).min()
+        self.runs.staged.iter().map(|(no, _)| Class::of(&self.schema, self[*no].name.kind)).min()
     }
 
     /// Marks a commit's ranges as durable. Returns the runs that grew.
     pub fn settle(&mut self, staged: Staged) -> Vec<RunNo> {
-        self.pledges.finish_commit();
+        self.runs.pledges.finish_commit();
         let mut grown = Vec::with_capacity(staged.len());
         for (no, range) in staged {
             // Some of it may be needed again since the commit began.
-            let Run { done, settled, .. } = &mut self[no];
+            let Run { done, settled, .. } = self.runs.get_mut(no);
             for part in done.overlapping(&range).filter(|_| !range.is_empty()) {
                 settled.insert(part.start.max(range.start)..part.end.min(range.end));
             }
@@ -213,7 +213,7 @@ impl Store {
 
     fn raise_before_damage(&mut self, no: RunNo, end: u64) {
         let end = end.max(self[no].before_damage);
-        self[no].before_damage = end;
+        self.runs.get_mut(no).before_damage = end;
         table::save(&mut self.log, &table::key(table::BEFORE_DAMAGE, &no.to_be_bytes()), &end);
     }
 
@@ -232,7 +232,7 @@ impl Store {
     /// Makes all that is not stored needed again.
     pub(super) fn recount(&mut self, no: RunNo) {
         let done = self.stored_ranges(no);
-        let run = &mut self[no];
+        let run = self.runs.get_mut(no);
         run.settled = run.settled.intersection(&done).collect();
         run.done = done;
         self.update_rooted(no);

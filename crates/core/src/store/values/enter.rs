@@ -23,7 +23,7 @@ impl Store {
         let mut is_read = false;
         while !self.is_deferred(no) {
             let start = self[no].applied;
-            self[no].applied = match reader.next(self, no, start) {
+            let end = match reader.next(self, no, start) {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
@@ -49,6 +49,7 @@ impl Store {
                     break;
                 }
             };
+            self.note_applied(no, end);
         }
         if !is_read && self[no].name.origin != self.me && self[no].applied < self[no].durable() {
             // These bytes are acknowledged before readers get them, or anything shows whether their deltas have bases.

@@ -161,10 +161,9 @@ impl Store {
 
     /// Notes the neighbours that are taking a run, and voids the spared records that none of them is in any more.
     pub fn follow_listeners(&mut self, no: RunNo, listeners: NodeSet) {
-        self[no].listeners = listeners;
-        for spared in std::mem::take(&mut self[no].spared) {
+        for spared in self.replace_listeners(no, listeners) {
             if self.is_awaited(no, &spared.range) && !self.is_deleted(no, &spared) {
-                self[no].spared.push(spared);
+                self.spare(no, spared);
             } else {
                 self.log.delete(&stale_key(no, spared.range.start));
                 self.drop_superseded(no, spared.range);
@@ -193,7 +192,7 @@ impl Store {
             false => void_before.map_or(range.start, |void| void.start),
         };
         range.end - range.start >= LEAST_SPARED_BYTES
-            && run.listeners.iter().any(|node| (from..range.end).contains(&run.acked[node.index()]))
+            && run.listeners.iter().any(|node| (from..range.end).contains(&run.ack(node).to))
             && self.holds(no, range)
     }
 
@@ -214,7 +213,7 @@ impl Store {
         } else if let Some(spared) = self.worth_sparing(no, &range) {
             // This frees it if the node restarts first.
             table::save(&mut self.log, &stale_key(no, range.start), &range.end);
-            return self[no].spared.push(spared);
+            return self.spare(no, spared);
         }
         // Damage may have made some of the bytes needed again.
         self.put_void(no, &range);
