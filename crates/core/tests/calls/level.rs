@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_core::{Keys, Read, Values};
+use rille_core::{Keys, Notice, Read, Receipt, Values};
 use rille_log::SimDisk;
-use rille_types::NodeId;
+use rille_types::{NodeId, Time};
 
 use crate::team::*;
 use crate::waits::{NEW, backlog, skipped_for_a_deletion, with_one_retired};
@@ -336,6 +336,77 @@ fn a_large_value_that_a_node_has_begun_is_sent_no_further_once_its_key_is_delete
         team.run(5);
         assert!(team.get(2, LATEST, "next").is_some(), "{deleter} {is_rewritten}");
     }
+}
+
+/// A team on 1 Mbps, in which node 0 has been sending a value of 2 MB for two seconds.
+fn sending_a_large_value(size: usize, cut: Vec<(usize, usize)>) -> (Script, Receipt) {
+    let mut team = Script::new(size, None);
+    (team.team.radio.rate_bps, team.cut) = (1_000_000, cut);
+    (0..size).for_each(|node| team.restart(node));
+    team.run(3);
+    let receipt = team.write(0, LATEST, "key", &vec![1; 2_000_000]);
+    team.run(2);
+    (team, receipt)
+}
+
+#[test]
+fn a_large_value_that_nobody_has_yet_is_sent_no_further_once_it_is_deleted_or_small() {
+    for case in 0..8 {
+        let [is_deleted, is_rewritten, has_slept] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut team, _) = sending_a_large_value(3, vec![(0, 2), (2, 0)]);
+        if has_slept {
+            team.run(5);
+            team.restart(0);
+            team.run(1);
+        }
+        if is_rewritten {
+            team.write(0, LATEST, "key", &vec![2; 2_000_000]);
+        }
+        match is_deleted {
+            true => delete(&mut team, 0),
+            false => drop(team.write(0, LATEST, "key", b"small")),
+        }
+        let before = team.nodes[0].counters().sent.bulk;
+        team.write(0, LATEST, "next", b"behind it");
+        team.run(4);
+        assert!(team.get(2, LATEST, "next").is_some(), "{case}");
+        assert_eq!(team.get(2, LATEST, "key"), (!is_deleted).then(|| b"small".into()), "{case}");
+        assert!(team.nodes[0].counters().sent.bulk - before < 100_000, "{case}");
+    }
+}
+
+#[test]
+fn a_slower_node_is_not_sent_the_rest_of_a_large_value_that_a_small_one_has_replaced() {
+    let (mut team, _) = sending_a_large_value(3, vec![(0, 2), (2, 0), (1, 2), (2, 1)]);
+    team.run(30);
+    team.cut.clear();
+    team.run(3);
+    team.write(0, LATEST, "key", b"small");
+    team.run(4);
+    assert_eq!(team.get(2, LATEST, "key").unwrap(), b"small");
+}
+
+#[test]
+fn a_value_that_was_cut_short_is_not_replicated_until_its_successor_is() {
+    let (mut team, receipt) = sending_a_large_value(2, Vec::new());
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.write(0, LATEST, "between", &vec![1; 1_000_000]);
+    team.write(0, LATEST, "key", b"small");
+    while !team.notices[0].contains(&Notice::Replicated(call)) {
+        assert!(team.now < Time::ZERO + Duration::from_secs(60));
+        team.step();
+    }
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"small");
+}
+
+#[test]
+fn a_large_busy_key_arrives_though_a_small_value_precedes_each_version() {
+    let (mut team, _) = sending_a_large_value(2, Vec::new());
+    for _ in 0..25 {
+        team.write_all(0, LATEST, &[("key", b"working"), ("key", &vec![2; 2_000_000])]).unwrap();
+        team.run(1);
+    }
+    assert_eq!(team.get(1, LATEST, "key").map(|value| value.len()), Some(2_000_000));
 }
 
 #[test]

@@ -5,9 +5,9 @@
 use rille_types::{NodeId, TypeId};
 
 use super::tombstone::{deleted_key, plain_key};
-use crate::store::Store;
 use crate::store::record::{Content, Decoded};
 use crate::store::table::{self, Checksum, Current};
+use crate::store::{Place, Store};
 use crate::wire::ShortKey;
 
 /// The keys in one page of a scan, and the bytes after which it ends early.
@@ -124,9 +124,12 @@ impl Store {
 
     /// Whether all that it takes to read a value is here, as far as is known without reading it.
     pub(super) fn is_intact(&self, value: Current) -> bool {
-        let mut chain =
-            std::iter::successors(Some(value.place()), |place| self.base_of(place.run, place.start));
-        chain.all(|place| self.holds(place.run, &(place.start..place.end)))
+        self.with_bases(value).all(|place| self.holds(place.run, &(place.start..place.end)))
+    }
+
+    /// The places of a value and of the bases that it builds on.
+    pub(super) fn with_bases(&self, value: Current) -> impl Iterator<Item = Place> {
+        std::iter::successors(Some(value.place()), |place| self.base_of(place.run, place.start))
     }
 
     /// Whether some of that is never to come.

@@ -7,6 +7,9 @@
 //! A large record is *spared* while it is the next that a neighbour needs. One that is slower than the writer would otherwise
 //! never finish any version.
 //!
+//! Neither rule keeps a record whose rest would take far longer than its successor, such as a deletion. Its origin cuts it short
+//! if no teammate can have it whole yet, and nobody spares it.
+//!
 //! A record of an earlier boot counts as unsent if nobody has acknowledged any of it. If a teammate has it after all, that
 //! one keeps it until it has the successor, and repair brings it to the others if the successor is lost.
 
@@ -23,6 +26,9 @@ use crate::wire::Ack;
 
 /// A smaller record takes a few frames, and is not worth sparing.
 const LEAST_SPARED_BYTES: u64 = 8 << 10;
+/// The rest of a record is not worth sending if it has this many times the bytes of its successor. Versions of a busy key
+/// differ far less in size, and one of them must be finished.
+const MOST_REST_RATIO: u64 = 8;
 
 pub(in crate::store) struct Spared {
     range: Range<u64>,
@@ -38,10 +44,12 @@ impl Store {
         } else if self.keep_deleted(loser, winner) {
             return;
         }
-        let is_unsent = match self.is_of_this_boot(loser.run, loser.end) {
-            true => loser.start >= self[loser.run].sent,
-            false => self.is_own_work(loser.run) && loser.start >= self.acked_by_any(loser.run),
-        } || loser.start >= self.held_from(loser.run);
+        self.keep_or_drop(loser, winner);
+    }
+
+    fn keep_or_drop(&mut self, loser: Current, winner: Current) {
+        let is_unsent = loser.start >= self.sent_until(loser).min(self.held_from(loser.run))
+            || self.is_cut_short(loser, winner);
         if is_unsent {
             // No teammate is to get the loser, so the records that waited for it now wait for the winner.
             let prefix = table::place_key(table::REPLACED, loser);
@@ -49,7 +57,10 @@ impl Store {
                 self.first_replaced(&prefix).filter(|(key, ..)| key.starts_with(&prefix))
             {
                 self.log.delete(&key);
-                self.keep_stale(earlier, winner);
+                match self.is_cut_short(earlier, winner) {
+                    true => self.keep_or_drop(earlier, winner),
+                    false => self.keep_stale(earlier, winner),
+                }
             }
         }
         let is_own = self[winner.run].name.origin == self.me;
@@ -58,6 +69,27 @@ impl Store {
         } else {
             self.keep_stale(loser, winner);
         }
+    }
+
+    /// The offset from which no teammate is taken to have any of a record's run.
+    fn sent_until(&self, record: Current) -> u64 {
+        match self.is_of_this_boot(record.run, record.end) {
+            true => self[record.run].sent,
+            false if self.is_own_work(record.run) => self.acked_by_any(record.run),
+            false => u64::MAX,
+        }
+    }
+
+    /// Whether the rest of a record that has begun to cross is not to be sent.
+    fn is_cut_short(&self, loser: Current, winner: Current) -> bool {
+        self.get(loser.run).is_some()
+            && self.outweighs(loser.end.saturating_sub(self.sent_until(loser).max(loser.start)), winner)
+    }
+
+    /// Whether the `rest` of a superseded record would take far longer than its successor, with the bases of that.
+    fn outweighs(&self, rest: u64, successor: Current) -> bool {
+        let bytes = || self.with_bases(successor).map(|place| place.end - place.start).sum::<u64>();
+        rest > LEAST_SPARED_BYTES && rest > MOST_REST_RATIO * bytes()
     }
 
     fn keep_stale(&mut self, loser: Current, winner: Current) {
@@ -162,11 +194,18 @@ impl Store {
     /// Notes the neighbours that are taking a run, and voids the spared records that none of them is in any more.
     pub fn follow_listeners(&mut self, no: RunNo, listeners: NodeSet) {
         for spared in self.replace_listeners(no, listeners) {
-            if self.is_awaited(no, &spared.range) && !self.is_deleted(no, &spared) {
+            // This is judged now and then, so that a small value that is replaced at once cancels no large one.
+            let successor = self.current(self[no].name.kind, &spared.key, self[no].name.origin);
+            let is_worthwhile = |rest| successor.is_none_or(|successor| !self.outweighs(rest, successor));
+            if self.awaited_rest(no, &spared.range).is_some_and(is_worthwhile)
+                && !self.is_deleted(no, &spared)
+            {
                 self.spare(no, spared);
             } else {
                 self.log.delete(&stale_key(no, spared.range.start));
-                self.drop_superseded(no, spared.range);
+                if !self.release(no, spared.range.start) {
+                    self.void_value(no, spared.range);
+                }
             }
         }
     }
@@ -182,18 +221,19 @@ impl Store {
         !self.is_ordered(no) && self.log.voids(no).get(&offset).is_some_and(is_large)
     }
 
-    /// Whether a large record that has begun to cross is the next that a neighbour needs. Its acknowledgement may not show yet
-    /// that it is in the middle of it.
-    fn is_awaited(&self, no: RunNo, range: &Range<u64>) -> bool {
+    /// If a large record that has begun to cross is the next that a neighbour needs, the least that such a neighbour lacks of it.
+    /// Its acknowledgement may not show yet that it is in the middle of it.
+    fn awaited_rest(&self, no: RunNo, range: &Range<u64>) -> Option<u64> {
         let run = &self[no];
         let void_before = range.start.checked_sub(1).and_then(|last| self.log.voids(no).get(&last));
         let from = match self.is_current(no) && run.sent <= range.start {
             true => range.start + 1,
             false => void_before.map_or(range.start, |void| void.start),
         };
-        range.end - range.start >= LEAST_SPARED_BYTES
-            && run.listeners.iter().any(|node| (from..range.end).contains(&run.ack(node).to))
-            && self.holds(no, range)
+        let acked = run.listeners.iter().map(|node| run.ack(node).to);
+        let furthest = acked.filter(|acked| (from..range.end).contains(acked)).max()?;
+        (range.end - range.start >= LEAST_SPARED_BYTES && self.holds(no, range))
+            .then(|| range.end - furthest.max(range.start))
     }
 
     fn is_deleted(&self, no: RunNo, Spared { key, version, .. }: &Spared) -> bool {
@@ -203,7 +243,7 @@ impl Store {
     /// The record in `range`, if a neighbour is in the middle of it and has a use for it.
     fn worth_sparing(&mut self, no: RunNo, range: &Range<u64>) -> Option<Spared> {
         let place = Current { version: 0, run: no, start: range.start, end: range.end };
-        let Content { key, version, .. } = self.is_awaited(no, range).then(|| self.fetch(place))??;
+        let Content { key, version, .. } = self.awaited_rest(no, range).and_then(|_| self.fetch(place))?;
         Some(Spared { range: range.clone(), key, version }).filter(|spared| !self.is_deleted(no, spared))
     }
 
@@ -215,6 +255,10 @@ impl Store {
             table::save(&mut self.log, &stale_key(no, range.start), &range.end);
             return self.spare(no, spared);
         }
+        self.void_value(no, range);
+    }
+
+    fn void_value(&mut self, no: RunNo, range: Range<u64>) {
         // Damage may have made some of the bytes needed again.
         self.put_void(no, &range);
         self.log.void(no, range.clone());
