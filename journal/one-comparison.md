@@ -22,8 +22,9 @@ for copies of what it has passed. The second search, insisting, and the note of 
   would take about 70, by arithmetic, so it is 4,096 sorted vectors.
 - **A key's entries are neighbours in the tree.** With a live tree and scattered hashes, a key that is deleted between two questions
   could show neither its value nor its tombstone. A key with more origins than fit in a list is listed in pages.
-- **`in_step` is false while a walk knows of a lacking deletion or skipped value.** It cannot be false before the neighbour's digest and
-  listings have come. Making it false from each differing digest would keep it false on any team that deletes all the time.
+- **`in_step` is false while a walk knows of a lacking deletion or skipped value.** It cannot be false before the neighbour's digest
+  has come. Making it false at each differing digest would keep it false on any team that deletes all the time. So other tombstones count
+  once no walk has explained them for 4 s, which bounds the wrong answer however long the walks wait for their turns.
 - **Behind a backlog only deletions are sought.** A skipped value's successor is then probably in the backlog, and a copy would be sent
   to the whole team for nothing. So while a type is overloaded for good, a value whose successor is lost is not repaired, as before.
 - **Equal versions with other payloads** are copied and not waited for, since the asker's may be the winner.
@@ -42,7 +43,13 @@ I had guessed that the rule for backlogs would stop Kestrel's walks. It does not
 it always differs. One seed had 690 walks of it with 4,900 questions, and none found anything. A walk is *at rest* if both nodes have the
 same bytes of the type. Only then is a difference sure to be real. One that has found a skipped value is free too.
 
-The price is that amid writes without pause, on a slow radio, a skipped value can take minutes to be found. A deletion takes an eighth of that.
+At first both kinds of walk drew on one allowance, at two prices. In contact seeds 838, 1261 and 1626 a walk for values had run it into debt, or
+was waiting for a peer that had left, and `in_step` stayed true for over 16 s beside a deletion. A separate allowance mended those, but
+not seed 26 of the default swarm: ten busy keys of four origins differed in every bucket, and the walk for one tombstone got a question every 5 s.
+So tombstones have a second tree, and their own walk, with 1% of the air. It costs what the tombstones differ by, whatever is being written.
+Walks of all entries have 0.1%, and one that has found nothing gives way if its peer is silent.
+
+The price is that amid writes without pause, on a slow radio, a skipped value can take minutes to be found.
 
 ## Tests
 

@@ -48,7 +48,7 @@ impl Node {
         let values = if is_urgent {
             Ok(self.read_board(now, read, first, wanted))
         } else {
-            self.read_table(read, first, wanted, deferred)
+            self.read_table(now, read, first, wanted, deferred)
         };
         self.follow_store(now);
         values
@@ -95,6 +95,7 @@ impl Node {
 
     fn read_table(
         &mut self,
+        now: Time,
         read: &Read,
         first: &str,
         wanted: impl Fn(&str) -> bool,
@@ -180,7 +181,7 @@ impl Node {
             records,
             deletions,
             next,
-            in_step: self.bulk.is_in_step(read.kind) && self.store.unentered(read.kind).next().is_none(),
+            in_step: self.bulk.is_in_step(now, read.kind) && self.store.unentered(read.kind).next().is_none(),
         })
     }
 

@@ -31,7 +31,7 @@ impl Node {
             problems: self.problems(now),
             peers: peers.collect(),
             catching_up: self.bulk.level.catching_up().to_vec(),
-            in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(kind))
+            in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, kind))
                 && self.counters.frames_received > 0,
             voting: self.claims.machine.recovered(),
             pending_claims: self.pending_claims(),

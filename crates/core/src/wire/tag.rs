@@ -73,12 +73,12 @@ kinds! {
     Probe = 0x99, flags: 0;
 
     // Values
+    Digest = 0xa4, flags: 2;
     HoldAnswer = 0xa8, flags: 2;
     Standing = 0xac, flags: 1;
     HoldQuestion = 0xae, flags: 1;
-    Digest = 0xb0, flags: 2;
-    Listing = 0xb4, flags: 2;
-    AskBucket = 0xb9, flags: 0;
+    Listing = 0xb0, flags: 3;
+    AskBucket = 0xb8, flags: 1;
     AskCopy = 0xba, flags: 0;
     AskLevel = 0xbb, flags: 0;
     Level = 0xbc, flags: 1;

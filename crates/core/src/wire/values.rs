@@ -24,9 +24,9 @@ pub enum ValueItem {
     /// to the sender.
     Digest { kind: TypeId, digest: TypeDigest, asks: bool, has_backlog: bool },
     /// Asks `node` what it has in a bucket of a type's values.
-    AskBucket { node: NodeId, kind: TypeId, bucket: TreeBucket },
+    AskBucket { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket },
     /// The answer to that.
-    Listing { node: NodeId, kind: TypeId, bucket: TreeBucket, contents: Contents },
+    Listing { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, contents: Contents },
     /// The sender lacks a version that `node` has listed.
     AskCopy { node: NodeId, kind: TypeId, id: u64, version: u64 },
 }
@@ -52,10 +52,21 @@ pub struct Answer {
     pub is_behind: bool,
 }
 
-/// Sums over a type's entries. Both are zero for an empty table.
+/// Which of a type's entries are compared. Tombstones have a tree of their own, so that writes cannot hide a deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    All,
+    Tombstones,
+}
+
+impl Scope {
+    pub const BOTH: [Self; 2] = [Self::All, Self::Tombstones];
+}
+
+/// The sums of a type's two trees. Both are zero for an empty table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TypeDigest {
-    pub values: u32,
+    pub all: u32,
     pub tombstones: u32,
 }
 
@@ -107,15 +118,20 @@ impl ValueItem {
             }
             Self::Digest { kind, digest, asks, has_backlog } => {
                 out.extend([ItemKind::Digest.tag(&[*asks, *has_backlog]), kind.0]);
-                out.extend(digest.values.to_le_bytes());
+                out.extend(digest.all.to_le_bytes());
                 out.put_varint(digest.tombstones.into());
             }
-            Self::AskBucket { node, kind, bucket } => {
-                out.extend([ItemKind::AskBucket.tag(&[]), node.0, kind.0]);
+            Self::AskBucket { node, kind, scope, bucket } => {
+                out.extend([ItemKind::AskBucket.tag(&[*scope == Scope::Tombstones]), node.0, kind.0]);
                 bucket.encode(out);
             }
-            Self::Listing { node, kind, bucket, contents } => {
-                out.extend([ItemKind::Listing.tag(&contents.flags()), node.0, kind.0]);
+            Self::Listing { node, kind, scope, bucket, contents } => {
+                let [is_list, has_more] = contents.flags();
+                out.extend([
+                    ItemKind::Listing.tag(&[*scope == Scope::Tombstones, is_list, has_more]),
+                    node.0,
+                    kind.0,
+                ]);
                 bucket.encode(out);
                 contents.encode(out);
             }
@@ -145,7 +161,7 @@ impl ValueItem {
             },
             ItemKind::Digest => Self::Digest {
                 kind: TypeId(input.byte()?),
-                digest: TypeDigest { values: input.u32()?, tombstones: input.varint()?.try_into().ok()? },
+                digest: TypeDigest { all: input.u32()?, tombstones: input.varint()?.try_into().ok()? },
                 asks: flags[0],
                 has_backlog: flags[1],
             },
@@ -158,11 +174,13 @@ impl ValueItem {
             ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
+                scope: Scope::BOTH[usize::from(flags[0])],
                 bucket: TreeBucket::decode(input)?,
             },
             ItemKind::Listing => Self::Listing {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
+                scope: Scope::BOTH[usize::from(flags[0])],
                 bucket: TreeBucket::decode(input)?,
                 contents: Contents::decode(input, flags)?,
             },
@@ -219,7 +237,7 @@ impl Contents {
         }
     }
 
-    fn decode(input: &mut Take, [is_list, has_more, ..]: Flags) -> Option<Self> {
+    fn decode(input: &mut Take, [_, is_list, has_more, _]: Flags) -> Option<Self> {
         if !is_list {
             let sums: Option<Vec<_>> = (0..FAN_OUT).map(|_| input.u32()).collect();
             return Some(Self::Sums(sums?.try_into().ok()?));
@@ -247,15 +265,16 @@ mod tests {
 
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
-        let (node, kind) = (NodeId(127), TypeId(99));
+        let (node, kind, scope) = (NodeId(127), TypeId(99), Scope::Tombstones);
         let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
         let mut items = vec![
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),
-            ValueItem::AskBucket { node, kind, bucket: TreeBucket::ROOT },
+            ValueItem::AskBucket { node, kind, scope, bucket: TreeBucket::ROOT },
             ValueItem::Listing {
                 node,
                 kind,
+                scope: Scope::All,
                 bucket: TreeBucket::ROOT,
                 contents: Contents::Sums([9; FAN_OUT]),
             },
@@ -267,11 +286,11 @@ mod tests {
             let entries = (0..LIST_ENTRIES as u64 * u64::from(flag)).map(entry).collect();
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
-            let digest = TypeDigest { values: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
+            let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
             items.push(ValueItem::Standing { standing, asks: flag });
             items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
             items.push(ValueItem::Answer { node, answer });
-            items.push(ValueItem::Listing { node, kind, bucket, contents });
+            items.push(ValueItem::Listing { node, kind, scope, bucket, contents });
         }
         for item in items {
             let mut out = Vec::new();

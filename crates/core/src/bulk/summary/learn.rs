@@ -151,8 +151,7 @@ impl Bulk {
         for node in arrived.iter() {
             self.catch_up(cx, node);
         }
-        self.digests.greet(arrived);
-        self.plan_digests(cx);
+        self.greet_with_digests(cx, arrived);
         self.inquiries.arrived(cx.now);
         self.retell_queries(cx, arrived);
         for no in cx.bulk_runs() {

@@ -10,6 +10,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 use crate::bulk::{Bulk, Context};
 use crate::store::values::tree::is_tombstone;
 use crate::store::{Current, Place};
+use crate::wire::Scope;
 
 /// The most that is copied in one tick, so that poses do not wait for it. Requests beyond that are repeated.
 const TICK_BYTES: u64 = 1 << 20;
@@ -46,7 +47,7 @@ impl Bulk {
         id: u64,
         version: u64,
     ) {
-        let Some(value) = cx.store.tree(kind).get(id) else { return };
+        let Some(value) = cx.store.tree(kind, Scope::All).get(id) else { return };
         let is_needed = value.version > version || is_tombstone(id) || self.has_passed(cx.store, node, value);
         let is_under_way = (self.copies.under_way.get(&(kind, id)))
             .is_some_and(|copy| copy.version >= version && !self.has_passed(cx.store, node, *copy));

@@ -12,7 +12,7 @@ use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
 use crate::rate::Rate;
 use crate::store::Store;
-use crate::wire::{Draft, Item, TypeDigest, ValueItem};
+use crate::wire::{Draft, Item, Scope, TypeDigest, ValueItem};
 
 /// The time between two digests of a type. It doubles up to the second figure while nothing changes, since some
 /// differences last: a neighbour may be full, or no recipient.
@@ -59,13 +59,8 @@ impl DigestTeller {
         self.types.values_mut().for_each(|told| told.agreed.remove(node));
     }
 
-    /// Has the nodes that have just come into range be told without the usual gap.
-    pub(in crate::bulk) fn greet(&mut self, nodes: NodeSet) {
-        self.types.values_mut().filter(|told| !told.agreed.covers(nodes)).for_each(|told| told.at = None);
-    }
-
     fn told(&mut self, store: &Store, kind: TypeId) -> &mut Told {
-        let (told, digest) = (self.types.entry(kind).or_default(), store.tree(kind).digest());
+        let (told, digest) = (self.types.entry(kind).or_default(), store.digest(kind));
         if told.digest != digest {
             (told.digest, told.agreed, told.gap) = (digest, NodeSet::EMPTY, Duration::ZERO);
         }
@@ -74,7 +69,7 @@ impl DigestTeller {
 
     pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         for (&kind, told) in self.types.iter_mut().filter(|(_, told)| !(told.untold & listeners).is_empty()) {
-            let (digest, asks, has_backlog) = (cx.store.tree(kind).digest(), told.asks, told.has_backlog);
+            let (digest, asks, has_backlog) = (cx.store.digest(kind), told.asks, told.has_backlog);
             if draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog })) {
                 told.untold -= listeners;
                 self.air.spend(cx.now, 1.0);
@@ -84,8 +79,24 @@ impl DigestTeller {
 }
 
 impl Bulk {
+    /// Tells the nodes that have just come into range of other tombstones at once. Other differences can wait their turn.
+    pub(in crate::bulk) fn greet_with_digests(&mut self, cx: &Context, nodes: NodeSet) {
+        let may_tell = cx.store.hold_stage().is_none() && self.digests.air.solvent_at() <= cx.now;
+        for kind in latest_types(cx.store).into_iter().filter(|_| may_tell) {
+            let told = self.digests.told(cx.store, kind);
+            let untold = (nodes & cx.links.sharing(kind) & cx.store.teammates()) - told.agreed;
+            if !untold.is_empty() {
+                told.gap = Duration::ZERO;
+            }
+            if told.digest.tombstones != 0 {
+                told.untold |= untold;
+                self.teller.hasten(cx.now, untold);
+            }
+        }
+    }
+
     /// Has the digests that are due ride in the next frames, the longest untold first.
-    pub(in crate::bulk) fn plan_digests(&mut self, cx: &Context) {
+    pub(super) fn plan_digests(&mut self, cx: &Context) {
         // A hold keeps some records out of the table.
         if cx.links.neighbours.is_empty() || cx.store.hold_stage().is_some() {
             return;
@@ -112,10 +123,8 @@ impl Bulk {
         let mut air = self.digests.air;
         for (_, kind, differing, asks) in due.into_iter().take_while(|_| air.spend(cx.now, 1.0)) {
             let told = self.digests.told(cx.store, kind);
-            (told.untold, told.asks) = (differing | std::mem::take(&mut told.askers), asks);
-            if told.at.replace(cx.now).is_none() {
-                self.teller.hasten(cx.now, told.untold & cx.links.neighbours);
-            }
+            (told.untold, told.asks) = (told.untold | differing | std::mem::take(&mut told.askers), asks);
+            told.at = Some(cx.now);
             if asks {
                 told.gap = (told.gap * 2).clamp(LEAST_GAP, MOST_GAP);
             }
@@ -139,16 +148,21 @@ impl Bulk {
         if asks {
             told.askers.insert(from);
         }
-        if told.digest == theirs {
-            told.agreed.insert(from);
-            return self.matching.note_agreed(kind, from);
-        }
         told.agreed.remove(from);
-        let is_deleter = told.digest.tombstones != theirs.tombstones && theirs.tombstones != 0;
+        told.agreed |= (told.digest == theirs).then_some(from).into_iter().collect();
         // Behind a backlog only deletions are sought. They take little air, and must not wait for it to drain.
-        if is_deleter || !has_backlog && !told.has_backlog && has_voids(cx.store, kind) {
-            self.matching.note_differing(kind, from, is_deleter);
-            self.compare(cx, kind);
+        let (ours, seeks_values) =
+            (told.digest, !has_backlog && !told.has_backlog && has_voids(cx.store, kind));
+        for (scope, ours, theirs, is_sought) in [
+            (Scope::All, ours.all, theirs.all, seeks_values),
+            (Scope::Tombstones, ours.tombstones, theirs.tombstones, true),
+        ] {
+            if ours == theirs || theirs == 0 {
+                self.matching.note_covered((kind, scope), from);
+            } else if is_sought {
+                self.matching.note_differing(cx.now, (kind, scope), from);
+                self.compare(cx, (kind, scope));
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
-use super::latest_types;
+use super::{has_voids, latest_types};
 use crate::bulk::Context;
 use crate::store::Store;
 use crate::wire::{Draft, Item};
@@ -203,8 +203,12 @@ impl Level {
         self.round
     }
 
-    /// The neighbours whose values of a type are to be matched, the most useful first.
-    pub(super) fn unmatched(&self, cx: &Context, kind: TypeId) -> Vec<NodeId> {
+    /// Closes a type if nothing is left to match. Returns the neighbours that are, the most useful first.
+    pub(super) fn unmatched(&mut self, cx: &Context, kind: TypeId) -> Vec<NodeId> {
+        if !self.is_level(kind) {
+            let matched = if has_voids(cx.store, kind) { NodeSet::EMPTY } else { NodeSet::ANYBODY };
+            self.note_matched(cx.store, kind, matched);
+        }
         let answers = &self.answers[kind.index()];
         let mut nodes = Vec::from_iter(answers.unmatched(cx, kind).iter().filter(|_| !self.is_level(kind)));
         nodes.sort_by_key(|node| !(answers.sound & cx.store.teammates()).contains(*node));

@@ -13,7 +13,7 @@ pub(super) mod matching;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use crate::bulk::{Bulk, Context};
 use crate::store::{Current, Store};
@@ -40,20 +40,20 @@ impl Bulk {
             ValueItem::Digest { kind, digest, asks, has_backlog } if let Some(kind) = ours(kind) => {
                 self.take_digest(cx, from, kind, digest, asks, has_backlog);
             }
-            ValueItem::AskBucket { node, kind, bucket }
+            ValueItem::AskBucket { node, kind, scope, bucket }
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
                 let is_passed = |value| self.has_passed(cx.store, from, value);
-                let contents = cx.store.tree(kind).describe(bucket, is_passed);
-                self.matching.push(from, ValueItem::Listing { node: from, kind, bucket, contents });
+                let contents = cx.store.tree(kind, scope).describe(bucket, is_passed);
+                self.matching.push(from, ValueItem::Listing { node: from, kind, scope, bucket, contents });
                 self.teller.hasten(cx.now, NodeSet::of(from));
             }
-            ValueItem::Listing { node, kind, bucket, ref contents }
+            ValueItem::Listing { node, kind, scope, bucket, ref contents }
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
-                self.take_listing(cx, from, kind, bucket, contents);
+                self.take_listing(cx, from, (kind, scope), bucket, contents);
             }
             ValueItem::AskCopy { node, kind, id, version }
                 if node == me
@@ -75,8 +75,8 @@ impl Bulk {
     }
 
     /// Whether this node has been level in a type, and knows of no deletion or skipped value that it lacks beside a neighbour.
-    pub fn is_in_step(&self, kind: TypeId) -> bool {
-        self.level.is_level(kind) && !self.matching.is_lacking(kind, self.neighbours)
+    pub fn is_in_step(&self, now: Time, kind: TypeId) -> bool {
+        self.level.is_level(kind) && !self.matching.is_lacking(now, kind, self.neighbours)
     }
 
     /// Whether the present boot of `node` has said that it needs no more bytes of a value.

@@ -5,21 +5,21 @@ use std::collections::BTreeMap;
 use rille_types::{NodeId, TypeId};
 use rustc_hash::FxHashMap;
 
-use super::tombstone::plain_key;
+use super::tombstone::{deleted_key, plain_key};
 use super::tree::ValueTree;
 use crate::intervals::Class;
 pub use crate::key::key_hash;
 use crate::store::Store;
 use crate::store::table::{self, Checksum, Current};
-use crate::wire::ShortKey;
+use crate::wire::{Scope, ShortKey, TypeDigest};
 
 /// The most that one call reads for the checksums that an upgraded table lacks, and the most entries that it looks at.
 const CHECKED_BYTES: u64 = 256 << 10;
 const CHECKED_ENTRIES: usize = 500;
 
 pub struct Digests {
-    /// For each type, its entries, if it is a bulk type.
-    trees: Vec<ValueTree>,
+    /// For each type, its entries in each [`Scope`], if it is a bulk type.
+    trees: Vec<[ValueTree; 2]>,
     /// For each type with entries that lack a checksum, the key from which to look for those.
     unchecked: BTreeMap<TypeId, String>,
     /// The keys that teammates name by their hashes.
@@ -28,7 +28,7 @@ pub struct Digests {
 
 impl Digests {
     pub fn new(types: usize) -> Self {
-        let trees = (0..types).map(|_| ValueTree::default()).collect();
+        let trees = (0..types).map(|_| Default::default()).collect();
         Self { trees, unchecked: BTreeMap::new(), long_keys: FxHashMap::default() }
     }
 
@@ -48,13 +48,22 @@ impl Digests {
         if new.is_some_and(|(_, checksum)| checksum == [0; 2]) {
             self.unchecked.entry(kind).or_default();
         }
-        self.trees[kind.index()].set(key, origin, new);
+        let [all, tombstones] = &mut self.trees[kind.index()];
+        all.set(key, origin, new);
+        if deleted_key(key).is_some() {
+            tombstones.set(key, origin, new);
+        }
     }
 }
 
 impl Store {
-    pub fn tree(&self, kind: TypeId) -> &ValueTree {
-        &self.digests.trees[kind.index()]
+    pub fn tree(&self, kind: TypeId, scope: Scope) -> &ValueTree {
+        &self.digests.trees[kind.index()][scope as usize]
+    }
+
+    pub fn digest(&self, kind: TypeId) -> TypeDigest {
+        let [all, tombstones] = self.digests.trees[kind.index()].each_ref().map(ValueTree::digest);
+        TypeDigest { all, tombstones }
     }
 
     /// Gives some more of a type's entries the checksums that earlier versions did not keep.

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::tombstone::{deleted_key, plain_key};
 use crate::key::key_hash;
 use crate::store::table::{Checksum, Current};
-use crate::wire::{Contents, FAN_OUT, LIST_ENTRIES, Listed, TreeBucket, TypeDigest};
+use crate::wire::{Contents, FAN_OUT, LIST_ENTRIES, Listed, TreeBucket};
 
 /// Buckets from here on are not split, which keeps their numbers within a frame's varints and a key's entries together.
 const FIRST_LEAF: u64 = 1 << 51;
@@ -33,7 +33,7 @@ const _: () = assert!(MAX_NODES as u64 <= TOMBSTONE);
 #[derive(Default, PartialEq, Eq)]
 pub struct ValueTree {
     shelves: BTreeMap<u64, Shelf>,
-    digest: TypeDigest,
+    sum: u32,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -81,8 +81,8 @@ pub fn is_tombstone(id: u64) -> bool {
 }
 
 impl ValueTree {
-    pub fn digest(&self) -> TypeDigest {
-        self.digest
+    pub fn digest(&self) -> u32 {
+        self.sum
     }
 
     /// Replaces or removes the entry of a record's key and origin.
@@ -102,8 +102,7 @@ impl ValueTree {
         let old = leaves.get(at).copied().filter(|leaf| leaf.id == id);
         leaves.splice(at..at + usize::from(old.is_some()), new);
         let [old, new] = [old, new].map(|leaf| leaf.map_or(0, |leaf| leaf.fingerprint()));
-        let total = if is_tombstone(id) { &mut self.digest.tombstones } else { &mut self.digest.values };
-        for sum in [sum, total] {
+        for sum in [sum, &mut self.sum] {
             *sum = sum.wrapping_sub(old).wrapping_add(new);
         }
         if leaves.is_empty() {
