@@ -84,6 +84,11 @@ impl Draft {
         self.bytes.header += 1;
     }
 
+    /// The bytes that the frame has so far, with its tag.
+    pub fn size(&self) -> usize {
+        self.buffer.len() + seal::TAG_BYTES
+    }
+
     pub fn room(&self) -> usize {
         self.limit.saturating_sub(self.buffer.len() + self.reserved)
     }

@@ -10,6 +10,7 @@ use rille_log::RunNo;
 use rille_types::{NodeSet, Time};
 
 use super::clique::{self, Lane};
+use super::large::Watched;
 use super::offer::{Offer, Offers};
 use super::worth;
 use crate::bulk::{Bulk, Context};
@@ -33,6 +34,7 @@ struct Filling<'a> {
     listeners: NodeSet,
     /// When it should reach them.
     flown: Time,
+    segments: Vec<Watched>,
 }
 
 /// A lane's offers, laid end to end.
@@ -60,7 +62,7 @@ impl Bulk {
         draft: &mut Draft,
     ) -> f32 {
         let Offers { bytes: offers, voids, .. } = offers;
-        let mut frame = Filling { draft, listeners, flown: cx.now + latency };
+        let mut frame = Filling { draft, listeners, flown: cx.now + latency, segments: Vec::new() };
         for (no, range) in voids.drain(..) {
             if range.end > cx.store.held_from(no) {
                 continue;
@@ -89,6 +91,7 @@ impl Bulk {
             self.ahead_of_key += if key_waits { bytes_of(Class::MissionCritical) } else { 0 };
             self.ahead_of_key = self.ahead_of_key.saturating_sub(KEY_EVERY * bytes_of(Class::Key));
         }
+        self.large_frames.note_sent(cx.now, frame.segments, frame.draft.size(), self.intervals.frame_bytes);
         value
     }
 
@@ -145,6 +148,8 @@ impl Bulk {
             offer.range.start = sent.end;
             self.weights.note_aired(cx.store[offer.run].name.kind, len as u64);
             let to = if pieces.len() == 1 { frame.listeners & (near | piece.served) } else { piece.served };
+            let needing = to - self.views[offer.run as usize].spread.at(sent.start).done;
+            frame.segments.push(Watched { run: offer.run, range: sent.clone(), needing });
             self.note_sent(cx, offer.run, sent, to, frame.flown);
             value += worth::bid(offer.weight, offer.gain(piece.served), (piece.served & near).len().max(1))
                 * len as f32;
@@ -155,11 +160,6 @@ impl Bulk {
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
         cx.store.note_sent(no, range.end);
         let view = &mut self.views[no as usize];
-        if (self.intervals.frame_bytes * 2 / 3..self.intervals.frame_bytes)
-            .contains(&((range.end - range.start) as usize))
-        {
-            self.large_frames.note_sent(cx.now, no, range.clone(), to - view.spread.at(range.start).done);
-        }
         view.survey.expire();
         for node in to.iter() {
             let listener = &mut view.nodes[node.index()];

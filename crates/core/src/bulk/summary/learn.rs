@@ -192,7 +192,7 @@ impl Bulk {
             }
             view.spread.mark_done(range, sender);
         }
-        self.large_frames.note_summary(from, no, summary);
+        self.large_frames.note_held(from, no, summary.prefix, &summary.ranges);
         if prefix != node.prefix || !view.known.contains(from) {
             node.moved_at = cx.now;
         }
