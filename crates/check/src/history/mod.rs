@@ -227,7 +227,7 @@ impl History {
                 return Err("it was delivered under another identity too");
             }
             self.copies.extend([(first, (first, delivered)), (id, (first, version))]);
-        } else if delivered.is_some_and(|delivered| !self.is_same_version(id, version, delivered)) {
+        } else if delivered.is_some_and(|delivered| delivered != version) {
             return Err("it was delivered with another version than that of its receipt");
         }
         let first_sight = delivered.is_none().then(|| self.insert(call, id, version, true));
@@ -249,7 +249,7 @@ impl History {
             let version = self.copies.get(&id).map_or(entry.write.version, |&(_, version)| version);
             return if entry.write.content != content {
                 Err("its key or payload is not what was written")
-            } else if !self.is_same_version(id, version, record.version) {
+            } else if record.version != version {
                 Err("its version has changed")
             } else {
                 Ok(Match { entry, first_sight: None })
@@ -290,6 +290,11 @@ impl History {
         if !self.may_copy(id, entry.write.version.min(least), record.version) {
             return Err("no application wrote it under that identity, and it cannot be a copy");
         }
+        let was_sent = !NodeSet::of(id.origin).covers(entry.write.given);
+        let is_raised = record.version > entry.write.version && entry.write.saved() != Time::NEVER;
+        if self.is_urgent[id.kind.index()] && is_raised && was_sent && self.conditions.are_met() {
+            return Err("it was written again under a higher version, after a teammate had got it");
+        }
         let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
         self.copies.insert(id, (first, record.version));
         Ok(Match { entry, first_sight: None })
@@ -304,12 +309,6 @@ impl History {
     /// Whether a node has lost a disk, or is a newcomer to a team that has.
     fn may_change_epoch(&self, node: NodeId) -> bool {
         self.life(node) > 0 || node.index() >= self.founders && self.conditions.has_had_fault()
-    }
-
-    /// A record's version never changes, but a time-sensitive one may be lifted above those of a lost disk.
-    fn is_same_version(&self, id: RecordId, written: u64, delivered: u64) -> bool {
-        delivered == written
-            || delivered > written && self.is_urgent[id.kind.index()] && self.life(id.origin) > 0
     }
 
     /// How many disks `node` has lost.

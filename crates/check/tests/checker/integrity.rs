@@ -24,13 +24,26 @@ fn objects_to_a_record_that_differs_from_what_was_written() {
 }
 
 #[test]
-fn after_a_lost_disk_only_a_time_sensitive_version_may_rise() {
-    for (kind, version, violations) in [(POSE, 6, 0), (POSE, 4, 1), (TILE, 6, 1), (TILE, 4, 1)] {
+fn a_version_never_changes_after_a_lost_disk_either() {
+    for (kind, version) in [(POSE, 6), (POSE, 4), (WARNING, 6), (TILE, 6), (TILE, 4)] {
         let mut story = Story::unsettled();
         story.wipe(A);
         let record = Record { version: 5, ..story.call(A, kind) };
         story.save(&record);
         story.deliver(&Record { version, ..record }, &[B]);
+        assert_eq!(story.checker.violation_count(), 1);
+    }
+}
+
+#[test]
+fn a_time_sensitive_value_is_written_again_only_before_a_teammate_has_it() {
+    for (holders, violations) in [(&[A][..], 0), (&[A, B], 1)] {
+        let mut story = Story::unsettled();
+        story.wipe(A);
+        let record = story.write(A, POSE);
+        story.deliver(&record, holders);
+        let id = RecordId { seq: 9, ..record.id };
+        story.deliver(&Record { id, version: 9, ..record }, &[B]);
         assert_eq!(story.checker.violation_count(), violations);
     }
 }
