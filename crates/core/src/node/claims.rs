@@ -197,8 +197,8 @@ impl Node {
         }
         self.doubt_own_tasks(now);
         self.store.retired = self.retired();
-        self.store.least_budget_of_others =
-            self.claims.machine.capacities().filter_map(|(_, it)| it.budget).min();
+        let budgets = self.claims.machine.capacities().filter_map(|(_, capacity)| capacity.budget);
+        self.store.set_least_budget_of_others(budgets.min());
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
     }

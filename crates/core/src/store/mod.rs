@@ -61,24 +61,13 @@ pub struct Store {
     pub boot: BootId,
     /// The nodes that are owed nothing any more.
     pub retired: NodeSet,
-    in_range: NodeSet,
     runs: Runs,
+    room: room::Room,
     /// For each type, its number on this disk.
     pub type_numbers: Vec<u16>,
-    transit: Option<Transit>,
-    obstacles: room::shares::Obstacles,
-    /// What the entries of the claims take, with their copies in the checkpoints.
-    room_of_tasks: u64,
-    /// The least `disk_budget` that a teammate has said it has.
-    pub least_budget_of_others: Option<u64>,
-    /// Runs whose values cannot be entered until the table has room.
-    waiting_for_room: BTreeSet<RunNo>,
-    /// How far an earlier boot may have entered each run that the start could not enter whole.
-    unentered_at_start: BTreeMap<RunNo, u64>,
     pub contested: values::contested::Contested,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,
-    sweeps: BTreeMap<RunNo, room::prune::Sweep>,
     pub versions: Versions,
     pub digests: Digests,
     hold: Option<Hold>,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rille_log::Log;
 use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 
+use super::room::Room;
 use super::runs::Runs;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::values::ceiling::Ceiling;
@@ -49,16 +50,10 @@ impl Store {
             ceiling,
             wall_ms: 0,
             runs: Runs::new(&log, &schema),
-            transit: table::load(&log, &[table::TRANSIT]),
-            obstacles: Default::default(),
-            room_of_tasks: 0,
-            least_budget_of_others: None,
-            waiting_for_room: BTreeSet::new(),
-            unentered_at_start: BTreeMap::new(),
+            room: Room::load(&log),
             contested: Default::default(),
             living: BTreeMap::new(),
             births: Default::default(),
-            sweeps: BTreeMap::new(),
             versions: Versions::load(&log, me, size, schema.types.len()),
             digests: Digests::new(schema.types.len()),
             hold: Hold::load(&log),
@@ -73,7 +68,6 @@ impl Store {
             me,
             boot,
             retired: NodeSet::EMPTY,
-            in_range: NodeSet::EMPTY,
             events: BTreeSet::new(),
         };
         super::runs::written::review(&mut store.log);
@@ -100,7 +94,6 @@ impl Store {
         store.load_pins();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
-        store.room_of_tasks = store.count_room_of_tasks();
         store.load_overdraft();
         store.note_own_ancestry();
         Ok(store)

@@ -151,8 +151,9 @@ impl Store {
     fn window_bits(&self) -> u8 {
         let team = &self.schema.team;
         let types = team.types.iter().filter(|def| def.policy == Policy::All && def.limits.is_none()).count();
-        let budget = team.disk_budget.into_iter().chain(self.least_budget_of_others).min();
-        let share = budget.unwrap_or(u64::MAX) / BUDGET_PARTS / (types * team.nodes.len()) as u64;
+        let share = self.least_budget_in_team().unwrap_or(u64::MAX)
+            / BUDGET_PARTS
+            / (types * team.nodes.len()) as u64;
         share.max(1).ilog2().min(MOST_WINDOW_BITS) as u8
     }
 }

@@ -21,6 +21,11 @@ pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
     in_budget.min(disk.map_or(u64::MAX, |disk| disk / 4 * 3))
 }
 
+/// What the entries of the claims take, with their copies in the checkpoints.
+pub fn count_room_of_tasks(log: &Log) -> u64 {
+    table::tagged(log, table::CLAIMS).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
+}
+
 impl Store {
     /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
     pub fn capacity(&self, said: Capacity) -> Capacity {
@@ -69,14 +74,14 @@ impl Store {
             Some(value) => self.save_bytes(Section::Claims, key, value),
             None => self.delete(Section::Claims, key),
         }
-        self.room_of_tasks = self.room_of_tasks + room(value) - before;
+        self.room.of_tasks = self.room.of_tasks + room(value) - before;
         self.charge_claims(before, room(value));
     }
 
     /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
-        let table = self.room_of_tasks;
+        let table = self.room.of_tasks;
         let fill_disk = table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_bytes()) });
         if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
             return true;
@@ -92,11 +97,7 @@ impl Store {
 
     /// The room that the entries of the claims take, which is mostly that of task names.
     pub fn room_of_tasks(&self) -> u64 {
-        self.room_of_tasks
-    }
-
-    pub(in crate::store) fn count_room_of_tasks(&self) -> u64 {
-        self.section(Section::Claims).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
+        self.room.of_tasks
     }
 
     /// The bytes of records that are owed, and of values.
@@ -108,13 +109,27 @@ impl Store {
         self.runs().filter(|(_, run)| run.name.kind != self.schema.claims).map(lasting).sum()
     }
 
+    /// Takes the least `disk_budget` that a teammate has said it has.
+    pub fn set_least_budget_of_others(&mut self, budget: Option<u64>) {
+        self.room.least_budget_of_others = budget;
+    }
+
+    /// The least of those and this node's.
+    pub(in crate::store) fn least_budget_in_team(&self) -> Option<u64> {
+        self.schema.team.disk_budget.into_iter().chain(self.room.least_budget_of_others).min()
+    }
+
     /// Says which nodes are neighbours now.
     pub fn set_in_range(&mut self, nodes: NodeSet) {
-        self.in_range = nodes;
+        self.room.in_range = nodes;
     }
 
     fn acked_in_range(&self, no: RunNo) -> u64 {
-        (self.keepers(no) & self.in_range).iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
+        (self.keepers(no) & self.room.in_range)
+            .iter()
+            .map(|node| self[no].ack(node).to)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     fn claims_window(&self) -> u64 {

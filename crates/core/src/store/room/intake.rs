@@ -69,7 +69,7 @@ impl Store {
 
     /// Whether a reader here is so far behind in a run's type that more of it would stay too.
     fn is_kept_unread(&self, no: RunNo) -> bool {
-        self.obstacles.unread.get(&self[no].name.kind).is_some_and(|bytes| *bytes > self.largest_record() / 2)
+        self.room.obstacles.unread(self[no].name.kind) > self.largest_record() / 2
     }
 
     /// Whether this node lacks the room for a transit up to `end` even after pruning, as when its budget has been lowered.

@@ -1,12 +1,71 @@
 //! The disk budget: what may take room, and what frees it.
+//!
+//! Invariants, which [`Store::check_room`] asserts:
+//! - The room that a kind of write must leave includes all that is kept for more urgent ones.
+//! - The log never works to less than the team file's budget.
+//! - The transit is the one that is saved.
+//! - The count of the room that task names take is true.
+//! - Only runs of values wait for room in the table.
 
 pub(super) mod absent;
 pub(super) mod claims;
-pub(super) mod intake;
+mod intake;
 pub(super) mod left_out;
 pub(super) mod living;
-pub(super) mod loans;
-pub(super) mod overdraft;
+mod loans;
+mod obstacles;
+mod overdraft;
 pub(super) mod prune;
-pub(super) mod shares;
+mod shares;
 pub(super) mod transit;
+mod unentered;
+
+use std::collections::BTreeMap;
+
+use rille_log::{Log, RunNo};
+use rille_types::NodeSet;
+
+use self::obstacles::Obstacles;
+use self::prune::Sweep;
+use self::transit::Transit;
+use self::unentered::Unentered;
+use super::{Store, table};
+
+/// What the store knows of its room beyond the log's own figures. Only this module can see or change it.
+#[derive(Default)]
+pub struct Room {
+    transit: Option<Transit>,
+    obstacles: Obstacles,
+    sweeps: BTreeMap<RunNo, Sweep>,
+    unentered: Unentered,
+    /// The neighbours, with which a full node takes claim messages in step.
+    in_range: NodeSet,
+    /// What the entries of the claims take, with their copies in the checkpoints.
+    of_tasks: u64,
+    /// The least `disk_budget` that a teammate has said it has.
+    least_budget_of_others: Option<u64>,
+}
+
+impl Room {
+    pub fn load(log: &Log) -> Self {
+        Self {
+            transit: table::load(log, &[table::TRANSIT]),
+            of_tasks: claims::count_room_of_tasks(log),
+            ..Self::default()
+        }
+    }
+}
+
+impl Store {
+    /// Panics if an invariant of the room is broken.
+    pub(super) fn check_room(&self) {
+        self.check_shares();
+        assert!(
+            self.log.budget() >= self.schema.team.disk_budget.unwrap_or(u64::MAX),
+            "the budget has shrunk"
+        );
+        assert_eq!(self.room.transit, table::load(&self.log, &[table::TRANSIT]), "the transit is not saved");
+        assert_eq!(self.room.of_tasks, claims::count_room_of_tasks(&self.log), "the room of task names");
+        self.check_unentered();
+    }
+}

@@ -45,8 +45,7 @@ impl Store {
     /// The team file's, and what it is not charged for.
     fn least_budget(&self) -> u64 {
         let Some(budget) = self.schema.team.disk_budget else { return u64::MAX };
-        let in_windows: u64 = self.obstacles.in_windows.values().sum();
-        budget.saturating_add(in_windows.saturating_sub(budget / WINDOW_PARTS))
+        budget.saturating_add(self.room.obstacles.in_windows().saturating_sub(budget / WINDOW_PARTS))
     }
 
     fn needed_budget(&self) -> u64 {

@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{NodeSet, Policy, Time};
+use rille_types::{Policy, Time};
 
-use super::shares::Obstacles;
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::table::Current;
@@ -54,11 +53,7 @@ impl Store {
         let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.
         runs.sort();
-        self.obstacles = Obstacles {
-            readable_at: std::mem::take(&mut self.obstacles.readable_at),
-            in_windows: std::mem::take(&mut self.obstacles.in_windows),
-            ..Obstacles::default()
-        };
+        self.room.obstacles.start_count();
         let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
         for (shared, no) in runs {
             let run = &self[no];
@@ -92,11 +87,11 @@ impl Store {
     fn sweep_fragments(&mut self, mut left: u64) {
         let runs = self.runs().filter(|(_, run)| self.schema.is_bulk_latest(run.name.kind));
         for (no, end) in runs.map(|(no, run)| (no, run.applied)).collect::<Vec<_>>() {
-            let start = self.sweeps.get(&no).map_or(0, |sweep| sweep.end);
+            let start = self.room.sweeps.get(&no).map_or(0, |sweep| sweep.end);
             // A run without voids has none.
             if !self.log.voids(no).is_empty() {
                 let end = self.walk(no, start..end, &mut left, |_, _, _| Some(0));
-                self.sweeps.entry(no).or_default().end = end;
+                self.room.sweeps.entry(no).or_default().end = end;
             }
         }
     }
@@ -115,30 +110,6 @@ impl Store {
         parts.map(|part| part.end.min(range.end).saturating_sub(part.start.max(range.start))).sum()
     }
 
-    /// Counts what keeps the rest of a run here. Its readers have come as far as `passed`.
-    fn note_obstacles(&mut self, no: RunNo, passed: u64) {
-        let run = &self[no];
-        let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
-        let lagging: NodeSet = teammates.iter().filter(|node| run.ack(*node).to < run.top()).collect();
-        let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
-        for node in lagging.iter() {
-            let owed = self.held_bytes(no, self[no].ack(node).to..u64::MAX);
-            *self.obstacles.owed.entry(node).or_default() += owed;
-        }
-        if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
-            let unread = self.held_bytes(no, passed..acked);
-            *self.obstacles.unread.entry(self[no].name.kind).or_default() += unread;
-        }
-    }
-
-    /// Whether a reader at `offset` could go on. None can pass the part of a record. A whole one is read only once for this.
-    fn is_readable_at(&mut self, no: RunNo, offset: u64) -> bool {
-        let is_readable = self.obstacles.readable_at.get(&no) == Some(&offset)
-            || !matches!(Reader::default().skim(self, no, offset), Step::Wait { .. });
-        self.obstacles.readable_at.extend(is_readable.then_some((no, offset)));
-        is_readable
-    }
-
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
     fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
         let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
@@ -151,9 +122,10 @@ impl Store {
             may_go.then_some(0)
         });
         if is_in_window {
-            self.obstacles.in_windows.insert(no, self.held_bytes(no, end..most));
+            let bytes = self.held_bytes(no, end..most);
+            self.room.obstacles.set_in_window(no, bytes);
         } else if end > self[no].pruned {
-            self.obstacles.in_windows.remove(&no);
+            self.room.obstacles.set_in_window(no, 0);
         }
         if end > self[no].pruned {
             self.prune_until(no, end);
@@ -173,7 +145,7 @@ impl Store {
 
     /// Voids the superseded values before `limit`. Returns whether there were any.
     fn sweep_run(&mut self, no: RunNo, limit: u64, left: &mut u64) -> bool {
-        let (name, mut sweep) = (self[no].name, self.sweeps.remove(&no).unwrap_or_default());
+        let (name, mut sweep) = (self[no].name, self.room.sweeps.remove(&no).unwrap_or_default());
         let mut dead: Vec<_> =
             sweep.superseded.iter().take_while(|range| range.end <= limit).cloned().collect();
         dead.iter().for_each(|range| sweep.superseded.remove(range.clone()));
@@ -185,14 +157,14 @@ impl Store {
             dead.push(place);
             Some(0)
         });
-        self.sweeps.insert(no, sweep);
+        self.room.sweeps.insert(no, sweep);
         dead.iter().for_each(|range| self.log.void(no, range.clone()));
         !dead.is_empty()
     }
 
     /// Notes that a value of a `none` type may be pruned.
     pub(in crate::store) fn note_prunable(&mut self, value: Current) {
-        if let Some(sweep) = self.sweeps.get_mut(&value.run).filter(|sweep| value.start < sweep.end) {
+        if let Some(sweep) = self.room.sweeps.get_mut(&value.run).filter(|sweep| value.start < sweep.end) {
             sweep.superseded.insert(value.start..value.end);
         }
     }

@@ -5,37 +5,14 @@
 //! A large segment raises the log's reserve after its write was accepted, so only key records allow for that. Mission-critical
 //! writes also reach into the second part, so that teammates' key records cannot stop them.
 
-use std::collections::BTreeMap;
-
-use rille_log::{Log, RunNo};
-use rille_types::{MAX_RECORD_BYTES, NodeId, NodeSet, TypeId};
+use rille_log::RunNo;
+use rille_types::MAX_RECORD_BYTES;
 
 use crate::intervals::Class;
 use crate::store::Store;
-use crate::wire::RunName;
 
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
-
-/// What a value's table entry takes beside its key. A checksum and a long run add a few, which the margin of a
-/// record's own charge covers.
-const ENTRY_BYTES: usize = 26;
-
-/// Own values are entered whatever the room, if so few bytes of them are left.
-const FEW_BYTES: u64 = 16 << 10;
-
-/// What kept the last pruning from freeing more.
-#[derive(Default)]
-pub struct Obstacles {
-    /// For each teammate, the bytes that it has yet to acknowledge.
-    pub owed: BTreeMap<NodeId, u64>,
-    /// For each type, the bytes that nobody is owed, but that a named cursor or a subscriber has yet to pass.
-    pub unread: BTreeMap<TypeId, u64>,
-    /// Where such a reader was last found to stand before a whole record.
-    pub readable_at: BTreeMap<RunNo, u64>,
-    /// For each run, the bytes that were last found to stay only for an open [window](Store::is_window_passed).
-    pub in_windows: BTreeMap<RunNo, u64>,
-}
 
 impl Store {
     /// The room that writes of a class must leave.
@@ -116,91 +93,17 @@ impl Store {
         Some(self.intake_end(no, class).min(fitting))
     }
 
-    /// The room that the table entry of a value takes, with its copies in the checkpoints.
-    pub fn room_for_key(key: &str) -> u64 {
-        Log::room_for_entry(key.len() + ENTRY_BYTES)
-    }
-
-    /// Whether a run's next value must wait to be entered, because its key is new and the table cannot grow. Only this
-    /// boot's writes have paid for their entries.
-    pub(in crate::store) fn must_wait_for_room(&mut self, no: RunNo, key: &str) -> bool {
-        let (run, RunName { kind, origin, .. }) = (&self[no], self[no].name);
-        let must_wait = self.is_table_full()
-            && !self.is_of_this_boot(no, run.applied + 1)
-            && (origin != self.me || run.durable() - run.applied > FEW_BYTES)
-            && self.current(kind, key, origin).is_none()
-            && self.values_of_deleted(kind, key).is_empty();
-        self.waiting_for_room.extend(must_wait.then_some(no));
-        must_wait
-    }
-
-    fn is_table_full(&self) -> bool {
-        self.log.room() <= self.log.least_reserve() / 2 + self.log.room_for_checkpoints()
-    }
-
-    /// The runs of a type whose values wait for room in the table.
-    pub fn unentered(&self, kind: TypeId) -> impl Iterator<Item = RunNo> {
-        self.waiting_for_room.iter().copied().filter(move |no| self[*no].name.kind == kind)
-    }
-
-    /// Whether an application may know of such a value: as its writer, or from a boot whose last entries a crash has taken.
-    pub fn may_have_shown_unentered(&self, kind: TypeId) -> bool {
-        self.unentered(kind).any(|no| {
-            self[no].name.origin == self.me
-                || self.unentered_at_start.get(&no).is_some_and(|end| self[no].applied < *end)
-        })
-    }
-
-    /// Whether held writes of a type are among them.
-    pub(in crate::store) fn has_unentered_held(&self, kind: TypeId) -> bool {
-        self.unentered(kind).any(|no| self.held_from(no) < u64::MAX)
-    }
-
-    /// The runs whose values have waited for room, if there is some now.
-    pub fn enterable(&self) -> impl Iterator<Item = RunNo> {
-        self.waiting_for_room.iter().copied().filter(|_| !self.is_table_full())
-    }
-
-    /// The bytes that the last pruning has left only for readers.
-    pub fn unread_bytes(&self) -> u64 {
-        self.obstacles.unread.values().sum()
-    }
-
-    /// In words, what takes the room and what would free it. This node or a neighbour hears the `reachable` teammates.
-    pub fn why_full(&self, reachable: NodeSet) -> String {
-        let (owed, team, unread) = (&self.obstacles.owed, &self.schema.team, self.unread_bytes());
-        // Those that are owed far less than another hold nothing up.
-        let most = owed.values().copied().max().unwrap_or(0);
-        let creditors: NodeSet = owed.keys().copied().filter(|node| owed[node] > most / 2).collect();
-        let debt = |nodes: NodeSet| {
-            let bytes = nodes.iter().map(|node| owed[&node]).max()?;
-            Some(format!("{bytes} bytes are owed to {}", self.schema.names(nodes)))
-        };
-        let budget = team.disk_budget.filter(|_| !self.log.is_disk_the_limit());
-        let causes = [
-            debt(creditors - reachable).map(|debt| {
-                format!("{debt}, out of range: bring them into range, and retire only those that are gone for good.")
-            }),
-            debt(creditors & reachable).map(|debt| format!("{debt}, in range, and are freed as they arrive there.")),
-            (unread > 0)
-                .then(|| format!("{unread} bytes are unread: delete named cursors that nobody reads.")),
-            Some(match budget {
-                _ if self.log.lacks_files() => "The disk has no inodes left: delete other files.".into(),
-                Some(budget) => {
-                    format!("Rille takes {} bytes of a `disk_budget` of {budget}, and keeps room for more urgent records and for draining.", self.log.used())
-                }
-                None => {
-                    format!("Rille takes {} bytes, and other files the rest of the disk.", self.log.used())
-                }
-            }),
+    pub(super) fn check_shares(&self) {
+        let kept = [
+            self.room_kept_from(Class::Claims),
+            self.room_kept_from_urgent(),
+            self.room_kept_from_deletion(),
+            self.room_kept_from_copies(),
+            self.least_room(),
+            self.room_kept_from(Class::MissionCritical),
+            self.room_kept_from(Class::Key),
         ];
-        let left_out = self.left_out_bytes().into_iter().map(|(name, bytes)| {
-            format!(
-                "{bytes} bytes are records of the type {name:?}, which the team file no longer has: put it back until \
-                 they are delivered, read or deleted."
-            )
-        });
-        left_out.chain(causes.into_iter().flatten()).collect::<Vec<_>>().join(" ")
+        assert!(kept.is_sorted(), "a part of the room lies below a more urgent one: {kept:?}");
     }
 
     /// An eighth more than the largest record covers the log's framing of the smallest frames' bytes.

@@ -34,7 +34,7 @@ pub struct Transit {
 impl Store {
     /// The newest transit that this node knows of.
     pub fn transit(&self) -> Option<Transit> {
-        self.transit.filter(|transit| self.get(transit.run).is_some())
+        self.room.transit.filter(|transit| self.get(transit.run).is_some())
     }
 
     /// Whether the whole team has signed.
@@ -59,7 +59,7 @@ impl Store {
             // It is then agreed also for a node that has not heard of a retirement.
             transit.signed |= self.schema.team.everyone();
         }
-        if self.transit.replace(transit) != Some(transit) {
+        if self.room.transit.replace(transit) != Some(transit) {
             table::save(&mut self.log, &[table::TRANSIT], &transit);
             self.stage_pledge(transit.run);
         }

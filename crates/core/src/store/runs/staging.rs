@@ -149,8 +149,7 @@ impl Store {
     /// after damage every pin, so the start fails if a read for those has.
     pub fn finish_opening(&mut self) -> io::Result<()> {
         self.log.wait_for_reads(false);
-        let unentered = self.runs().filter(|(_, run)| run.applied < run.durable());
-        self.unentered_at_start = unentered.map(|(no, run)| (no, run.durable())).collect();
+        self.note_unentered_at_start();
         let is_needed = |run: &Run| {
             self.schema.is_bulk_latest(run.name.kind)
                 && (run.name.origin == self.me || self.log.opened_damaged())

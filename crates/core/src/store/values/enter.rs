@@ -45,7 +45,7 @@ impl Store {
                 }
                 Step::Wait { .. } => {
                     is_read = !self.has_unread_values(self[no].name.kind);
-                    self.waiting_for_room.remove(&no);
+                    self.stop_waiting_for_room(no);
                     break;
                 }
             };
