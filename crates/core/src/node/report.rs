@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Radio, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Radio, Time, TypeId};
 
 use super::Node;
 use crate::intervals::Class;
@@ -91,9 +91,13 @@ impl Node {
 
     /// In words, what takes the disk's room and what would free it.
     pub(super) fn why_full(&self) -> String {
+        self.store.why_full(self.in_range())
+    }
+
+    /// The nodes that this one or a neighbour hears. No message may suggest that those are gone.
+    pub(super) fn in_range(&self) -> NodeSet {
         let neighbours = self.links.neighbours;
-        self.store
-            .why_full(neighbours.iter().fold(neighbours, |near, node| near | self.links.session(node).hears))
+        neighbours.iter().fold(neighbours, |near, node| near | self.links.session(node).hears)
     }
 
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {
@@ -230,7 +234,8 @@ impl Node {
                 )
             }),
             (!self.store.has_room(Class::Key)).then(|| {
-                format!("The disk or its budget is full, so bulk records are refused. {}", self.why_full())
+                let refused = if self.store.has_room(Class::MissionCritical) { "key" } else { "key and mission-critical" };
+                format!("The disk or its budget is full, so {refused} records are refused. {}", self.why_full())
             }),
             self.store.read_error().map(|error| {
                 format!("The disk fails to read stored records ({error}), so all that needs them waits. Check the disk.")

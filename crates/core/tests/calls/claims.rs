@@ -32,6 +32,7 @@ fn status_shows_a_lost_majority_although_no_call_waits() {
     team.in_range[2] = false;
     team.run(40);
     assert!(problems(&team, 0).contains(r#"3 of the 5 voters. Out of range: "n2", "n3", "n4"."#));
+    assert!(!problems(&team, 0).contains("retire"));
     team.in_range[2] = true;
     team.run(5);
     assert_eq!(problems(&team, 0), "");

@@ -114,10 +114,13 @@ impl Node {
     fn explain_stall(&self, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
         let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
         let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
-        // A teammate that recovers is alive, and waits for the same nodes as this one.
-        let recovering = missing & machine.recovering() & self.links.neighbours;
-        let (slow, absent) =
-            ((missing - recovering) & self.links.neighbours, missing - self.links.neighbours);
+        let (near, absent) = (missing & self.in_range(), missing - self.in_range());
+        let recovering = near & machine.recovering();
+        // A minority can retire nobody, and its request would stand when it meets the others again.
+        let advice = match voters - absent.len() >= majority {
+            true => " Bring them into range, and retire only those that are gone for good.",
+            false => " Bring them into range.",
+        };
         let cause = match obstacle {
             Some(Obstacle::Recovering(lacking, _)) => {
                 format!(
@@ -128,12 +131,8 @@ impl Node {
         };
         let details = [
             (recovering, "Started, and unable to vote until more teammates have answered", ""),
-            (slow, "In range, and yet to answer", ""),
-            (
-                absent,
-                "Out of range",
-                " Bring them into range. Retire any that is gone for good while a majority is left.",
-            ),
+            (near - recovering, "In range, and yet to answer", ""),
+            (absent, "Out of range", advice),
         ];
         let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
         details
