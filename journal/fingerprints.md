@@ -23,6 +23,7 @@ These were weighed by reading and by the scripts of the fixed bugs. No real boar
 | Another path is a copy while the old path has a log | The old path is out of sight in a container and under the unit's `ProtectHome`. It also misses an original that was moved aside. |
 | The fingerprint in the log alone | It misses a clone whose log was removed, an image from 0.5.0, and an original that turns up after its spare had the word. |
 | A copy still votes, as a second first log does | Two voters in one name can each complete a majority, until one of them reads the other's messages. |
+| A node without a log ignores the path | Built first, so that a directory that is made anew could start anywhere. But a clone whose log is removed looks the same, and a robot has its directory at one path anyway. |
 | Noting it before recovery | A blank clone would then stop the original. |
 
 **Invariant.** A grant's voters have followed the holder's chain, which has its fingerprint, and say that before they answer a later boot. Every recovery meets one of them.

@@ -37,8 +37,6 @@ pub struct Claims {
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
-    /// This boot has started on an emptied disk, and has not recovered.
-    pub(crate) is_blank: bool,
     pub(crate) generations: Generations,
     pub(crate) capacities: Capacities,
     /// The newcomers whose addition this node has confirmed while nobody could say that they have never run.
@@ -76,7 +74,6 @@ impl Claims {
             claims = Self::empty(Config { disk: DiskState::Behind, ..config }, now);
             claims.outputs.extend(saved.iter().map(|(key, _)| Output::Save(key.to_vec(), None)));
         }
-        claims.is_blank = saved.is_empty() && claims.config.disk == DiskState::Behind;
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.examine_disk();
@@ -91,7 +88,6 @@ impl Claims {
             recovered: false,
             recovered_while_open: false,
             past: Past::default(),
-            is_blank: false,
             generations: Generations::default(),
             capacities: Capacities::default(),
             unwitnessed: NodeSet::EMPTY,

@@ -96,9 +96,7 @@ impl Claims {
     /// The sources in which this boot differs from where its node has last run.
     pub(crate) fn differences(&self) -> BTreeSet<u8> {
         let known = self.generations.fingerprints(self.config.me);
-        let all = known.flat_map(|known| known.differences(&self.config.fingerprint));
-        // A directory that has been made anew is no copy of one, wherever it has been put.
-        all.filter(|source| !(self.is_blank && *source == Fingerprint::DIRECTORY)).collect()
+        known.flat_map(|known| known.differences(&self.config.fingerprint)).collect()
     }
 
     /// Notes what has changed without a difference, as when the directory has been renamed.
@@ -113,7 +111,6 @@ impl Claims {
         if !merged.0.is_empty() && !known().eq([&merged]) {
             self.start_generation(merged);
         }
-        self.is_blank = false;
     }
 
     pub(crate) fn start_generation(&mut self, fingerprint: Fingerprint) {

@@ -38,7 +38,12 @@ pub fn read(log: &Path) -> io::Result<Fingerprint> {
     let found = fs::metadata(&log)?;
     let born = found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
     // A backup that is put back keeps the first. A directory that is renamed or mounted elsewhere keeps the second.
-    let path = [log.as_os_str().as_bytes(), b"\0", mounted_directory(&log).as_bytes()].concat();
+    let path = [
+        log.as_os_str().as_bytes(),
+        b"\0",
+        path_in_file_system(&log).unwrap_or_default().as_os_str().as_bytes(),
+    ]
+    .concat();
     let inode = format!("{} {} {}", found.dev(), found.ino(), born.as_nanos());
     for mark in [&path[..], inode.as_bytes()] {
         fingerprint.insert(Fingerprint::DIRECTORY, crc32fast::hash(mark));
@@ -46,11 +51,12 @@ pub fn read(log: &Path) -> io::Result<Fingerprint> {
     Ok(fingerprint)
 }
 
-/// The directory of its file system that the mount of `path` shows. It tells two containers' volumes apart.
-fn mounted_directory(path: &Path) -> String {
-    let mounts = Process::myself().and_then(|process| process.mountinfo()).into_iter().flatten();
+/// Where `path` lies in its file system, whatever is mounted where. That tells two containers' volumes apart.
+fn path_in_file_system(path: &Path) -> Option<PathBuf> {
+    let mounts = Process::myself().ok()?.mountinfo().ok()?.into_iter();
     let around = mounts.filter(|mount| path.starts_with(&mount.mount_point));
-    around.max_by_key(|mount| mount.mount_point.as_os_str().len()).map(|mount| mount.root).unwrap_or_default()
+    let mount = around.max_by_key(|mount| mount.mount_point.as_os_str().len())?;
+    Some(Path::new(&mount.root).join(path.strip_prefix(&mount.mount_point).ok()?))
 }
 
 fn of_hardware(root: &Path) -> Fingerprint {

@@ -40,10 +40,10 @@ fn blank() -> Disk {
 #[test]
 fn a_copy_neither_votes_nor_answers_until_the_operators_word() {
     let places = [(OTHER_BOARD, Obstacle::OtherHardware), (OTHER_DIRECTORY, Obstacle::OtherDirectory)];
-    for ((place, obstacle), age) in places.iter().flat_map(|place| [(place, 0), (place, 1)]) {
+    for ((place, obstacle), age) in places.iter().flat_map(|place| [(place, 0), (place, 1), (place, 2)]) {
         let (mut world, disks) = team_with_holder();
         let (world, team) = (&mut world, NodeSet::all(4));
-        world.swap_disk(D, disks[age].clone());
+        world.swap_disk(D, disks.get(age).cloned().unwrap_or_else(blank));
         for request in [claim(), Request::Mine, Request::Claim("other".into())] {
             start(world, None, place);
             assert_eq!(call_within(world, team, D, request), None);
@@ -76,13 +76,13 @@ fn a_copy_that_has_met_the_team_does_not_stop_the_original() {
 }
 
 #[test]
-fn a_rename_a_restore_a_container_and_a_new_directory_need_no_operator() {
+fn a_rename_a_restore_a_container_and_a_new_log_need_no_operator() {
     let (mut world, _) = team_with_holder();
     let boots: [(_, &[_]); 5] = [
         (None, &[(0, 11), (0, 20), (1, 30)]),
         (None, &[(0, 11), (0, 21), (1, 30)]),
         (None, &[(0, 12), (0, 21)]),
-        (Some(blank()), &[(0, 13), (0, 23)]),
+        (Some(blank()), &[(0, 12), (0, 23)]),
         (None, &[(0, 13), (0, 23)]),
     ];
     for (disk, hashes) in boots {
