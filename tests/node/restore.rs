@@ -137,6 +137,36 @@ async fn a_directory_above_that_is_moved_back_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_mount_hides_no_move() {
+    if let Err(reason) = system(&["unshare", "--mount", "true"]) {
+        return skip("mount namespaces", &reason);
+    }
+    // The systemd unit mounts the directory on itself. A container has it elsewhere, here on the same file system.
+    let cases = [
+        (["a", "a"], "mv a aside; mv aside a; chmod -R g-w a", true),
+        (["a", "a"], "chmod -R g-w a", false),
+        (["first/volume", "second/volume"], "mv a aside; mv aside a", true),
+        (["first/volume", "second/volume"], "chmod -R g-w a", false),
+    ];
+    for (places, change, is_sign) in cases {
+        let team = Team::pair();
+        shell(&team, "mkdir -p first/volume second/volume");
+        let start = async |place| {
+            let home = team.path().display();
+            let line = format!("cd '{home}'; mount --bind a {place} && exec '{RILLE}' node {place}");
+            team.start_with("a", &["unshare", "--mount", "sh", "-c", &line], &[]).await
+        };
+        let (a, b) = (start(places[0]).await, team.start("b").await);
+        eventually("catching up", async || a.client.get("map.coarse", "key").await).await;
+        a.client.write("map.coarse", "key", "saved after it").await.unwrap();
+        drop(b);
+        a.stop().await;
+        shell(&team, &format!("sleep 0.1; {change}"));
+        assert_eq!(is_behind(&start(places[1]).await).await, is_sign, "{places:?}: {change}");
+    }
+}
+
+#[tokio::test]
 async fn new_modes_hide_no_move_of_a_directory_above() {
     let team = Team::pair();
     shell(&team, "mkdir robot; mv a robot; ln -s robot/a a");

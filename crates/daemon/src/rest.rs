@@ -56,8 +56,15 @@ impl Rest {
             suspects.contains(&Handled::Since) && changes.iter().rev().skip(2).all(Option::is_some);
         let harmless: Option<Vec<_>> = changes.into_iter().collect();
         let is_as_listed = harmless.is_some();
+        // Without a parent to show a move, only a change that went down into the log is known to be none.
+        let is_changed =
+            |changes: &[HarmlessChange], name| changes.iter().any(|it| it.file == name && it.from != it.to);
+        let may_have_moved =
+            |changes: &[_]| is_volume(dir) && is_changed(changes, NODE_DIR) && !is_changed(changes, ".");
         Self {
-            harmless: harmless.filter(|_| suspects.is_empty()).unwrap_or_default(),
+            harmless: harmless
+                .filter(|changes| suspects.is_empty() && !may_have_moved(changes))
+                .unwrap_or_default(),
             is_as_listed,
             has_moved,
         }
@@ -93,14 +100,18 @@ fn suspects(dir: &NodeDir, listed: &str) -> io::Result<Vec<Handled>> {
     Ok(above.windows(2).filter_map(suspect).collect())
 }
 
+/// Whether the node's directory is mounted in a parent that it does not lie in, and that is new in each container.
+fn is_volume(dir: &NodeDir) -> bool {
+    FileTimes::above(dir.path()).is_ok_and(|above| above.is_empty())
+}
+
 /// For each file and directory: its name, all that a harmless change leaves alone, and its change time.
 fn survey(dir: &NodeDir) -> io::Result<Vec<(String, String, u64)>> {
     let names = fs::read_dir(dir.log())?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
     let mut names = names.collect::<io::Result<Vec<_>>>()?;
     names.sort_unstable();
     let home = dir.path().canonicalize()?;
-    // The root of a mount cannot be moved, and its parent is new in each container.
-    let parent = if FileTimes::above(&home)?.is_empty() { home.clone() } else { home.join("..") };
+    let parent = if is_volume(dir) { home.clone() } else { home.join("..") };
     let directories = [(".", dir.log()), (NODE_DIR, home), ("../..", parent)];
     let files = names.iter().map(|name| (name.as_str(), dir.log().join(name)));
     let look = |(name, path): (&str, std::path::PathBuf)| {

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
@@ -143,18 +143,27 @@ impl FileTimes {
         })
     }
 
-    /// Those of the directories above a real one, from the nearest up to the root of its mount. No move reaches further, and
-    /// what lies beyond is new in each container.
+    /// Those of the directories that a real one lies in, from the nearest on. What a container has above its volume is not
+    /// among them: it is new at each start, and no move of the volume shows in it.
     pub fn above(path: &Path) -> io::Result<Vec<Self>> {
-        let mount_of = |path: &Path| {
-            // Before Linux 5.8 the mount's number is 0.
-            let found = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?;
-            io::Result::Ok((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
-        };
-        let (path, mount) = (path.canonicalize()?, mount_of(path)?);
-        let above = path.ancestors().skip(1);
-        above.take_while(|path| mount_of(path).is_ok_and(|found| found == mount)).map(Self::of).collect()
+        let path = path.canonicalize()?;
+        let pairs = path.ancestors().zip(path.ancestors().skip(1));
+        pairs
+            .take_while(|(child, parent)| lies_in(child, parent).unwrap_or(false))
+            .map(|(_, parent)| Self::of(parent))
+            .collect()
     }
+}
+
+/// Whether a directory is its parent's in their file system, and not only mounted there.
+fn lies_in(child: &Path, parent: &Path) -> io::Result<bool> {
+    let stat = |path| rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::INO | StatxFlags::MNT_ID);
+    let (inner, outer) = (stat(child)?, stat(parent)?);
+    // The systemd unit mounts the node's directory on itself. The parent's entry has the inode that lies under a mount.
+    let is_listed =
+        || io::Result::Ok(fs::read_dir(parent)?.flatten().any(|entry| entry.ino() == inner.stx_ino));
+    Ok((inner.stx_dev_major, inner.stx_dev_minor) == (outer.stx_dev_major, outer.stx_dev_minor)
+        && (inner.stx_mnt_id == outer.stx_mnt_id || is_listed()?))
 }
 
 fn name(path: &Path, error: io::Error) -> io::Error {
