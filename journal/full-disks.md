@@ -72,3 +72,10 @@ moving in step. A transit may borrow it, because its bytes are pruned soon after
 
 Current `latest` values are never pruned, so enough of them use the transit's room up. A cursor that nobody reads on one
 node stops that node from taking more, and so stops the transit for all.
+
+## The room as a type
+
+Eight of the store's fields were about room, and all of the store could change them. They are now `Room`, whose fields only `store/room` can see, and `check_room` asserts five invariants after each step of
+the simulator. The reports of `kestrel-short`, of 12 seeds of the `room` focus and of a swarm of 30 were the same byte for byte. They took 137 s of processor time before and 133 s after, one run each at a load of 40 to 55.
+
+The rules stay methods of `Store`, since nearly each reads the log and the runs. Methods of `Room` would have had to be handed both.
