@@ -41,6 +41,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [summaries](summaries.md) | What does control traffic cost a large team? | |
 | [recipients](recipients.md) | What do nodes do with a type that is not for them? | They carry `all` records, and keep `latest` values. |
 | [urgent](urgent.md), [urgent-tries](urgent-tries.md), [late-records](late-records.md), [late-records-in-0.5](late-records-in-0.5.md) | How do records arrive within 500 ms? | As many tries as the measured loss needs, mostly in frames that leave anyway. |
+| [wire-format-6](wire-format-6.md) | How do frames get room for new items, 128 nodes and fast links, at no cost? | A range of tags for each kind, a key for each sender, and sets that are sized by their members. |
 | [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |
 
 ## Claims
