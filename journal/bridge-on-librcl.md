@@ -86,6 +86,18 @@ It judges messages as they go to the node, and not as they arrive. Otherwise sup
 
 The prototype's receiver took 1.34 times the old one's, without LTO. It waited for the publishing thread after each message, and now waits only before the next. The two changes were not measured apart.
 
+## Runs
+
+Each ran once, at a load of 35 to 110 on 32 cores. The eight new cases all fail on 0.5.0.
+
+| ROS | Scripts that pass | The others |
+| --- | --- | --- |
+| Jazzy, Fast DDS | 107 of 107 | |
+| Kilted, Fast DDS | 107 of 107 | |
+| Humble, Fast DDS | 105 of 107 | That build has no discovery server, and one script asks for a type's hash. |
+| Jazzy, Cyclone DDS | 104 of 106 | The programs lose each other when the address changes. A new subscriber makes its neighbour skip, as it does with a plain publisher in 2 of 2 runs. |
+| Humble, Cyclone DDS | 104 of 106 | The address, and the hash. |
+
 ## What was given up
 
 - Running without ROS, on Foxy and Galactic, and carrying a topic whose message package is missing.

@@ -48,6 +48,15 @@ def take_until(due: float, subscribers: dict[str, Subscription]) -> None:
                 say("got", name, time.monotonic(), len(text), text[:60].rstrip("_"))
 
 
+def partners(end: Publisher | Subscription) -> int:
+    if isinstance(end, Publisher):
+        return end.handle.get_subscription_count()
+    # Humble's rclpy can only ask the graph.
+    if not hasattr(end.handle, "get_publisher_count"):
+        return node.count_publishers(end.topic)
+    return end.handle.get_publisher_count()
+
+
 def listen() -> None:
     counts: dict[str, int] = {}
     while not quitting.is_set():
@@ -59,9 +68,8 @@ def listen() -> None:
                 except rcl.InvalidHandle:
                     continue
                 if isinstance(end, Subscription):
-                    subscribers[name], count = end, end.handle.get_publisher_count()
-                else:
-                    count = end.handle.get_subscription_count()
+                    subscribers[name] = end
+                count = partners(end)
                 if counts.get(name) != count:
                     counts[name] = count
                     say("matched", name, count)
