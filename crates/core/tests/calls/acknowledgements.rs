@@ -24,6 +24,12 @@ fn entries(log: &Log, tags: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     tagged.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
 }
 
+/// Restarts the team with one recipient for its `all` type.
+fn address(team: &mut Script, to: u8) {
+    team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(to)));
+    (0..team.nodes.len()).for_each(|node| team.restart(node));
+}
+
 /// Node 2 is new, and has skipped the first of two records beside node 1. Their origin was away, and has pruned it too.
 fn beside_a_newcomer() -> (Script, [Receipt; 2]) {
     let mut team = Script::new(2, BUDGET);
@@ -59,10 +65,6 @@ fn a_newcomer_that_has_lost_its_notes_has_still_not_received_what_it_skipped() {
 #[test]
 fn what_was_pruned_without_a_recipient_is_not_replicated_once_its_origin_has_lost_its_disk() {
     let mut team = Script::new(2, BUDGET);
-    let address = |team: &mut Script, to| {
-        team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(to)));
-        (0..2).for_each(|node| team.restart(node));
-    };
     team.group(&[]);
     let pruned = team.write(0, ALL, "", &[1; 500_000]);
     address(&mut team, 0);
@@ -154,4 +156,31 @@ fn one_answer_ends_the_waits_for_many_values_of_an_earlier_boot() {
     team.group(&[0, 1]);
     team.run(5);
     assert!(team.answers(0) == expected, "{} have ended", team.notices[0].len());
+}
+
+#[test]
+fn what_a_former_recipient_had_taken_under_format_3_stays_replicated() {
+    let mut team = Script::new(3, BUDGET);
+    address(&mut team, 2);
+    let taken = team.write(0, ALL, "", &[1; 500_000]);
+    team.run(5);
+    team.group(&[0, 1]);
+    address(&mut team, 0);
+    let untaken = team.write(0, ALL, "", &[2; 500_000]);
+    team.run(15);
+    team.prune(0);
+    assert_eq!(team.history(0, ALL), [None, None]);
+    restart_edited(&mut team, 0, |log| {
+        log.put(b"I", &[&[3], &log.get(b"I").unwrap()[1..]].concat());
+        entries(log, b"@P").iter().for_each(|(key, _)| log.delete(key));
+        let notes = (taken.id.seq, [(taken.id.seq, untaken.id.seq)].to_vec());
+        for no in log.runs().into_iter().filter(|no| log.held(*no).is_empty()).collect::<Vec<_>>() {
+            log.put(&[&b"Z"[..], &no.to_be_bytes(), &[2]].concat(), &postcard::to_stdvec(&notes).unwrap());
+        }
+    });
+    team.run(1);
+    address(&mut team, 1);
+    let [taken, untaken] = [taken, untaken].map(|it| team.nodes[0].wait_replicated(team.now, it).unwrap());
+    team.run(60);
+    assert_eq!(team.answers(0), [Notice::Replicated(taken), Notice::Expired(untaken)]);
 }
