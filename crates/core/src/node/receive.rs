@@ -140,6 +140,7 @@ impl Node {
         }
         let acknowledged = self.bulk.take_acknowledged();
         self.check_waits(&acknowledged);
+        self.take_probe_answers(now);
         self.wake_subscriptions(&[]);
         Some(Sender::Fresh(from))
     }

@@ -184,3 +184,16 @@ fn what_a_former_recipient_had_taken_under_format_3_stays_replicated() {
     team.run(60);
     assert_eq!(team.answers(0), [Notice::Replicated(taken), Notice::Expired(untaken)]);
 }
+
+#[test]
+fn waits_in_turn_for_the_values_of_an_earlier_boot_need_only_one_question() {
+    let mut team = Script::new(2, None);
+    let receipts: Vec<_> = (0..20).map(|key| team.write(0, LATEST, &key.to_string(), b"value")).collect();
+    team.run(2);
+    team.restart(0);
+    for receipt in receipts {
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+        crate::waits::run_until_answer(&mut team, 0, call);
+        team.group(&[]);
+    }
+}

@@ -7,6 +7,7 @@ mod probing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
@@ -25,6 +26,8 @@ pub struct Waits {
     named: BTreeMap<CallId, NodeId>,
     /// Of the waits that have moved, or that an acknowledgement could not end.
     questions: BTreeMap<CallId, Question>,
+    /// The values that teammates have said they hold, in their answers about others.
+    held: BTreeMap<(RunNo, NodeId), RangeSet<u64>>,
     /// The receipts whose records this disk does not know, by boot.
     unplaced: BTreeMap<RunName, BTreeMap<CallId, Receipt>>,
     /// At the last search for stalled waits: when that was, and each run's first wait that no keeper had acknowledged.
@@ -160,6 +163,10 @@ impl Node {
 
     /// Answers the waits on the streams of runs that have grown or been acknowledged.
     pub(super) fn check_waits(&mut self, changed: &[RunNo]) {
+        for (&(no, node), held) in self.waits.held.iter_mut().filter(|((no, _), _)| changed.contains(no)) {
+            // A node that acknowledges less has lost its disk.
+            held.remove(self.store[no].ack(node).to.min(u64::MAX - 1)..u64::MAX);
+        }
         let mut next = 0;
         while let Some(no) = self.waits.first_run(next) {
             next = no + 1;
@@ -309,7 +316,7 @@ impl Node {
         let may_trust = is_whole
             && !(is_named && has_moved)
             && (store.is_of_this_boot(no, end) || self.was_vouched_for(call, no, end));
-        match may_trust && self.is_vouched_for(call, no, end) {
+        match may_trust && self.is_vouched_for(call, no, end) || self.is_said_to_be_held(call, no, end) {
             true => Verdict::Replicated,
             false if has_moved => Verdict::Moved(value, subject),
             false => Verdict::Doubtful(subject),
@@ -318,7 +325,6 @@ impl Node {
 
     /// Asks the nodes whose acknowledgements are in doubt, and for those of named nodes that have given none.
     pub(super) fn ask_named(&mut self, now: Time) {
-        self.take_probe_answers(now);
         self.send_probes(now);
         for (call, &node) in &self.waits.named {
             let is_lacking =

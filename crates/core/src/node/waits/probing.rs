@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use rille_log::RunNo;
 use rille_types::{NodeSet, Time};
 
 use super::Node;
@@ -76,7 +77,7 @@ impl Node {
     }
 
     /// Acts on the answers that have come.
-    pub(super) fn take_probe_answers(&mut self, now: Time) {
+    pub(in crate::node) fn take_probe_answers(&mut self, now: Time) {
         for Probe { nodes, kind, subject, answer, following, .. } in self.bulk.probes.take_answers() {
             let is_answered = |(call, question): &(&CallId, &Question)| {
                 question.subject == subject
@@ -104,7 +105,7 @@ impl Node {
                 (_, Some(true)) => {
                     calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)));
                     if let Some((boot, bytes)) = following {
-                        self.end_waits_among(RunName { kind, origin: self.store.me, boot }, bytes, nodes);
+                        self.note_held(RunName { kind, origin: self.store.me, boot }, bytes, nodes);
                     }
                 }
                 _ => self.resend_skipped(now, &calls, nodes),
@@ -112,17 +113,20 @@ impl Node {
         }
     }
 
-    /// Ends the waits that were to ask `nodes` about the values in some of a boot's `bytes`.
-    fn end_waits_among(&mut self, name: RunName, bytes: Range<u64>, nodes: NodeSet) {
+    /// Notes that `nodes` hold the values in some of a boot's `bytes`, and ends the waits for those.
+    fn note_held(&mut self, name: RunName, bytes: Range<u64>, nodes: NodeSet) {
         let Some((no, span)) = self.store.nearest(name, bytes.start + 1) else { return };
-        let (start, end) = (span.position(bytes.start), span.position(bytes.end).min(span.end));
-        let waits = self.waits.receipts.range((no, start + 1, CallId(0))..).map(|(place, _)| *place);
-        let is_asking =
-            |call: &CallId| self.waits.questions.get(call).is_some_and(|question| question.due.is_some());
-        let calls: Vec<_> = (waits.take_while(|&(run, at, _)| run == no && at <= end).map(|(.., call)| call))
-            .filter(|call| is_asking(call) && !(self.waited_for(*call) & nodes).is_empty())
-            .collect();
-        calls.into_iter().for_each(|call| self.end_wait(call, Notice::Replicated(call)));
+        let held = span.position(bytes.start)..span.position(bytes.end).min(span.end);
+        for node in nodes.iter().filter(|_| !held.is_empty()) {
+            self.waits.held.entry((no, node)).or_default().insert(held.clone());
+        }
+        self.check_waits(&[no]);
+    }
+
+    /// Whether a node that a wait is for has said that it holds the value which ends at `end`.
+    pub(super) fn is_said_to_be_held(&self, call: CallId, no: RunNo, end: u64) -> bool {
+        let holds = |node| self.waits.held.get(&(no, node)).is_some_and(|held| held.contains(&(end - 1)));
+        self.waited_for(call).iter().any(holds)
     }
 
     /// Sends a copy of a value that `nodes` lack although they are past it. A comparison would wait for any backlog.
