@@ -38,7 +38,7 @@ Four details were not in the first design.
 | Rooted hearsay | [The stall after a restore](bugs/restores/far-wait-hangs-after-restore.md). | One flag. As two bits of the figure itself, the flags often took a byte more. |
 
 At first each such value took its own probe, of which 40 leave in a second at 1 Mbps. So a yes now also names the unbroken stretch that the node holds after the value,
-as the answer by place did. The origin keeps those stretches: without that, 100 waits in turn took 54 s on real processes.
+as the answer by place did. The origin keeps those stretches: without that, 100 waits in turn took 54 s on real processes, and with it 9 s, of which some is the team's start.
 
 Probes do not use `Gossip`. They count two tellings for each listener, so that a carrier that comes later gets both, and they go only to the targets where those are in range.
 `Gossip` counts rounds for everybody.

@@ -23,4 +23,4 @@ On a quiet host the slowest round of each of 24 runs took 17 to 21 s. With 16 ru
 **Tried.** Asking once about the earlier runs of all streams did not help: the slowest round still took 20 s in 9 of 12 runs. A trace showed that the word of the new runs is often missing too.
 
 **The second fix** replaced the questions about earlier runs. Hearsay now says whether its node has all that precedes the run, as a summary does ([the pair](../../acknowledgements.md)). That also lets a figure count
-where the relay's run starts in the middle of the origin's. The script is in `tests/bugs/fixed`, and `a_distant_nodes_acknowledgement_covers_what_preceded_a_restore` plays its history.
+where the relay's run starts in the middle of the origin's. Its twelve rounds in four runs took 0.8 to 2.3 s on a busy host, where 0.5.0 took 17.5 s. The script is in `tests/bugs/fixed`, and `a_distant_nodes_acknowledgement_covers_what_preceded_a_restore` plays its history.
