@@ -30,7 +30,7 @@ The core was that of c0373c2d, with files moved. Each focus played seeds 1 to 2,
 | The same | `disks` | 85 | 13, 20, 25 |
 | A record is lost in a power cut, though a teammate's clock could date it | `restarts` | 106 | 9, 12, 16 |
 | Old boots choke a burst of bulk | `restarts` | 18 | 95, 117, 278 |
-| Neighbours differ after 45 s of quiet | `contacts` | 9 | 147, 619, 823 |
+| Neighbours differ on a skipped write after 45 s of quiet | `contacts` | 6 | 147, 619, 823 |
 | `in_step` beside a neighbour that has had the deletion for 16 s | `contacts` | 73 | 110, 136, 147 |
 | A wait is true for a value that the named node does not read | `contacts` | 1 | 1562 |
 
@@ -45,4 +45,6 @@ makes that change by hand, and the checker objects there on 0.5.0. It shows only
 - **Judging a wait by what the named node's subscription has given** objected in 3 of 2,000 seeds once an origin's disk fault no longer excused it. All three were false:
   the node held the value, and its subscription was still waiting. The simulator now reads that node at the instant of the answer, so such a case runs on one thread.
 - **`in_step` as "level with some peer since the boot"** never failed in 1,000 seeds. The wrong answer is a flag that stays true afterwards, so the check is now against a lasting neighbour.
+- **Comparing all contact cases after 45 s** objected in three more seeds on 0.5.0, and still did after the fix. Where that was traced, a backlog was still crossing at 100 kbps.
+  Only the skipped write, which leaves no such backlog, is held to 45 s. The others keep their two minutes.
 - **The skipped deletion with three nodes** never happened. A writer sends a deletion that it has replaced until a teammate has the successor, so it takes a fourth node.

@@ -16,7 +16,7 @@ use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
 use crate::promises::starvation::Starvation;
-use crate::promises::{p1_batches, p1_saved, p2_replicated, p5_expiry};
+use crate::promises::{p1_batches, p1_saved, p2_replicated, p4_in_step, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::world::Moment;
@@ -145,8 +145,8 @@ impl Checker {
                 self.refusals.misled(node);
                 self.latest.mislead(node);
             }
-            Observation::Read { node, called, kind, key, each_origin, records, .. } => {
-                self.read(at, &Read { node, called, kind, key: &key, each_origin }, &records);
+            Observation::Read { node, called, kind, key, each_origin, records, in_step } => {
+                self.read(at, &Read { node, called, kind, key: &key, each_origin, in_step }, &records);
             }
             Observation::Holds { node, mut records } => {
                 // A slot may have both a deletion and a later value, and the later entry counts.
@@ -359,6 +359,7 @@ impl Checker {
             }
         }
         if self.is_latest(read.kind) {
+            p4_in_step::read(&self.facts, &self.latest.deletions, &mut self.violations, at, read, &values);
             self.latest.read(&self.facts, &mut self.violations, at, read, &values);
         }
     }

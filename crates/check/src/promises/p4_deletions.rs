@@ -84,6 +84,12 @@ impl Deletions {
             .any(|((deleted, _), deletion)| deleted >= version && deletion.seen.contains_key(&node))
     }
 
+    /// When `node`'s application first saw a deletion above this version.
+    pub fn known_since(&self, facts: &Facts, node: NodeId, slot: usize, version: u64) -> Option<Time> {
+        let above = self.of(facts, slot).filter(|((deleted, _), _)| *deleted > version);
+        above.filter_map(|(_, deletion)| Some(deletion.seen.get(&node)?.0)).min()
+    }
+
     /// The deletions that cover a write of a slot. Of its own version, they cover only another deletion.
     fn covering(&self, facts: &Facts, slot: usize, version: u64) -> impl Iterator<Item = &Deletion> {
         let write = (version, facts.history.slots[slot].origin);

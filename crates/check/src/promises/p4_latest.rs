@@ -94,6 +94,7 @@ pub struct Read<'a> {
     pub kind: TypeId,
     pub key: &'a str,
     pub each_origin: bool,
+    pub in_step: bool,
 }
 
 impl Latest {
@@ -266,7 +267,7 @@ impl Latest {
         read: &Read,
         values: &[(Entry, u64)],
     ) {
-        let Read { node, called, kind, key, each_origin } = *read;
+        let Read { node, called, kind, key, each_origin, .. } = *read;
         let lasting = facts.expiry(kind).is_none();
         for slot in facts.history.slots_of(kind, key) {
             let origin = facts.history.slots[slot].origin;

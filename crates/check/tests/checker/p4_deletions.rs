@@ -13,6 +13,31 @@ fn deleted(mut story: Story) -> (Story, Record, Record) {
 }
 
 #[test]
+fn a_deleted_value_is_not_in_step_for_long_beside_a_neighbour_with_the_deletion() {
+    for (at, in_step, links, violations) in
+        [(30.0, true, (B, C), 1), (30.0, false, (B, C), 0), (10.0, true, (B, C), 0), (30.0, true, (A, B), 0)]
+    {
+        let mut story = Story::unsettled();
+        let value = story.write(A, TILE);
+        story.deliver(&value, &[A, B, C]);
+        let deletion = story.at(1.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
+        story.save(&deletion);
+        story.link(&[links]);
+        let (called, key, records) = (story.at(at).now, value.key.clone(), vec![value]);
+        story.observe(Observation::Read {
+            node: C,
+            called,
+            kind: TILE,
+            key,
+            each_origin: true,
+            records,
+            in_step,
+        });
+        assert_eq!(story.checker.violation_count(), violations);
+    }
+}
+
+#[test]
 fn a_deletion_is_owed_in_place_of_the_values_that_it_covers() {
     for told in [&[A, B, C][..], &[A, B]] {
         let (mut story, _, deletion) = deleted(Story::new());

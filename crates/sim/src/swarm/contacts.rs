@@ -14,6 +14,9 @@ pub(super) const LEAST_BUDGET: f64 = (4 << 20) as f64;
 impl Draw {
     pub fn contacts(&mut self) {
         let is_full = self.theme == Theme::Budget;
+        if self.size > 3 && !is_full && self.aside(|draw| draw.chance(0.15)) {
+            return self.skipped_write();
+        }
         let newcomer = (self.size > 2 && !is_full && self.chance(0.25)).then_some(self.size - 1);
         let newcomer = newcomer.or_else(|| {
             self.aside(|draw| (draw.size > 2 && is_full && draw.chance(0.5)).then_some(draw.size - 1))

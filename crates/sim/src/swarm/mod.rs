@@ -9,6 +9,7 @@ mod focus;
 mod report;
 mod restarts;
 mod room;
+mod skipped;
 mod traffic;
 
 use std::error::Error;

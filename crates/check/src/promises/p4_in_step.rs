@@ -1,0 +1,50 @@
+//! P4: a node does not go on saying `in_step` beside a neighbour that has a deletion which it lacks.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+
+use super::p4_deletions::Deletions;
+use super::p4_latest::Read;
+use crate::Promise;
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::Violations;
+
+/// Time enough for neighbours to notice that they differ: three idle beacons, of which two may be lost.
+const NOTICE: Duration = Duration::from_secs(16);
+
+/// Objects to each of a read's values that a neighbour has long known to be deleted.
+pub fn read(
+    facts: &Facts,
+    deletions: &Deletions,
+    violations: &mut Violations,
+    at: Time,
+    &Read { node, in_step, .. }: &Read,
+    values: &[(Entry, u64)],
+) {
+    let Facts { setup, world, history } = facts;
+    let since = at - NOTICE;
+    for (entry, version) in values.iter().filter(|_| in_step && setup.loses_little) {
+        let slot = entry.write.slot as usize;
+        if history.is_deletion(entry) || !deletions.may_cover(facts, slot, *version) {
+            continue;
+        }
+        let knew = |&peer: &NodeId| {
+            deletions.known_since(facts, peer, slot, *version).is_some_and(|known| known < since)
+                && world.last_loss(peer).is_none()
+                && world
+                    .during(since, at)
+                    .iter()
+                    .all(|moment| moment.places[node.index()].neighbours.contains(peer))
+        };
+        let peers = world.acquaintances(&setup.team, node, since) & facts.audience(node, entry.kind);
+        let is_recipient = facts.def(entry.kind).to.is_none_or(|to| to.contains(node));
+        if let Some(peer) = peers.iter().filter(|_| is_recipient).find(knew) {
+            violations.add(Promise::P4, at, node, || {
+                let (value, peer) = (facts.describe(entry), facts.name(peer));
+                format!("read {value} as in step, after {NOTICE:?} beside {peer}, which has its deletion")
+            });
+        }
+    }
+}
