@@ -2,8 +2,12 @@
 
 use std::ops::Index;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rille_types::{NodeSet, Policy, Team, TypeDef, TypeId, Urgency};
+
+/// A time-sensitive type that lives no longer than this is taken not to outlast a power cut.
+pub const BRIEF: Duration = Duration::from_secs(10);
 
 /// The team's types, followed by the hidden one that carries claim messages.
 pub struct Schema {
@@ -51,6 +55,11 @@ impl Schema {
 
     pub fn is_urgent(&self, kind: TypeId) -> bool {
         self[kind].limits.is_some()
+    }
+
+    /// Whether the type is time-sensitive, and its records may outlast a power cut.
+    pub fn is_lasting(&self, kind: TypeId) -> bool {
+        self[kind].limits.is_some_and(|limits| limits.expiry > BRIEF)
     }
 
     /// Whether the type's runs are owed to teammates.

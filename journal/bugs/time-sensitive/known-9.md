@@ -1,6 +1,6 @@
 # A restart expires living records, and a full disk costs history
 
-The records of the project named both, as known 9. A restart of the process is fixed. A power cut and the full disk are open.
+The records of the project named both, as known 9. A restart of the process is fixed, and so is a power cut [where a teammate has kept running](../../dating.md). The full disk is open.
 
 ## A time-sensitive record after a restart
 
@@ -25,6 +25,8 @@ the node's living records again, as its teammates already send theirs to it.
 
 ## The same after a power cut
 
+*I was wrong about teammates here: [dating.md](../../dating.md) replaces this section, but for a team that has all lost power.*
+
 After a power cut no node can do better. Its disk, its monotonic clock and its wall clock are the same in these two histories:
 
 1. It was off for a second. The record lives, and is owed.
@@ -32,7 +34,7 @@ After a power cut no node can do better. Its disk, its monotonic clock and its w
 
 Teammates that never heard of the record cannot date it either. Never delivering an expired record is the stronger promise.
 
-`tests/bugs/open/known-9-reboot-expires-living-record.py` shows this case. It shows the second start another boot ID.
+`a_teammate_that_has_restarted_dates_nothing` shows this case.
 
 ## History on a disk that another program fills
 

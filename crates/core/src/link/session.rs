@@ -129,10 +129,14 @@ impl Session {
         wait
     }
 
+    /// About how much too early the anchor puts its stamps.
+    pub fn slack_micros(&self) -> i64 {
+        self.spoke_at.0 as i64 - self.anchor.earliest(self.stamp.0 as i64)
+    }
+
     /// `round`: the air that it takes every node to echo every other.
     pub(super) fn needs_echo(&self, now: Time, round: Duration) -> bool {
-        let slack = (self.spoke_at.0 as i64 - self.anchor.earliest(self.stamp.0 as i64)).max(1) as f64;
-        let looseness = slack / USUAL_SLACK.as_micros() as f64;
+        let looseness = self.slack_micros().max(1) as f64 / USUAL_SLACK.as_micros() as f64;
         let since = now - self.echoed_at;
         // On a crowded channel every anchor is loose, and more echoes only add to the crowd.
         let pause = round.max(LEAST_PAUSE) * (1 << (2 * self.echoes.min(6)));

@@ -135,7 +135,6 @@ impl Node {
         let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
         cursors::drop_unwanted_disputes(&mut store);
-        store.load_births(now, clock);
         let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();
         let mut node = Self {

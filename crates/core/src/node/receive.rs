@@ -112,7 +112,9 @@ impl Node {
         bulk.follow_links(&cx);
         if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
             self.take_greeting(now, from, echo.greeting);
+            self.urgent.date_survivors(now, &mut self.store, from, self.links.session(from));
         }
+        self.urgent.dating.sight(now, &mut self.store, envelope);
         let mut full = None;
         for item in items {
             match item {

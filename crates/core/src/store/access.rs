@@ -30,6 +30,8 @@ pub enum Section {
     UrgentLast = table::LAST,
     /// `urgent/lineage`.
     UrgentBoots = table::WRITERS,
+    /// `urgent/dating`.
+    UrgentSightings = table::SIGHTINGS,
     /// `urgent/hold`.
     UrgentHold = table::VALUE_HOLD,
 }

@@ -1,7 +1,7 @@
 //! Notes when this node's time-sensitive records were written, so that the next boot can deliver those that still live.
 //!
 //! A note covers the records up to the next note, and gives the earliest of their births. It means something only on the
-//! clock that it names, so a power cut leaves the ages unknown. Notes go oldest first, or one would cover too much.
+//! clock that it names, so after a power cut the ages are unknown until `urgent/dating` finds them. Notes go oldest first, or one would cover too much.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,6 +21,8 @@ const LEAST_SPREAD: Duration = ms(250);
 /// Writes of very different ages may take turns. Beyond this many notes of a type, the last one covers all that are
 /// written within that time of it.
 const MOST_NOTES: usize = 4 * SPREAD_DIVISOR as usize;
+/// A boot keeps the newest so many notes of earlier clocks. They cover at least a lifetime, or as many boots.
+const MOST_EARLIER_NOTES: usize = MOST_NOTES / 2;
 
 #[derive(Default)]
 pub struct Births {
@@ -44,6 +46,16 @@ struct BirthNote {
     expires: u64,
     #[serde(skip)]
     made: u64,
+    /// When it is of no more use, on the present clock.
+    #[serde(skip)]
+    useless_at: Time,
+}
+
+/// An own record of an earlier boot.
+pub struct Survivor {
+    pub record: Record,
+    /// The earliest that it can have been born, in microseconds of the present clock, if that is known.
+    pub born: Option<i64>,
 }
 
 impl Store {
@@ -61,6 +73,7 @@ impl Store {
             youngest: born.0,
             expires,
             made: now.0,
+            useless_at: Time(expires),
         };
         let mut notes = self.births.notes.remove(&id.kind).unwrap_or_default();
         let (spread, is_full) =
@@ -72,13 +85,11 @@ impl Store {
         if let Some(last) = notes.back_mut().filter(covers) {
             last.youngest = last.youngest.max(born.0);
             if born.0 < last.born {
-                (last.born, last.expires) = (born.0, expires);
+                (last.born, last.expires, last.useless_at) = (born.0, expires, Time(expires));
                 self.save_note(id.kind, last);
             }
         } else {
-            while let Some(old) = notes.pop_front_if(|note| note.expires <= now.0) {
-                self.log.delete(&self.note_key(id.kind, &old));
-            }
+            self.drop_useless(now, id.kind, &mut notes);
             self.save_note(id.kind, &first);
             notes.push_back(first);
         }
@@ -92,42 +103,87 @@ impl Store {
         }
     }
 
-    /// Takes the notes that were made on `clock`, and drops the others. A disk that is behind may lack newer records.
-    pub fn load_births(&mut self, now: Time, clock: Option<u64>) {
+    fn drop_useless(&mut self, now: Time, kind: TypeId, notes: &mut VecDeque<BirthNote>) {
+        while let Some(old) = notes.pop_front_if(|note| note.useless_at <= now) {
+            self.log.delete(&self.note_key(kind, &old));
+        }
+    }
+
+    /// Takes the notes that were made on `clock`, and those of lasting types on earlier clocks that `may_be_dated`. A disk
+    /// that is behind keeps none, since it may lack newer records.
+    pub fn load_births(&mut self, now: Time, clock: Option<u64>, may_be_dated: impl Fn(u64) -> bool) {
         self.births.clock = clock;
         let stored =
             table::tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), table::decode(note)));
-        for (key, note) in stored.collect::<Vec<(_, BirthNote)>>() {
-            let is_dated =
-                Some(note.clock) == clock && note.born <= now.0 && self.first_stage != Some(Stage::Behind);
-            let kind = self.kind_of(u16::from_be_bytes([key[0], key[1]]));
+        for (key, mut note) in stored.collect::<Vec<(_, BirthNote)>>() {
+            let is_present = Some(note.clock) == clock;
+            let is_sound = self.first_stage != Some(Stage::Behind) && (!is_present || note.born <= now.0);
+            let is_hopeful = is_present || may_be_dated(note.clock);
             // A large write may have been cut off after its note was saved.
             let is_written = self
                 .get(note.run)
                 .is_some_and(|run| note.start < run.top() && run.span_at(note.start).name.boot == note.boot);
-            match kind {
-                Some(kind) if is_dated && is_written => {
+            match self.kind_of(u16::from_be_bytes([key[0], key[1]])) {
+                Some(kind) if is_sound && is_written => {
+                    note.useless_at = match () {
+                        () if is_present => Time(note.expires),
+                        () if is_hopeful && self.schema.is_lasting(kind) => {
+                            now + (Time(note.expires) - Time(note.born))
+                        }
+                        () => now,
+                    };
                     self.births.notes.entry(kind).or_default().push_back(note);
                 }
                 // Its type is left out, and may be back in time.
-                None if is_dated => {}
+                None if is_sound && is_present => {}
                 _ => self.log.delete(&table::key(table::BIRTHS, &key)),
             }
         }
+        for (kind, mut notes) in std::mem::take(&mut self.births.notes) {
+            let earlier = notes.iter_mut().rev().filter(|note| Some(note.clock) != clock);
+            earlier.skip(MOST_EARLIER_NOTES).for_each(|note| note.useless_at = now);
+            self.drop_useless(now, kind, &mut notes);
+            notes.iter().for_each(|note| self.note_surviving(note.run, note.start, note.useless_at));
+            self.births.notes.insert(kind, notes);
+        }
     }
 
-    /// The own records of a type that earlier boots have written and that may still live, in order, each with the
-    /// earliest time at which it can have been born. Of a `latest` type, only the newest of each key.
-    pub fn survivors(&mut self, now: Time, kind: TypeId) -> Vec<(Record, Time)> {
-        let notes = Vec::from(self.births.notes.get(&kind).cloned().unwrap_or_default());
+    /// Whether any note was made on this clock.
+    pub fn has_births_on(&self, clock: u64) -> bool {
+        self.births.notes.values().flatten().any(|note| note.clock == clock)
+    }
+
+    /// The own records of a type that earlier boots have written and that may still live, in order. Of a `latest` type, only
+    /// the newest of each key.
+    ///
+    /// `date` is given an earlier clock and a time on it. It returns the earliest that this can have been on the present one,
+    /// and whether that is final.
+    pub fn survivors(
+        &mut self,
+        now: Time,
+        kind: TypeId,
+        date: impl Fn(u64, u64) -> Option<(i64, bool)>,
+    ) -> Vec<Survivor> {
+        let clock = self.births.clock;
+        let date = |note: &BirthNote, time| {
+            if Some(note.clock) == clock { Some((time as i64, true)) } else { date(note.clock, time) }
+        };
+        let mut notes = self.births.notes.remove(&kind).unwrap_or_default();
+        for note in &mut notes {
+            if let Some((expires, true)) = date(note, note.expires) {
+                note.useless_at = note.useless_at.min(Time(expires.max(0) as u64));
+            }
+        }
+        self.drop_useless(now, kind, &mut notes);
+        self.births.notes.insert(kind, notes.clone());
+        let boot = self.boot;
         let is_latest = self.schema[kind].policy == Policy::Latest;
         let (mut found, mut reader) = (Vec::new(), Reader::default());
-        for (index, note) in notes.iter().enumerate().skip_while(|(_, note)| note.expires <= now.0) {
+        for (index, note) in notes.iter().enumerate().filter(|(_, note)| note.boot != boot) {
             let next = notes.get(index + 1).filter(|next| next.run == note.run);
             let end = next.map_or(self[note.run].top(), |next| next.start);
             let mut id = RecordId { kind, origin: self.me, boot: note.boot, seq: note.seq };
             let mut place = note.start;
-            self.note_surviving(note.run, place, Time(note.expires));
             while place < end {
                 place = match reader.next(self, note.run, place) {
                     Step::Record { content, end } => {
@@ -157,12 +213,13 @@ impl Store {
             .map(|(record, _)| (record.key.clone(), record.version))
             .collect();
         let lives = |(record, note): &(Record, &BirthNote)| {
-            note.expires > now.0 && newest.get(&record.key).is_none_or(|version| *version == record.version)
+            note.useless_at > now && newest.get(&record.key).is_none_or(|version| *version == record.version)
         };
         // Every node reckons from the birth, so that is put back by as much as the type's lifetime has been raised.
         let expiry = self.schema[kind].limits.map_or(0, |limits| limits.expiry.as_micros() as u64);
         let dated = |(record, note): (Record, &BirthNote)| {
-            Some((record, Time(note.expires.checked_sub(expiry)?.min(note.born))))
+            let born = note.expires.checked_sub(expiry)?.min(note.born);
+            Some(Survivor { record, born: date(note, born).map(|(born, _)| born) })
         };
         found.into_iter().filter(lives).filter_map(dated).collect()
     }

@@ -26,6 +26,7 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use access::Section;
+pub use births::Survivor;
 pub use deltas::join::Place;
 pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};

@@ -10,9 +10,10 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::{Feed, Held};
-use super::{BRIEF, Urgent, Whole, assemble};
+use super::{Urgent, Whole, assemble};
 use crate::intervals::ms;
 use crate::link::Links;
+use crate::schema::BRIEF;
 use crate::store::Store;
 use crate::store::deltas::payload::Payload;
 use crate::store::record::{Content, numbered_key};
@@ -224,7 +225,7 @@ impl Urgent {
         if has_earlier {
             records.sort_by_key(place);
         }
-        records.into_iter().for_each(|record| self.log_once(store, boot, record));
+        records.into_iter().for_each(|record| self.log_once(store, record));
         // Questions are repeated faster than many can be answered.
         let save = Save { kind, origin, boot, seq };
         if !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save) {
@@ -232,8 +233,8 @@ impl Urgent {
         }
     }
 
-    /// Logs a record, unless it is a survivor that was logged from another boot's feed.
-    fn log_once(&mut self, store: &mut Store, running: BootId, record: Record) {
+    /// Logs a record, unless it has been from another feed, or from an earlier place in this one.
+    fn log_once(&mut self, store: &mut Store, record: Record) {
         let RecordId { kind, origin, boot, .. } = record.id;
         let key = if self.schema[kind].policy == Policy::Latest { &record.key[..] } else { "" };
         let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
@@ -241,7 +242,7 @@ impl Urgent {
             Policy::Latest => logged.rank == rank(&record),
             _ => logged.rank >= rank(&record),
         };
-        if boot == running || !is_repeat {
+        if !is_repeat {
             logged.rank = rank(&record);
             logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
             let (run, payload) =

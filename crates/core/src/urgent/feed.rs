@@ -13,7 +13,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::holdings::{FeedAck, NEAR_TIME, Tellings};
-use super::{BRIEF, DEADLINE, EarlierBoots, LAST_CALL, coding};
+use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
 use crate::wire::Coding;
@@ -146,7 +146,7 @@ impl Feed {
             is_own,
             is_current: false,
             has_spoken: false,
-            is_lasting: def.limits.is_some_and(|limits| limits.expiry > BRIEF),
+            is_lasting: schema.is_lasting(kind),
             has_survived: false,
             follows: BTreeSet::new(),
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use rille_types::{NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::{BRIEF, Urgent};
+use super::Urgent;
 use crate::intervals::Class;
 use crate::store::{Section, Stage, Store};
 use crate::{Record, RecordId};
@@ -58,7 +58,7 @@ fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> 
 impl Urgent {
     /// Whether each of a type's values leaves a floor.
     pub(super) fn has_floors(&self, kind: TypeId) -> bool {
-        self.schema.is_urgent_latest(kind) && self.limits(kind).expiry > BRIEF
+        self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 
     /// Whether the best value here of its key may have lost to another origin's before the restart.

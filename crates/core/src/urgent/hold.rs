@@ -97,10 +97,9 @@ impl ValueHold {
 impl Urgent {
     /// Whether a feed's parts must stay out of frames.
     pub(super) fn is_held(&self, links: &Links, feed: &Feed) -> bool {
-        !matches!(self.hold.stage, ValueStage::NewLog | ValueStage::Ended)
-            && links.has_echoed
-            && feed.is_own
-            && feed.is_latest
+        let is_value_held =
+            feed.is_latest && !matches!(self.hold.stage, ValueStage::NewLog | ValueStage::Ended);
+        links.has_echoed && feed.is_own && (is_value_held || self.undated.contains(&feed.kind))
     }
 
     /// Takes a teammate's greeting. If it ends the hold of a node that has lost a past, returns the values to write again.

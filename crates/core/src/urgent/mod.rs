@@ -15,6 +15,7 @@ mod coder;
 mod coding;
 mod confirm;
 mod congestion;
+mod dating;
 mod feed;
 mod feedback;
 mod fill;
@@ -55,6 +56,7 @@ pub use self::budget::Channel;
 use self::coder::Whole;
 pub use self::coder::{Coder, Coders};
 use self::confirm::Confirmations;
+use self::dating::Dating;
 use self::feed::Feed;
 use self::feedback::Questions;
 pub use self::fill::Filled;
@@ -71,14 +73,12 @@ use self::thinning::Thinning;
 use crate::intervals::{Intervals, ms};
 use crate::link::Links;
 use crate::link::clock::DRIFT_DIVISOR;
-use crate::schema::Schema;
+use crate::schema::{BRIEF, Schema};
 use crate::store::Store;
 use crate::{Record, RecordId};
 
 /// The last moment after its birth at which a repeat can still arrive in time.
 const LAST_CALL: Duration = ms(485);
-/// A `latest` type that lives longer than this has the version of each value fsynced before it is shown.
-const BRIEF: Duration = Duration::from_secs(10);
 /// This many parts within the deadline are fewer than one a round.
 const SPARSE_PARTS: usize = 4;
 
@@ -95,6 +95,9 @@ pub struct Urgent {
     flags: FloorFlags,
     pub hold: ValueHold,
     pub boots: OwnBoots,
+    pub dating: Dating,
+    /// The `all` types whose parts wait for the first session, which may date records that come before them.
+    undated: Vec<TypeId>,
     confirmations: Confirmations,
     questions: Questions,
     budget: Budget,
@@ -132,6 +135,8 @@ impl Urgent {
             flags: FloorFlags::default(),
             hold: ValueHold::begin(store),
             boots: OwnBoots::load(now, store),
+            dating: Dating::load(now, store, clock),
+            undated: Vec::new(),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
             budget: Budget::new(&schema.team, &intervals, now),

@@ -149,7 +149,8 @@ impl Urgent {
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
     pub fn publish(&mut self, now: Time, record: Record, coder: Option<Coder>, born: Time) {
         let id = record.id;
-        match coder.map(|coder| Outgoing { record: record.clone(), coder, born, since: born }) {
+        match coder.map(|coder| Outgoing { record: record.clone(), coder, born: born.0 as i64, since: born })
+        {
             Some(value) if self.schema[id.kind].policy == Policy::Latest => {
                 self.thinning.entry(id.kind).or_default().hold(value);
                 self.release(now, id.kind, false);
@@ -266,7 +267,7 @@ impl Urgent {
                 coding,
                 bytes: bytes.slice_ref(slice),
                 record: for_deltas.clone(),
-                born: born.0 as i64,
+                born,
                 since,
                 doubt: Duration::ZERO,
                 expires: record.expires.unwrap_or(now),

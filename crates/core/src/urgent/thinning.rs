@@ -24,7 +24,8 @@ const FRAME_WAIT: Duration = ms(50);
 pub struct Outgoing {
     pub record: Record,
     pub coder: Coder,
-    pub born: Time,
+    /// In microseconds of this clock, which may have started later.
+    pub born: i64,
     /// The birth of the oldest version that it stands in for, from which the deadline counts.
     pub since: Time,
 }

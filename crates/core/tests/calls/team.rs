@@ -38,7 +38,7 @@ pub struct Script {
     commits: Vec<Option<Commit>>,
     boots: u64,
     /// The names of the clocks that have started again.
-    clocks: BTreeMap<usize, u64>,
+    clocks: BTreeMap<usize, Option<u64>>,
 }
 
 impl Script {
@@ -130,7 +130,7 @@ impl Script {
     pub fn try_open(&mut self, node: usize) -> Result<Node, rille_core::OpenError> {
         self.boots += 1;
         let (team, boot) = (Arc::new(self.team.clone()), BootId::from_u64(self.boots));
-        let clock = Some(self.clocks.get(&node).copied().unwrap_or(0));
+        let clock = self.clocks.get(&node).copied().unwrap_or(Some(0));
         let config = Config {
             team,
             key: TeamKey([7; 32]),
@@ -144,8 +144,15 @@ impl Script {
 
     /// Cuts a node's power, and starts it again with the present team file.
     pub fn restart(&mut self, node: usize) {
-        self.clocks.insert(node, self.boots);
+        self.clocks.insert(node, Some(self.boots));
         self.restart_process(node);
+    }
+
+    /// The same on a clock without a name, so that no later boot can date what this one writes.
+    pub fn restart_undated(&mut self, node: usize) {
+        self.clocks.insert(node, None);
+        self.restart_process(node);
+        self.run(3);
     }
 
     /// The same while its clock runs on.

@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod charges;
+mod dating;
 mod departures;
 mod feedback;
 mod floors;

@@ -68,6 +68,7 @@ fn a_value_that_comes_back_never_replaces_a_later_write_with_a_lower_version() {
 #[test]
 fn no_read_goes_back_to_a_teammates_value_if_no_teammate_has_the_own_successor() {
     let (mut team, kind) = team(2, true, Policy::Latest, 60);
+    team.restart_undated(1);
     team.write(0, kind, "drill", b"go");
     team.run(1);
     team.group(&[]);
@@ -84,6 +85,7 @@ fn no_read_goes_back_to_a_teammates_value_if_no_teammate_has_the_own_successor()
 fn no_value_comes_back_whose_successor_a_power_cut_has_taken() {
     for broadcast in [false, true] {
         let (mut team, kind) = team(2, broadcast, Policy::Latest, 60);
+        team.restart_undated(0);
         team.write(0, kind, "light", b"on");
         team.write(0, kind, "mode", b"driving");
         team.run(1);
@@ -99,6 +101,7 @@ fn no_value_comes_back_whose_successor_a_power_cut_has_taken() {
 #[test]
 fn a_read_whose_floor_refuses_a_living_value_is_not_in_step() {
     let (mut team, kind) = team(2, true, Policy::Latest, 60);
+    team.restart_undated(0);
     team.write(0, kind, "drill", b"go");
     team.run(1);
     team.group(&[]);

@@ -64,8 +64,12 @@ fn a_node_that_was_away_gets_the_living_records_of_an_origin_that_has_lost_power
 }
 
 /// Node 1 holds `count` living records of node 0, which has since lost power and written one more. Node 2 has been away.
-fn after_a_power_cut(broadcast: bool, count: u8) -> (Script, TypeId, Vec<Option<Vec<u8>>>) {
+/// `is_dated`: whether node 0 can date them.
+fn after_a_power_cut(broadcast: bool, count: u8, is_dated: bool) -> (Script, TypeId, Vec<Option<Vec<u8>>>) {
     let (mut team, kind) = team(3, broadcast, Policy::All, 60);
+    if !is_dated {
+        team.restart_undated(0);
+    }
     team.group(&[0, 1]);
     team.run(10);
     for record in 0..=count {
@@ -83,8 +87,10 @@ fn after_a_power_cut(broadcast: bool, count: u8) -> (Script, TypeId, Vec<Option<
 #[test]
 fn a_node_that_was_away_gets_a_stream_from_before_and_after_its_origins_power_cut() {
     for (broadcast, count) in [(false, 1), (true, 1), (false, 200), (true, 200)] {
-        for links in [chain, everybody] {
-            let (mut team, kind, all) = after_a_power_cut(broadcast, count);
+        for (links, is_dated) in
+            [chain, everybody].into_iter().flat_map(|links| [(links, false), (links, true)])
+        {
+            let (mut team, kind, all) = after_a_power_cut(broadcast, count, is_dated);
             play(&mut team, 14_000, links);
             assert!(team.history(2, kind) == all, "{broadcast} {count}");
             assert_eq!(team.nodes[1].status(team.now).peers[1].owed_time_sensitive, 0);
@@ -95,8 +101,10 @@ fn a_node_that_was_away_gets_a_stream_from_before_and_after_its_origins_power_cu
 #[test]
 fn a_restart_after_a_power_cut_does_not_end_the_relaying_of_the_records_from_before() {
     for (broadcast, count) in [(false, 1), (true, 1), (false, 200), (true, 200)] {
-        for links in [chain, everybody] {
-            let (mut team, kind, all) = after_a_power_cut(broadcast, count);
+        for (links, is_dated) in
+            [chain, everybody].into_iter().flat_map(|links| [(links, false), (links, true)])
+        {
+            let (mut team, kind, all) = after_a_power_cut(broadcast, count, is_dated);
             team.restart_process(0);
             team.run(3);
             play(&mut team, 14_000, links);
@@ -129,9 +137,9 @@ fn boots_that_wait_in_vain_for_an_expired_record_come_in_their_order() {
 }
 
 #[test]
-fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_follow_it() {
+fn a_new_record_does_not_wait_for_undated_ones_from_before_a_power_cut_and_they_never_follow_it() {
     for broadcast in [false, true] {
-        let (mut team, kind, all) = after_a_power_cut(broadcast, 1);
+        let (mut team, kind, all) = after_a_power_cut(broadcast, 1, false);
         team.group(&[0, 2]);
         team.call_write(0, kind, &[("", b"new")]).unwrap();
         (0..250).for_each(|_| team.step());
@@ -147,11 +155,9 @@ fn a_new_record_does_not_wait_for_those_from_before_a_power_cut_and_they_never_f
     }
 }
 
-/// An expected failure: the known issues name it.
 #[test]
-#[should_panic = "the earlier record is a gap"]
-fn a_node_that_meets_a_rebooted_origin_before_the_relay_still_gets_a_gap() {
-    let (mut team, kind, all) = after_a_power_cut(true, 1);
+fn a_node_that_meets_a_rebooted_origin_before_the_relay_gets_no_gap() {
+    let (mut team, kind, all) = after_a_power_cut(true, 1, true);
     team.group(&[0, 2]);
     team.run(4);
     let (subscription, _) = team.subscribe(2, kind, Start::Token(Token::default()));
