@@ -7,6 +7,7 @@ use rille_types::{Team, Time};
 use super::pick::Purpose;
 use crate::bucket::Bucket;
 use crate::intervals::{Intervals, ms};
+use crate::wire::Part;
 
 /// The whole team's shares of the air: for help that may not be needed, for all that is relayed, and for the late parts
 /// of streams.
@@ -36,6 +37,8 @@ const BURST: f64 = 2.0;
 const SPARE_BURST: f64 = 0.08;
 /// What is known to be needed may draw on its share this far ahead.
 const CREDIT: Duration = ms(2000);
+/// What one bucket of an [`AirShare`] has allowed puts the other in debt for about this long at most.
+const MOST_DEBT: Duration = ms(1000);
 
 /// What the scheduler knows of the channel.
 #[derive(Clone, Copy)]
@@ -55,14 +58,46 @@ pub struct Channel {
     pub is_idle: bool,
 }
 
+/// A share of the air, of which a node may take its equal part, and also what those that it hears leave unused.
+struct AirShare {
+    /// It pays into the first as if all the others sent as much, and into the second for what it sends or hears.
+    equal: Bucket,
+    common: Bucket,
+}
+
+impl AirShare {
+    fn new(share: f64, burst: f64, now: Time) -> Self {
+        Self { equal: Bucket::new(share, burst, now), common: Bucket::new(share, burst, now) }
+    }
+
+    fn solvent_at(&self) -> Time {
+        self.equal.solvent_at().min(self.common.solvent_at())
+    }
+
+    /// Pays for `air` seconds of this node's, which is one of `sharers`.
+    fn pay(&mut self, now: Time, air: f64, sharers: f64) {
+        if self.equal.solvent_at() < now + MOST_DEBT {
+            self.equal.spend(now, air * sharers);
+        }
+        self.hear(now, air);
+    }
+
+    fn hear(&mut self, now: Time, air: f64) {
+        if self.common.solvent_at() < now + MOST_DEBT {
+            self.common.spend(now, air);
+        }
+    }
+}
+
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
     intervals: Intervals,
     team_size: f64,
+    broadcast: bool,
     /// For other origins' parts, and for old values.
-    spare: Bucket,
+    spare: AirShare,
     help: Bucket,
-    late: Bucket,
+    late: AirShare,
     holdings: Bucket,
     /// For copies of a node's own parts that may not be needed. It pays as if those who share it sent as much.
     guesses: Bucket,
@@ -79,10 +114,11 @@ impl Budget {
         Self {
             intervals: intervals.clone(),
             team_size: team.nodes.len() as f64,
-            spare: Bucket::new(SPARE_SHARE, SPARE_BURST, now),
+            broadcast: team.radio.broadcast,
+            spare: AirShare::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             guesses: Bucket::new(GUESS_SHARE, GUESS_BURST, now),
-            late: Bucket::new(LATE_SHARE, 0.0, now),
+            late: AirShare::new(LATE_SHARE, 0.0, now),
             holdings: Bucket::new(HOLDINGS_SHARE, HOLDINGS_SHARE * BURST, now),
             pauses: Bucket::new(PAUSE_SHARE, PAUSE_SHARE * BURST, now),
             paused_until: Time::ZERO,
@@ -134,8 +170,10 @@ impl Budget {
         match reason {
             Purpose::Fresh | Purpose::Repeat | Purpose::Backlog => Time::ZERO,
             Purpose::Guess => self.jammed_until.max(self.guesses_from),
+            // Without broadcast nobody hears what the others send, and these parts leave in frames of their own.
+            Purpose::Late if !self.broadcast => self.late.equal.solvent_at().max(self.jammed_until),
             Purpose::Late => self.late.solvent_at().max(self.jammed_until),
-            Purpose::Help => (self.spare.solvent_at() - CREDIT).max(self.jammed_until),
+            Purpose::Help => (self.spare.equal.solvent_at() - CREDIT).max(self.jammed_until),
             Purpose::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),
         }
     }
@@ -186,6 +224,17 @@ impl Budget {
         }
     }
 
+    /// Whether this node has used its equal part of the air for relayed parts and old values.
+    pub fn is_spare_surplus(&self, now: Time) -> bool {
+        self.spare.equal.solvent_at() > now
+    }
+
+    /// Notes a part of `bytes` that a neighbour has sent late, or else has relayed or sent as an old value.
+    pub fn hear(&mut self, now: Time, bytes: usize, is_late: bool) {
+        let air = self.intervals.base_rate.bytes_time(bytes + Part::OVERHEAD / 2).as_secs_f64();
+        if is_late { &mut self.late } else { &mut self.spare }.hear(now, air);
+    }
+
     /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
     pub fn pay(&mut self, now: Time, reason: Purpose, bytes: usize, opens_frame: bool, origins: usize) {
         let air = if opens_frame {
@@ -197,17 +246,17 @@ impl Budget {
         match reason {
             // Each such frame asks for answers, which are frames too, unless they ride in one that leaves anyway.
             Purpose::Late if opens_frame => {
-                self.late.spend(now, (air + self.intervals.answer_gap.as_secs_f64() / 4.0) * origins as f64)
+                self.late.pay(now, air + self.intervals.answer_gap.as_secs_f64() / 4.0, origins as f64)
             }
-            Purpose::Late => self.late.spend(now, air * origins as f64),
+            Purpose::Late => self.late.pay(now, air, origins as f64),
             Purpose::Help => {
                 if self.help_at(2) <= now {
                     self.help.spend(now, air * self.team_size);
                 }
-                self.spare.spend(now, air * self.team_size)
+                self.spare.equal.spend(now, air * self.team_size);
             }
-            Purpose::Spare => self.spare.spend(now, air * self.team_size),
-            Purpose::Fresh | Purpose::Repeat | Purpose::Guess | Purpose::Backlog => true,
-        };
+            Purpose::Spare => self.spare.pay(now, air, self.team_size),
+            Purpose::Fresh | Purpose::Repeat | Purpose::Guess | Purpose::Backlog => {}
+        }
     }
 }

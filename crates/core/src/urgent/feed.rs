@@ -438,20 +438,30 @@ impl Feed {
 
     /// The parts that `node` has not acknowledged, with their indices.
     pub fn lacking(&self, node: NodeId) -> impl DoubleEndedIterator<Item = (usize, &Held)> {
+        self.lacking_from(node, 0)
+    }
+
+    /// The same from part `start` on.
+    pub fn lacking_from(&self, node: NodeId, start: u64) -> impl DoubleEndedIterator<Item = (usize, &Held)> {
         let ack = &self.acks[node.index()];
         let holes = (0..=ack.islands.len()).map(|place| ack.hole(place));
-        let indices = holes.flat_map(|hole| self.position(hole.start)..self.position(hole.end));
+        let indices =
+            holes.flat_map(move |hole| self.position(hole.start.max(start))..self.position(hole.end));
         indices.map(|index| (index, &self.parts[index]))
     }
 
-    /// The parts from which on a stream may be owed to `node` in order. It may have had the survivors from an earlier
-    /// boot, and then takes this boot's records without them.
-    pub fn starts(&self, now: Time, node: NodeId) -> impl Iterator<Item = u64> + use<> {
-        let own = Some(self.survivors_end).filter(|end| self.acks[node.index()].frontier < *end);
-        [own.and_then(|end| self.stretch_start(now, node, end)).unwrap_or(0)].into_iter().chain(own)
+    /// The end of the parts whose records `node` or its subscribers may have had, before a restart of its own or of their origin.
+    pub fn had_end(&self, node: NodeId) -> u64 {
+        self.survivors_end.max(self.acks[node.index()].met_top)
     }
 
-    /// A node that has missed any survivors has missed the last. So those go first, in stretches that double.
+    /// The parts from which on a stream may be owed to `node` in order. New records do not wait for those that it may have had.
+    pub fn starts(&self, now: Time, node: NodeId) -> impl Iterator<Item = u64> + use<> {
+        let new = Some(self.had_end(node)).filter(|end| self.acks[node.index()].frontier < *end);
+        [new.and_then(|end| self.stretch_start(now, node, end)).unwrap_or(0)].into_iter().chain(new)
+    }
+
+    /// A node that has missed any of those has missed the last. So those go first, in stretches that double.
     fn stretch_start(&self, now: Time, node: NodeId, end: u64) -> Option<u64> {
         let (_, last) = self.lacking(node).rfind(|(_, part)| part.seq < end && part.is_live(now))?;
         let length = (end - last.seq).next_power_of_two().max(FIRST_STRETCH_PARTS);
@@ -460,7 +470,7 @@ impl Feed {
 
     /// The living parts from `start` on that `node` has not acknowledged.
     pub fn owed(&self, now: Time, node: NodeId, start: u64) -> impl Iterator<Item = (usize, &Held)> {
-        self.lacking(node).filter(move |(_, part)| part.seq >= start && part.is_live(now))
+        self.lacking_from(node, start).filter(move |(_, part)| part.is_live(now))
     }
 
     /// The parts that `node` has, but must get again to learn that a hole before them is dead.

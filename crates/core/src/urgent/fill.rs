@@ -115,6 +115,10 @@ impl Urgent {
                     } else {
                         confirmation_bytes + if holdings.is_some() { FEEDBACK_BYTES } else { 0 }
                     };
+                // What takes more than this node's part of the air leaves bulk some of each frame.
+                let is_surplus =
+                    reason == Purpose::Spare && !sent.is_empty() && self.budget.is_spare_surplus(now);
+                let spare = spare + if is_surplus { self.intervals.frame_bytes / 4 } else { 0 };
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     // Late parts that others have kept out must not call for frame after frame of those.

@@ -84,6 +84,8 @@ pub struct FeedAck {
     pub islands: Vec<Range<u64>>,
     /// What was sent until then had arrived or been lost when the node said this.
     pub covers: Time,
+    /// The first part that has come since its present boot was met. An earlier boot may have had those before.
+    pub met_top: u64,
     /// The frontier and the islands of its last holding that named the boot. The others may have been of another feed,
     /// and so count only until the next frame.
     settled: (u64, Vec<Range<u64>>),
@@ -104,7 +106,10 @@ impl FeedAck {
 impl Urgent {
     /// Forgets what an earlier boot of `node` had.
     pub fn new_session(&mut self, node: NodeId) {
-        self.feeds.iter_mut().for_each(|feed| feed.acks[node.index()] = FeedAck::default());
+        for feed in &mut self.feeds {
+            let met_top = if feed.is_lasting { feed.top() } else { 0 };
+            feed.acks[node.index()] = FeedAck { met_top, ..FeedAck::default() };
+        }
     }
 
     /// What `audience` is to be told. The origins among them that have asked come first.

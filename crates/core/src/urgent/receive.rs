@@ -35,6 +35,13 @@ impl Urgent {
         if !is_taken || origin.index() >= self.schema.team.nodes.len() {
             return false;
         }
+        if part.relayed.is_some() || part.age_millis > DEADLINE.as_millis() as u64 {
+            self.budget.hear(
+                now,
+                part.bytes.len(),
+                part.relayed.is_none() && self.schema[kind].policy == Policy::All,
+            );
+        }
         let index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);

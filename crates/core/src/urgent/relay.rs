@@ -37,8 +37,11 @@ const MOST_RELAYS: usize = 2;
 const MEETING_TIME: Duration = ms(300);
 /// A link that has worked only one way for this long after a meeting is taken to stay so.
 const ONE_WAY_TIME: Duration = ms(1000);
-/// Of each feed, this many parts are offered to one neighbour at a time.
-const WINDOW: usize = 48;
+/// Of each feed, this many parts are offered to one neighbour at a time. They must not all fit one frame, or nothing
+/// would ask for the next.
+const WINDOW: usize = 96;
+/// Of a `latest` feed they are chosen among the oldest so many, which bounds a step. The radio carries no more busy keys.
+const VALUES_WINDOW: usize = 512;
 
 /// Those of `nodes` that have a good link to `listener`.
 pub fn helpers(links: &Links, nodes: NodeSet, listener: NodeId) -> NodeSet {
@@ -140,7 +143,8 @@ impl Urgent {
         if !feed.is_latest && feed.lacking(node).filter(serves).nth(HELP_WINDOW).is_some() && !is_faint {
             return;
         }
-        for (part, held) in feed.lacking(node).filter(serves).take(HELP_WINDOW) {
+        let start = if feed.is_latest { oldest.first() } else { 0 };
+        for (part, held) in feed.lacking_from(node, start).filter(serves).take(HELP_WINDOW) {
             // At a meeting every node lacks something of every origin, and large parts would jam the channel.
             if held.bytes.len() > self.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
                 continue;
@@ -159,8 +163,8 @@ impl Urgent {
             return self.pick_far_from(now, links, (index, 0), node, pick);
         }
         for start in feed.starts(now, node) {
-            // The node may have had the survivors, so they go last.
-            let waits_since = if start < feed.survivors_end { now } else { Time::ZERO };
+            // The node may have had these, so they go last.
+            let waits_since = if start < feed.had_end(node) { now } else { Time::ZERO };
             self.pick_far_from(now, links, (index, start), node, &mut |far| {
                 pick(Pick { waits_since, ..far })
             });
@@ -182,13 +186,13 @@ impl Urgent {
         // Only a whole version shows which key it is of.
         let is_whole = |part: &Held| !feed.is_latest || feed.record_at(part.first()).is_some();
         let wanted = feed
-            .lacking(node)
+            .lacking_from(node, start)
             .filter(|(_, part)| (part.is_live(now) || is_unfinished(part)) && is_whole(part));
         let (mut unfinished, mut picks) = (Vec::new(), Vec::new());
         for (part, held) in wanted
             .chain(feed.closing(now, node))
             .filter(|(_, part)| part.seq >= start)
-            .take(if feed.is_latest { usize::MAX } else { WINDOW })
+            .take(if feed.is_latest { VALUES_WINDOW } else { WINDOW })
         {
             if is_unfinished(held) {
                 unfinished.push(held.line);

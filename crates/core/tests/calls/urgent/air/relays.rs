@@ -3,6 +3,7 @@
 use rille_core::Start;
 
 use super::*;
+use crate::team::ALL;
 
 /// Has node 0 of a chain write each key ten times a second for six. Returns how often the last node got each.
 fn relayed(team: &mut Script, kind: TypeId, keys: usize, size: usize) -> Vec<usize> {
@@ -41,4 +42,40 @@ fn busy_keys_take_turns_at_a_relay() {
         let counts = relayed(&mut team, kind, 30, 100);
         assert!(counts.iter().all(|count| *count >= 2), "{broadcast}: {counts:?}");
     }
+}
+
+/// Whether two of eight nodes hear each other, if the last hears only the one before it.
+fn one_far(from: usize, to: usize, _: &[u8]) -> bool {
+    from.max(to) < 7 || from.min(to) == 6
+}
+
+#[test]
+fn a_lone_relay_uses_the_air_that_the_others_leave_and_its_own_bulk_still_moves() {
+    let (mut team, kind) = team(8, true, Policy::All, 5);
+    play(&mut team, 8000, one_far);
+    let (subscription, _) = team.subscribe(7, kind, Start::Now);
+    let (count, findings, mut given) = (300, 20, 0);
+    (0..findings).for_each(|seed| _ = team.call_write(6, ALL, &[("", &noise(seed, 10_000))]));
+    for seed in 0..count + 40 {
+        if seed < count {
+            team.call_write(0, kind, &[("", &noise(seed, 500))]).unwrap();
+        }
+        play(&mut team, 50, one_far);
+        given += team.drain(7, subscription).iter().filter(|event| event.record.is_some()).count();
+    }
+    assert_eq!((given as u64, team.history(7, ALL).len() as u64), (count, findings));
+}
+
+#[test]
+fn many_living_keys_pass_a_relay_to_a_node_that_has_restarted() {
+    let (mut team, kind) = team(3, true, Policy::Latest, 600);
+    change(&mut team, |file| file.types[kind.index()].limits.as_mut().unwrap().max_rate = 1000.0);
+    for batch in 0..40 {
+        let keys: Vec<_> = (0..50).map(|key| format!("{batch} {key}")).collect();
+        team.call_write(0, kind, &Vec::from_iter(keys.iter().map(|key| (key.as_str(), &b""[..])))).unwrap();
+        play(&mut team, 100, chain);
+    }
+    team.restart(2);
+    play(&mut team, 10_000, chain);
+    assert_eq!(team.history(2, kind).len(), 2000);
 }

@@ -167,3 +167,26 @@ fn a_node_that_meets_a_rebooted_origin_before_the_relay_gets_no_gap() {
     let payloads: Vec<_> = events.into_iter().map(|it| it.record.map(|it| it.payload.to_vec())).collect();
     assert!(payloads == all, "the earlier record is a gap");
 }
+
+#[test]
+fn a_new_record_that_is_lost_waits_for_none_that_a_restarted_listeners_token_has_passed() {
+    for (broadcast, missed) in [(false, 0), (true, 0), (false, 3), (true, 3)] {
+        let (mut team, kind) = team(2, broadcast, Policy::All, 600);
+        for seed in 0..600 {
+            team.write(0, kind, "", &noise(seed, 1000));
+            play(&mut team, 60, everybody);
+        }
+        let (subscription, mut token) = team.subscribe(1, kind, Start::Token(Token::default()));
+        team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+        team.group(&[]);
+        (0..missed).for_each(|_| _ = team.write(0, kind, "", b"missed"));
+        team.restart(1);
+        team.run(1);
+        play(&mut team, 1000, everybody);
+        team.call_write(0, kind, &[("", b"new")]).unwrap();
+        play(&mut team, 100, |from, _, _| from != 0);
+        play(&mut team, 390, everybody);
+        let events = team.events(1, kind, Start::Token(token));
+        assert!(events.len() == missed + 1 && events.iter().all(Option::is_some), "{broadcast} {missed}");
+    }
+}
