@@ -53,7 +53,7 @@ async def present_forgeries(directory: Path, recorder: Recorder) -> None:
         for mark in ahead.marks:
             mark.seq, mark.version = mark.seq + 10**6, mark.version + 10**9
         floors = [
-            proto.Floor(kind=kind, key=key, origin=origin, version=1 << 54)
+            proto.Floor(kind=kind, key=key, origin=origin, version=1 << 61)
             for kind in (team.TILE, team.POSE)
             for key in HOT_KEYS
             for origin in team.Team.of(directory).founders

@@ -8,8 +8,9 @@ use rille_types::{BootId, NodeId, Time, TypeId};
 
 use crate::key::deleted_key;
 
-/// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused.
-pub const MAX_VERSION: u64 = 1 << 55;
+/// A version from a client counts only up to this, which leaves room above it for ever. Twice as much is refused, so
+/// that every version fits a signed 64-bit integer.
+pub const MAX_VERSION: u64 = 1 << 62;
 
 /// A record to save.
 #[derive(Clone, Debug)]
@@ -252,8 +253,6 @@ pub struct SubscriptionId(pub u64);
 pub enum Notice {
     /// Every record of the write is fsynced.
     Saved(CallId, Vec<Receipt>),
-    /// The write is fsynced, and [`Saved`](Self::Saved) follows once the clock has reached its versions.
-    Paced(CallId),
     /// A write that has waited for air is refused after all.
     Refused(CallId, Refusal),
     /// Another node has fsynced the record.

@@ -58,12 +58,13 @@ impl<'a> Take<'a> {
         self.varint_of(56)
     }
 
-    /// All 64 bits, for a version.
+    /// At most 63 bits, for a version.
     pub fn wide_varint(&mut self) -> Option<u64> {
-        self.varint_of(u64::BITS)
+        self.varint_of(63)
     }
 
-    fn varint_of(&mut self, bits: u32) -> Option<u64> {
+    /// One of as many bytes as hold `bits`.
+    pub fn varint_of(&mut self, bits: u32) -> Option<u64> {
         let mut value = 0;
         for shift in (0..bits).step_by(7) {
             let byte = self.byte()?;

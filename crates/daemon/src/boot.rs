@@ -27,7 +27,7 @@ pub struct Boot {
 struct Caller {
     answer: oneshot::Sender<Notice>,
     /// A write's share of the memory. It is held until the commit, even if the caller leaves first.
-    room: Option<Box<dyn Send>>,
+    _room: Option<Box<dyn Send>>,
 }
 
 impl Boot {
@@ -47,7 +47,7 @@ impl Boot {
     /// Where the notice that answers `call` will come.
     pub fn answer_to(&mut self, call: CallId, room: Option<Box<dyn Send>>) -> oneshot::Receiver<Notice> {
         let (answer, receiver) = oneshot::channel();
-        self.callers.insert(call, Caller { answer, room });
+        self.callers.insert(call, Caller { answer, _room: room });
         receiver
     }
 
@@ -87,9 +87,6 @@ impl Boot {
                     if let Some(caller) = self.callers.remove(&call) {
                         let _ = caller.answer.send(notice);
                     }
-                }
-                Notice::Paced(call) => {
-                    self.callers.entry(call).and_modify(|caller| caller.room = None);
                 }
                 Notice::Task(view) => {
                     let _ = self.task_changes.send(view);

@@ -14,6 +14,7 @@ mod time;
 mod toml_text;
 mod transport;
 mod type_table;
+mod version;
 
 pub use ids::{BootId, MAX_NODES, NodeId, TypeId};
 pub use newcomers::NewcomerFile;
@@ -35,3 +36,4 @@ pub use time::Time;
 pub use toml_text::{FileError, Mistake, parse_toml};
 pub use transport::Transport;
 pub use type_table::{MAX_TYPES, TypeTable, check_types};
+pub use version::{VERSIONS_PER_EPOCH, VERSIONS_PER_MS};

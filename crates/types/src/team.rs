@@ -117,18 +117,6 @@ pub struct TypeDef {
     pub files: bool,
 }
 
-impl TypeDef {
-    /// Whether it is shared and time-sensitive, and a node may write more records than there are milliseconds to be their versions.
-    pub fn is_fast(&self) -> bool {
-        self.policy != Policy::None && self.limits.is_some_and(|limits| limits.max_rate > 1000.0)
-    }
-
-    /// Whether the version of a record is also its sequence, which no other record of its boot may then have.
-    pub fn is_numbered_by_version(&self) -> bool {
-        self.policy == Policy::Latest && self.limits.is_some() && !self.is_fast()
-    }
-}
-
 /// Which of a type's records teammates are owed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -1,5 +1,7 @@
 # A key that was rewritten fast beat another node's later write
 
+[finer-versions.md](../../finer-versions.md) has replaced the pacing.
+
 ## Who found it
 A model tester, whose script was lost. The case was rebuilt from its name.
 

@@ -1,5 +1,7 @@
 # A type with a `max_rate` above 1,000 ran ahead of the clock
 
+[finer-versions.md](../../finer-versions.md) has replaced the pacing.
+
 **Found by** reading: it was the price of [keeping up with such a type](../radio/paced-stream-falls-behind.md).
 
 **How it showed.** A node wrote 1,000 keys at once, and then an order of that type. The order beat one that a teammate wrote later. At 2,000 records a second the lead grew without end.

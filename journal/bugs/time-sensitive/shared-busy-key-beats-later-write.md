@@ -1,5 +1,7 @@
 # Nodes that shared a busy key drove it ahead of the clock without bound
 
+[finer-versions.md](../../finer-versions.md) has replaced the pacing.
+
 Narrowed. What is left is open.
 
 ## Who found it

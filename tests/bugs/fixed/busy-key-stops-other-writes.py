@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One client saves a batch that writes one `latest` key 20,000 times. Another writes a finding meanwhile.
 
-Expected (promises.md, Which value wins): the batch is answered after 20 s, and "Other keys do not wait".
+Expected: the finding does not wait.
 
 --control gives each record of the batch its own key.
 """

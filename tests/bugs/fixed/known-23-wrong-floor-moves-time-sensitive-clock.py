@@ -16,7 +16,7 @@ a, b = team.start()
 team.groups()
 mistaken = a.client()
 if not lab.CONTROL:
-    floor = proto.Floor(kind="order", key="other", origin="b", version=int(time.time() + 86_400) * 1000)
+    floor = proto.Floor(kind="order", key="other", origin="b", version=int(time.time() + 86_400) * 1000 << 10)
     mistaken.restore_floors(b"RF1" + proto.Floors(floors=[floor]).SerializeToString())
 mistaken.write("order", "other", b"x")
 a.client().write("order", "drive", b"go")

@@ -20,7 +20,7 @@ pub use stream::{Entry, Rank, Run, Stream, Write};
 use crate::{Digest, Phase, Record, RecordId};
 
 /// How many versions an epoch has. Those of later epochs belong to a team that has had a disk fault.
-pub const EPOCH: u64 = 1 << 43;
+pub const EPOCH: u64 = rille_types::VERSIONS_PER_EPOCH;
 
 /// A call to `write` that has no receipt.
 #[derive(Clone)]

@@ -183,7 +183,10 @@ fn the_copy_of_a_held_deletion_is_not_taken_for_a_later_one_that_was_cut_off() {
     story.at(4.0).restart(B, None);
     for record in [deletion, value] {
         let id = RecordId { boot: BootId::from_u64(9), ..record.id };
-        story.at(5.0).deliver(&Record { id, version: record.version + (1 << 43), ..record }, &[A]);
+        story.at(5.0).deliver(
+            &Record { id, version: record.version + rille_types::VERSIONS_PER_EPOCH, ..record },
+            &[A],
+        );
     }
     story.keeps_all();
 }
@@ -197,6 +200,8 @@ fn the_copy_of_a_held_deletion_is_not_taken_for_a_lost_one_of_the_same_version()
     let held = story.at(3.0).begin(B, TILE, "key", Digest::DELETION, Phase::Run);
     story.save(&Record { version: lost.version, ..held.clone() });
     let id = RecordId { seq: 99, ..held.id };
-    story.at(5.0).deliver(&Record { id, version: lost.version + (1 << 43), ..held }, &[A, B, C]);
+    story
+        .at(5.0)
+        .deliver(&Record { id, version: lost.version + rille_types::VERSIONS_PER_EPOCH, ..held }, &[A, B, C]);
     story.keeps_all();
 }

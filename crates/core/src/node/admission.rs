@@ -74,9 +74,8 @@ impl Admission {
 impl Node {
     pub(super) fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         let records = batch.records();
-        self.check_storable(now, records)?;
+        self.check_storable(records)?;
         self.urgent.check_memory(records)?;
-        self.pace.check_memory(now, &self.schema, records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
         let ticket = self.urgent.admit(
@@ -123,7 +122,7 @@ impl Node {
                 continue;
             }
             let due = self.urgent.known_at(write.ticket).min(write.since + LONGEST_WAIT);
-            let outcome = self.check_storable(now, records).and_then(|()| {
+            let outcome = self.check_storable(records).and_then(|()| {
                 self.urgent.admit_waiting(now, &self.links, Measured(records, &write.sizes), due <= now)
             });
             match outcome {

@@ -5,7 +5,6 @@ mod claims;
 mod commit;
 mod introductions;
 mod invariants;
-mod pace;
 mod pieces;
 mod read;
 mod receive;
@@ -28,7 +27,6 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
-use self::pace::Pace;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
@@ -101,7 +99,6 @@ pub struct Node {
     admission: Admission,
     room_waits: RoomWaits,
     writer: Writer,
-    pace: Pace,
     commits: Commits,
     waits: Waits,
     outbox: Outbox,
@@ -148,7 +145,6 @@ impl Node {
             admission: Admission::new(&schema.types, now),
             room_waits: RoomWaits::default(),
             writer: Writer::new(&store),
-            pace: Pace::new(&store, now),
             commits: Commits::default(),
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
@@ -196,7 +192,6 @@ impl Node {
             .min(self.commits.due())
             .min(self.claims.poll_at())
             .min(self.admission.due)
-            .min(self.pace.due())
     }
 
     fn next_call(&mut self) -> CallId {
@@ -264,7 +259,6 @@ impl Node {
         self.links.expire(now);
         self.decide_waiting_writes(now);
         self.decide_room_waits(now, false);
-        self.notices.extend(self.pace.take_due(now));
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
         if self.claims.poll_at() <= now {
@@ -284,7 +278,6 @@ impl Node {
             self.runs_grew(now, &unread);
         }
         self.watch_claims(now);
-        self.pace.sweep(&mut self.store, now);
         self.store.sweep_leads();
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));

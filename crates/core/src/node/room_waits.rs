@@ -76,8 +76,8 @@ impl Node {
     pub(super) fn decide_room_waits(&mut self, now: Time, are_due: bool) {
         while let Some(write) = self.room_waits.queue.pop_front() {
             let records = write.batch.records();
-            let storable = self.check_storable(now, records);
-            match storable.and_then(|()| self.pace.check_memory(now, &self.schema, records)) {
+            let storable = self.check_storable(records);
+            match storable {
                 Ok(()) => self.accept(now, write.wall_ms, write.call, write.batch),
                 Err(Refusal::DiskFull(_)) if !are_due && now < write.since + LONGEST_WAIT => {
                     return self.room_waits.queue.push_front(write);

@@ -44,8 +44,6 @@ pub struct Accepted {
     call: Option<CallId>,
     /// Whether it ends the hold of time-sensitive values. Its records are their copies.
     ends_hold: bool,
-    /// From when it may be [answered](super::pace).
-    answer_at: Time,
     receipts: Vec<Receipt>,
     /// Its time-sensitive records, each with its birth.
     urgent: Vec<(Record, Option<Coder>, Time)>,
@@ -69,7 +67,6 @@ impl Accepted {
         Self {
             call,
             ends_hold: false,
-            answer_at: Time::ZERO,
             receipts,
             urgent,
             encoded,
@@ -196,11 +193,6 @@ impl Node {
         self.wait_or_admit(now, wall_ms, batch)
     }
 
-    /// Refuses a batch whose answer would wait long for the clock, for a caller that can hold no more unanswered ones.
-    pub fn check_pace(&self, now: Time, batch: &Batch) -> Result<(), Refusal> {
-        self.pace.check_lead(now, &self.schema, batch.records())
-    }
-
     /// Deletes every origin's values of a key, up to the version `after` at least. Answered by
     /// [`Notice::Saved`](crate::Notice::Saved).
     pub fn delete(
@@ -227,11 +219,10 @@ impl Node {
     }
 
     /// Refuses records that this node cannot store at present.
-    pub(super) fn check_storable(&mut self, now: Time, records: &[Write]) -> Result<(), Refusal> {
+    pub(super) fn check_storable(&mut self, records: &[Write]) -> Result<(), Refusal> {
         if self.store.retired.contains(self.store.me) {
             return Err(Refusal::Retired);
         }
-        self.pace.check_fast_keys(now, &self.schema, records)?;
         self.check_room(records)
     }
 
@@ -338,7 +329,7 @@ impl Node {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
             let stamp = (is_urgent && def.policy != Policy::None)
-                .then(|| store.stamp_urgent(now, kind, &key, after, wall_ms));
+                .then(|| store.stamp_urgent(kind, &key, after, wall_ms));
             let version = if self.schema.is_tabled(kind) {
                 store.stamp(kind, &key, after, wall_ms)
             } else if def.policy == Policy::None {
@@ -346,10 +337,6 @@ impl Node {
             } else {
                 stamp.map_or(0, |stamp| stamp.version)
             };
-            if def.policy == Policy::Latest {
-                let due = self.pace.count(now, store, kind, &key, store.lead(version, wall_ms));
-                write.answer_at = write.answer_at.max(due);
-            }
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
             bytes.written += payload.len() as u64;
             let urgent_payload = is_urgent.then(|| payload.clone());
@@ -368,7 +355,6 @@ impl Node {
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
         }
-        self.pace.save(&mut self.store, now);
         self.writer.queue.push_back(write);
         self.commits.within(now, Duration::ZERO);
     }
@@ -386,7 +372,7 @@ impl Node {
         if def.policy != Policy::Latest {
             self.writer.counts[id.kind.index()] += 1;
             id.seq = self.writer.counts[id.kind.index()];
-        } else if def.is_numbered_by_version() {
+        } else {
             id.seq = record.version;
         }
         let (id, (no, place)) = (*id, write.places.back().expect("the record's place"));
@@ -418,7 +404,7 @@ impl Node {
         let mut write = Accepted { ends_hold: true, ..Accepted::new(None) };
         for value in values {
             let (kind, born, before) = (value.id.kind, self.urgent.born_at(now, &value), write.encoded.len());
-            let stamp @ Stamp { version, .. } = self.store.restamp_urgent(now, kind, &value.key);
+            let stamp @ Stamp { version, .. } = self.store.restamp_urgent(kind, &value.key);
             let content =
                 Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
             let id = write.add(&mut self.store, kind, &content, None);
@@ -433,7 +419,7 @@ impl Node {
     pub(super) fn finish_write(
         &mut self,
         now: Time,
-        Accepted { call, ends_hold, answer_at, receipts, urgent, table_bytes, .. }: Accepted,
+        Accepted { call, ends_hold, receipts, urgent, table_bytes, .. }: Accepted,
     ) {
         self.writer.table_bytes -= table_bytes;
         if ends_hold {
@@ -442,11 +428,7 @@ impl Node {
             self.urgent.end_hold(now, &kinds);
         }
         urgent.into_iter().for_each(|(record, coder, born)| self.urgent.publish(now, record, coder, born));
-        if let Some(call) = call {
-            self.pace.answer_at(answer_at, call, receipts);
-            self.notices
-                .extend(self.pace.take_due(now).chain((now < answer_at).then_some(Notice::Paced(call))));
-        }
+        self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }
 
     /// Writes a batch of records that have their versions already.

@@ -18,8 +18,6 @@ pub enum Section {
     Claims = table::CLAIMS,
     /// `subscription/cursors`.
     Cursors = table::CURSOR,
-    /// `node/pace`.
-    Lead = b'v',
     /// `bulk/recovery/probes`.
     Probes = b'x',
     /// `urgent/floors`.

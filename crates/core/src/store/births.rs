@@ -187,11 +187,7 @@ impl Store {
             while place < end {
                 place = match reader.next(self, note.run, place) {
                     Step::Record { content, end } => {
-                        let seq = match is_latest {
-                            true if self.schema[kind].is_fast() => self[note.run].id_at(end).seq,
-                            true => content.version,
-                            false => id.seq,
-                        };
+                        let seq = if is_latest { content.version } else { id.seq };
                         found
                             .extend(content.into_record(RecordId { seq, ..id }).map(|record| (record, note)));
                         id.seq += 1;

@@ -136,7 +136,7 @@ pub fn decode(name: &RunName, offset: u64, bytes: &Bytes) -> Decoded {
         return Decoded::Invalid;
     }
     let mut body = Take(body);
-    let label = if word & KEYED == 0 { Some(("", 0)) } else { body.text().zip(body.varint()) };
+    let label = if word & KEYED == 0 { Some(("", 0)) } else { body.text().zip(body.wide_varint()) };
     let Some((key, version)) = label else { return Decoded::Invalid };
     let payload =
         Payload { bytes: bytes.slice(body_end - body.0.len()..body_end), compressed: word & COMPRESSED != 0 };

@@ -24,6 +24,10 @@ const RETIRED_TAGS: [u8; 9] = [FIRST_LOSS, b'd', b'J', b'K', b'O', b'Q', b'W', b
 const RAISED: u8 = b'^';
 /// Type number and origin: in format 3, the keys of time-sensitive values that were shown without a floor.
 const TRACE: u8 = b'~';
+/// Until format 3, by how many milliseconds the answers to a busy key's writes had to wait for the clock.
+const LEAD: u8 = b'v';
+/// Until format 3, a version was this many times its epoch, plus milliseconds. That is below any later one of its epoch and time.
+const OLD_EPOCH_SPAN: u64 = 1 << 43;
 
 impl Store {
     /// Runs once the runs are loaded, and before the values are.
@@ -55,7 +59,7 @@ impl Store {
         births.iter().for_each(|key| self.log.delete(key));
         // The flag's first variant says that the floors were incomplete to the boot's end.
         traced.iter().for_each(|prefix| self.log.put(&table::key(table::INCOMPLETE, prefix), &[0]));
-        [RAISED, TRACE].into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
+        [RAISED, TRACE, LEAD].into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
         self.log.delete(&[table::LAST]);
     }
 
@@ -99,7 +103,7 @@ impl Store {
             if let Some(place) = places.find(|place| self.get(place.run).is_some() && !self.is_void(*place)) {
                 table::save(&mut self.log, &key, &place);
             }
-            self.versions.learn(Standing::of_version(value.version));
+            self.versions.learn(Standing { epoch: value.version / OLD_EPOCH_SPAN, met: NodeSet::EMPTY });
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
         self.versions.learn(Standing { epoch: 0, met });

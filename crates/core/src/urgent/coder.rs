@@ -6,16 +6,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{Policy, Time, TypeDef};
+use rille_types::{Policy, Time, TypeDef, VERSIONS_PER_MS};
 
 use super::{EarlierBoots, MOST_BOOTS, coding};
 use crate::codec::{Put, Take};
 use crate::wire::Coding;
 use crate::{Record, RecordId};
 
-/// Added to twice the length of a record's key if more follows: a `latest` record's sequence, where its version is not that,
-/// or the boots that an `all` record names.
-const HAS_MORE: u64 = 512;
+/// Added to twice the length of an `all` record's key, if the boots that it names follow.
+const HAS_BOOTS: u64 = 512;
 
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
@@ -67,16 +66,15 @@ impl Coder {
         if def.policy == Policy::All {
             plain.put_varint(record.id.seq);
         }
-        plain.put_varint(record.version);
+        // Most versions have no counter. It comes last, where it shifts no payload against the base of its delta.
+        let (millis, counter) = (record.version / VERSIONS_PER_MS, (record.version % VERSIONS_PER_MS) as u16);
+        plain.put_varint(millis * 2 + u64::from(counter > 0));
         // A byte of its own would shift the payload against the base of its delta.
         let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
-        if def.policy == Policy::Latest && def.is_fast() {
-            plain.put_varint(length + HAS_MORE);
-            plain.put_varint(record.id.seq);
-        } else if def.policy == Policy::All && earlier.is_none_or(|earlier| !earlier.is_empty()) {
+        if def.policy == Policy::All && earlier.is_none_or(|earlier| !earlier.is_empty()) {
             // A count of 0 so stands for a record whose boots are not known.
             let earlier = earlier.map_or(&[][..], |earlier| earlier);
-            plain.put_varint(length + HAS_MORE);
+            plain.put_varint(length + HAS_BOOTS);
             plain.push(earlier.len() as u8);
             for (boot, last) in earlier {
                 plain.extend(boot.0);
@@ -87,6 +85,9 @@ impl Coder {
         }
         plain.extend_from_slice(record.key.as_bytes());
         plain.extend_from_slice(&record.payload);
+        if counter > 0 {
+            plain.extend(counter.to_le_bytes());
+        }
         let plain = Bytes::from(plain);
         let coded =
             if def.compress { OnceLock::new() } else { OnceLock::from((Coding::Plain, plain.clone())) };
@@ -104,13 +105,16 @@ impl Whole {
         let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(bytes));
         let is_survivor = input.0.len() < bytes.len();
         let (boot, age_millis) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
-        let mut seq = input.varint()?;
-        let (version, word) = (if is_latest { seq } else { input.varint()? }, input.varint()?);
-        let length = word.checked_sub(HAS_MORE).unwrap_or(word);
+        let seq = if is_latest { None } else { Some(input.varint()?) };
+        let (time, word) = (input.varint().filter(|time| time >> 54 == 0)?, input.varint()?);
+        let mut version = time / 2 * VERSIONS_PER_MS;
+        if time % 2 == 1 {
+            let (rest, counter) = input.0.split_last_chunk()?;
+            (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
+        }
+        let (seq, length) = (seq.unwrap_or(version), word.checked_sub(HAS_BOOTS).unwrap_or(word));
         let mut earlier = (!is_latest).then(EarlierBoots::default);
-        if word >= HAS_MORE && is_latest {
-            seq = input.varint()?;
-        } else if word >= HAS_MORE {
+        if word >= HAS_BOOTS {
             let count = input.byte().filter(|count| usize::from(*count) <= MOST_BOOTS)?;
             let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
             earlier = (count > 0).then_some(boots);

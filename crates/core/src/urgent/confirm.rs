@@ -109,9 +109,7 @@ impl Urgent {
         let own = &self.feeds[self.find_feed(id.kind, self.me, self.boot).ok()?];
         let is_its = |part: &Held| (part.record_boot, part.record_seq) == (id.boot, id.seq);
         let position = match own.is_latest {
-            true => {
-                own.position(own.newest(key).filter(|(version, _)| *version >= self.record_seq(receipt))?.1)
-            }
+            true => own.position(own.newest(key).filter(|(version, _)| *version >= receipt.version)?.1),
             false if id.boot != self.boot => {
                 own.parts.iter().position(|part| !part.superseded && is_its(part))?
             }
@@ -134,13 +132,7 @@ impl Urgent {
         let mut versions =
             own.parts.iter().rev().take_while(|part| part.seq >= line).filter(|part| part.line == line);
         let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?;
-        (first.record_seq >= self.record_seq(receipt)).then_some(first.seq)
-    }
-
-    /// The [`Held::record_seq`] of a receipt's record.
-    fn record_seq(&self, Receipt { id, version, .. }: &Receipt) -> u64 {
-        let def = &self.schema[id.kind];
-        if def.policy == Policy::Latest && def.is_fast() { *version } else { id.seq }
+        (first.record_seq >= receipt.id.seq).then_some(first.seq)
     }
 
     /// Ends the waits whose records have expired.

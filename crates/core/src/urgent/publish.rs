@@ -262,7 +262,7 @@ impl Urgent {
                 seq: first + index,
                 index,
                 count,
-                record_seq: if own.is_latest { record.version } else { record.id.seq },
+                record_seq: record.id.seq,
                 record_boot: record.id.boot,
                 coding,
                 bytes: bytes.slice_ref(slice),

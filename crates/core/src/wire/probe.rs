@@ -111,7 +111,7 @@ impl Probe {
                     false => ShortKey::Whole(input.text().filter(|key| key.len() <= KEY_BYTES)?.into()),
                 },
                 is_tombstone: has(TOMBSTONE),
-                version: input.varint()?,
+                version: input.wide_varint()?,
             },
         };
         let following = if has(FOLLOWING) { Some((input.boot()?, take_range(input, 0)?)) } else { None };
@@ -131,7 +131,7 @@ mod tests {
         let value = |key: &str, is_tombstone| Subject::Value {
             key: ShortKey::of(key),
             is_tombstone,
-            version: 1 << 55,
+            version: 1 << 62,
         };
         let record = Subject::Record { boot: BootId::from_u64(7), seq: 300 };
         let subjects = [record, value("tile", true), value(&"€".repeat(85), false)];

@@ -86,10 +86,7 @@ impl Echo {
             said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
         }
         let ([roster_digest, types_digest], sender) = said.digests?;
-        let greeting = Greeting::from_words([
-            sender,
-            if has_past { input.wide_varint().filter(|past| past >> 57 == 0)? } else { 0 },
-        ]);
+        let greeting = Greeting::from_words([sender, if has_past { input.varint_of(u64::BITS)? } else { 0 }]);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

@@ -153,8 +153,8 @@ impl ValueItem {
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
                 answer: Answer {
-                    top: input.varint()?,
-                    clock: input.varint()?,
+                    top: input.wide_varint()?,
+                    clock: input.wide_varint()?,
                     knows_boot: flags[0],
                     is_behind: flags[1],
                 },
@@ -169,7 +169,7 @@ impl ValueItem {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
                 id: u64::from_le_bytes(input.array()?),
-                version: input.varint()?,
+                version: input.wide_varint()?,
             },
             ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
@@ -247,7 +247,7 @@ impl Contents {
             Some(Listed {
                 id: u64::from_le_bytes(input.array()?),
                 checksum: input.array()?,
-                version: input.varint()?,
+                version: input.wide_varint()?,
                 is_passed: passed >> index & 1 == 1,
             })
         };
@@ -278,11 +278,11 @@ mod tests {
                 bucket: TreeBucket::ROOT,
                 contents: Contents::Sums([9; FAN_OUT]),
             },
-            ValueItem::AskCopy { node, kind, id: u64::MAX, version: 1 << 55 },
+            ValueItem::AskCopy { node, kind, id: u64::MAX, version: 1 << 62 },
         ];
         for flag in [false, true] {
-            let answer = Answer { top: 1 << 55, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
-            let entry = |id| Listed { id, version: 1 << 55, checksum: [3, 4], is_passed: id % 3 == 0 };
+            let answer = Answer { top: 1 << 62, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
+            let entry = |id| Listed { id, version: 1 << 62, checksum: [3, 4], is_passed: id % 3 == 0 };
             let entries = (0..LIST_ENTRIES as u64 * u64::from(flag)).map(entry).collect();
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });

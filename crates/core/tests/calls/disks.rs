@@ -289,7 +289,10 @@ fn a_value_that_has_the_version_of_a_lost_one_rises_above_it() {
     team.run(10);
     for node in 0..2 {
         let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
-        assert_eq!((&value.payload[..], value.version), (&b"new"[..], lost.version + (1 << 43)));
+        assert_eq!(
+            (&value.payload[..], value.version),
+            (&b"new"[..], lost.version + rille_types::VERSIONS_PER_EPOCH)
+        );
     }
 }
 

@@ -15,7 +15,7 @@ use crate::team::*;
 /// The start of 2027.
 const TODAY_MS: u64 = 1_798_761_600_000;
 const HOUR_MS: u64 = 3_600_000;
-const EPOCH: u64 = 1 << 43;
+const EPOCH: u64 = rille_types::VERSIONS_PER_EPOCH;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -80,7 +80,7 @@ fn a_team_without_faults_keeps_the_versions_of_its_receipts() {
         put(&mut team, 0, 0, "alone");
         team.restart(0);
         let receipt = put(&mut team, 0, 0, "value");
-        assert_eq!(receipt.version, team.wall_ms);
+        assert_eq!(receipt.version, team.wall_ms * rille_types::VERSIONS_PER_MS);
         // Each step of the first meeting is cut short in turn.
         for steps in 0..150 {
             team.in_range[0] = true;
@@ -703,16 +703,16 @@ fn no_floor_changes_a_version() {
     let (mut team, _) = met(2);
     let pose = team.add_urgent_type(Policy::Latest, std::time::Duration::from_secs(5));
     team.run(3);
-    for (kind, origin, version) in [(LATEST, 0, 1 << 52), (LATEST, 1, MAX_VERSION), (pose, 0, MAX_VERSION)] {
+    for (kind, origin, version) in [(LATEST, 0, MAX_VERSION >> 3), (LATEST, 1, MAX_VERSION), (pose, 0, MAX_VERSION)] {
         let floors = vec![Floor { kind, key: "key".into(), origin: NodeId(origin), version }];
         let answer = team.nodes[0].read(team.now, &read_key(kind, floors));
         assert!(answer.is_err() || answer.is_ok_and(|values| values.records.is_empty()));
         team.run(3);
         for (node, kind) in [(0, LATEST), (1, LATEST), (0, pose), (1, pose)] {
-            assert!(team.write(node, kind, "key", b"value").version < 100);
+            assert!(team.write(node, kind, "key", b"value").version < 100 * rille_types::VERSIONS_PER_MS);
         }
     }
-    assert!(assert_ends_with(&mut team, "value") < 100);
+    assert!(assert_ends_with(&mut team, "value") < 100 * rille_types::VERSIONS_PER_MS);
 }
 
 #[test]
@@ -721,7 +721,7 @@ fn a_write_after_the_highest_version_affects_no_other_key_and_no_emptied_disk() 
     let write = |after| vec![Write { kind: LATEST, key: "key".into(), payload: "high".into(), after }];
     team.nodes[0].write(team.now, 1, write(MAX_VERSION)).unwrap();
     let highest = assert_ends_with(&mut team, "high");
-    assert_eq!([0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version), [1, 1]);
+    assert_eq!([0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version), [rille_types::VERSIONS_PER_MS; 2]);
     strike(&mut team, Fault::Emptied, &backup);
     team.nodes[0].write(team.now, 1, write(highest)).unwrap();
     assert!(matches!(team.nodes[0].write(team.now, 1, write(u64::MAX)), Err(Refusal::Invalid(_))));

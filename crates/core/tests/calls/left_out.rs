@@ -86,7 +86,10 @@ fn a_held_write_gets_the_epoch_that_began_without_it() {
     team.run(10);
     for node in 0..3 {
         let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
-        assert_eq!((&value.payload[..], value.version), (&b"later"[..], (1 << 43) + 1000));
+        assert_eq!(
+            (&value.payload[..], value.version),
+            (&b"later"[..], rille_types::VERSIONS_PER_EPOCH + 1000 * rille_types::VERSIONS_PER_MS)
+        );
     }
 }
 

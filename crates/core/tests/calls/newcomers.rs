@@ -10,7 +10,7 @@ use rille_types::NodeId;
 use crate::claims::{answer, problems};
 use crate::team::*;
 
-const EPOCH: u64 = 1 << 43;
+const EPOCH: u64 = rille_types::VERSIONS_PER_EPOCH;
 
 /// A team of three that has met.
 fn met() -> Script {
@@ -59,7 +59,7 @@ fn the_later_write_wins_although_its_node_has_not_seen_the_newcomer_start() {
     grow(&mut team);
     team.in_range = vec![true, true, false, true];
     team.run(5);
-    assert_eq!(put(&mut team, 0, 2000, "earlier"), 2000);
+    assert_eq!(put(&mut team, 0, 2000, "earlier"), 2000 * rille_types::VERSIONS_PER_MS);
     put(&mut team, 2, 3000, "later");
     assert_ends_with(&mut team, "later");
 }

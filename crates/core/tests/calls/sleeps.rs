@@ -6,7 +6,7 @@ use rille_types::NodeId;
 
 use crate::team::*;
 
-const EPOCH: u64 = 1 << 43;
+const EPOCH: u64 = rille_types::VERSIONS_PER_EPOCH;
 
 #[test]
 fn an_epoch_that_was_only_heard_of_outlasts_a_sleep() {

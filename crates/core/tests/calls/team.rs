@@ -285,7 +285,6 @@ impl Script {
     fn answer(&mut self, node: usize, call: CallId) -> Result<Vec<Receipt>, Refusal> {
         loop {
             self.step();
-            self.notices[node].retain(|notice| *notice != Notice::Paced(call));
             let is_answer = |notice: &mut Notice| matches!(notice, Notice::Saved(id, _) | Notice::Refused(id, _) if *id == call);
             match self.notices[node].extract_if(.., is_answer).next() {
                 Some(Notice::Saved(_, receipts)) => return Ok(receipts),

@@ -235,11 +235,11 @@ fn local_records_move_no_version_of_a_shared_type() {
         let receipts = team.receipts(0, call);
         assert!(receipts.is_sorted_by(|a, b| a.version < b.version) && receipts[2].version > 1 << 40);
     }
-    assert_eq!(team.write(0, NONE, "other key", b"sample").version, team.wall_ms);
-    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms);
+    assert_eq!(team.write(0, NONE, "other key", b"sample").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
+    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
     team.wall_ms += 10_000;
     team.restart(0);
-    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms);
+    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
     team.write(0, NONE, "imu", b"last");
     assert_eq!(team.get(0, NONE, "imu"), Some(b"last".into()));
 }

@@ -55,7 +55,7 @@ impl Writer {
         let missing = || Status::invalid_argument("the call has no request");
         let (request, admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
         heed_cancellation(request.sent_us).await;
-        self.saved(self.submit(self.shared.boot_id()?, request, admission, false).await).await
+        self.saved(self.submit(self.shared.boot_id()?, request, admission).await).await
     }
 
     /// Returns once the deletion is saved.
@@ -103,11 +103,7 @@ impl Writer {
         while let Some(next) = requests.next_decoded().await.transpose() {
             let (records, submitted) = match next {
                 Ok((request, admission)) => {
-                    let is_crowded = unanswered.available_permits() < UNANSWERED_RECORDS / 2;
-                    (
-                        requests::record_count(&request),
-                        self.submit(boot, request, admission, is_crowded).await,
-                    )
+                    (requests::record_count(&request), self.submit(boot, request, admission).await)
                 }
                 Err(refusal) if requests.can_go_on() => (0, Err(refusal)),
                 Err(error) => return Err(error),
@@ -118,17 +114,8 @@ impl Writer {
         Ok(())
     }
 
-    /// The admission ends with the commit, before any wait for the clock or for a client that may never read.
-    ///
-    /// A stream that `is_crowded` with unanswered records must not fill up with those that wait for the clock, or its
-    /// time-sensitive records would age unread.
-    async fn submit(
-        &self,
-        boot: BootId,
-        request: WriteRequest,
-        admission: Admission,
-        is_crowded: bool,
-    ) -> Submitted {
+    /// The admission ends with the commit, before any wait for a client that may never read.
+    async fn submit(&self, boot: BootId, request: WriteRequest, admission: Admission) -> Submitted {
         let count = requests::record_count(&request);
         if count > MAX_BATCH_RECORDS {
             return Err(Status::out_of_range(format!(
@@ -155,9 +142,6 @@ impl Writer {
         }
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
-            if is_crowded {
-                boot.node.check_pace(now, &batch).map_err(replies::refusal)?;
-            }
             self.order.admit(&keys, sent_us, called_us)?;
             batch.age =
                 called_us.or(sent_us).map_or(now - arrived, |called| Reading::now().most_time_since(called));
@@ -232,11 +216,9 @@ mod tests {
         let record = |kind: &&str| proto::NewRecord { kind: (*kind).into(), ..Default::default() };
         for (kinds, passes) in [(&["warning", "finding"][..], true), (&["finding"], false)] {
             let request = WriteRequest { records: kinds.iter().map(record).collect(), ..Default::default() };
-            let submitted = tokio::time::timeout(
-                Duration::ZERO,
-                writer.submit(boot, request, Admission::default(), false),
-            )
-            .await;
+            let submitted =
+                tokio::time::timeout(Duration::ZERO, writer.submit(boot, request, Admission::default()))
+                    .await;
             assert_eq!(submitted.is_ok(), passes, "{kinds:?}");
         }
     }

@@ -337,7 +337,7 @@ impl Application {
             Notice::Claim(call, outcome) => self.answered(call, outcome, cx),
             Notice::CursorSaved(call) => self.subscriber.cursor_saved(call),
             Notice::Readable(_) => self.subscriber.readable = true,
-            Notice::Task(_) | Notice::Paced(_) => {}
+            Notice::Task(_) => {}
         }
     }
 

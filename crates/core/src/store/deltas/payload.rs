@@ -127,7 +127,7 @@ impl Payload {
 
     pub(super) fn as_delta(&self) -> Option<Delta> {
         let mut input = self.tag().filter(|tag| *tag >= DELTA).map(|_| Take(&self.bytes))?;
-        let (distance, version_rise) = (input.varint()?.checked_sub(DELTA.into())?, input.varint()?);
+        let (distance, version_rise) = (input.varint()?.checked_sub(DELTA.into())?, input.wide_varint()?);
         Some(Delta { distance, version_rise, bytes: self.bytes.slice_ref(input.0) })
     }
 

@@ -8,7 +8,7 @@
 //! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's versions start there.
 
 use rille_log::Log;
-use rille_types::TypeId;
+use rille_types::{TypeId, VERSIONS_PER_MS};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
@@ -17,11 +17,11 @@ use crate::intervals::Class;
 use crate::schema::Schema;
 use crate::store::{Store, table};
 
-/// How far a commit puts the ceiling ahead, in milliseconds of versions. A node that only listens commits this often,
+/// How far a commit puts the ceiling ahead, which is 4 s. A node that only listens commits this often,
 /// and a boot that follows sooner starts with versions that are up to this far ahead of the wall clock.
-pub(super) const HEADROOM: u64 = 4000;
+pub(super) const HEADROOM: u64 = 4000 * VERSIONS_PER_MS;
 /// It moves in steps of this size, so that few commits write it. The last step is the time for a commit to raise it.
-const STEP: u64 = 1000;
+const STEP: u64 = 1000 * VERSIONS_PER_MS;
 
 pub struct Ceiling {
     /// Whether the team has time-sensitive `latest` types.

@@ -1,19 +1,18 @@
 //! Gives the records of shared time-sensitive types their versions (P4).
 //!
-//! The clock follows the fastest that the node has heard of. A version is *ahead* of it if its key has had a higher one, or
-//! if its type has used the clock's. That moves no clock, here or on a listener, so the lead stays with the key or the type.
+//! The clock follows the fastest that the node has heard of, and counts on at each write. A version is *ahead* of it if its key has
+//! had a higher one. That moves no clock, here or on a listener, so the lead stays with the key.
 //!
 //! Invariants:
-//! - No two records of one type and boot have the same version, where that is their identity.
-//! - A version is above all that its key has had here. The records of an `all` type count as one key, and those of
-//!   a fast one may share a version.
+//! - No two records of one type and boot have the same version, which is a value's identity.
+//! - A version is above all that its key has had here. The records of an `all` type count as one key.
 //! - That holds across restarts. A boot's clock starts above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
 
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use rille_types::{Time, TypeId};
+use rille_types::TypeId;
 use rustc_hash::FxHashMap;
 
 use super::ceiling::HEADROOM;
@@ -29,8 +28,6 @@ pub struct VersionClock {
     near_top: u64,
     /// The lowest version that a record may get.
     reading: u64,
-    /// The millisecond of the last write, and the reading then.
-    last: (u64, u64),
     leads: BTreeMap<TypeId, Leads>,
 }
 
@@ -39,6 +36,7 @@ pub struct VersionClock {
 struct Leads {
     /// The highest version of each key, by its hash. Keys that share one only share their lead.
     keys: FxHashMap<u64, u64>,
+    /// The versions that this boot has given out ahead of the clock.
     given: RangeSet<u64>,
 }
 
@@ -48,19 +46,11 @@ pub struct Stamp {
     pub is_ahead: bool,
 }
 
-/// Which other records a new one must not share its version with.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Distinct {
-    InType,
-    InKey,
-    Never,
-}
-
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
         let near_top = near_top.unwrap_or(top).max(ceiling);
-        Self { top: top.max(near_top), near_top, reading: near_top + 1, last: (0, 0), leads: BTreeMap::new() }
+        Self { top: top.max(near_top), near_top, reading: near_top + 1, leads: BTreeMap::new() }
     }
 
     pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
@@ -94,7 +84,7 @@ impl VersionClock {
         self.note(version);
     }
 
-    /// Notes a teammate's record.
+    /// Notes a record.
     pub fn hear(&mut self, kind: TypeId, key: &str, Stamp { version, is_ahead }: Stamp) {
         if is_ahead { self.add_lead(kind, key_hash(key), version) } else { self.raise(version) }
     }
@@ -109,28 +99,18 @@ impl VersionClock {
     }
 
     /// Stamps a write whose client has seen `after`. `wall` is the wall clock as a version.
-    pub(super) fn stamp(
-        &mut self,
-        now: Time,
-        (kind, distinct): (TypeId, Distinct),
-        key: &str,
-        after: u64,
-        wall: u64,
-    ) -> Stamp {
-        // While it is ahead of the wall clock it counts the milliseconds that have a write.
-        let millis = now.0 / 1000;
-        self.reading = self.reading.max(wall).max(self.last.1 + u64::from(millis != self.last.0));
-        self.last = (millis, self.reading);
+    pub(super) fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
+        self.reading = self.reading.max(wall);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
-        let highest = keys.entry(key_hash(key)).or_default();
-        let mut version = self.reading.max(after + 1).max(*highest + u64::from(distinct != Distinct::Never));
-        if distinct == Distinct::InType {
-            version = given.get(&version).map_or(version, |taken| taken.end);
+        let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);
+        let lowest = self.reading.max(after.max(lead) + 1);
+        let version = given.get(&lowest).map_or(lowest, |taken| taken.end);
+        let stamp = Stamp { version, is_ahead: version > self.reading };
+        if stamp.is_ahead {
             given.insert(version..version + 1);
         }
-        *highest = version;
-        self.note(version);
-        Stamp { version, is_ahead: version > self.reading }
+        self.hear(kind, key, stamp);
+        stamp
     }
 
     /// Forgets the leads that it has passed.
@@ -155,7 +135,7 @@ mod tests {
         let mut clock = VersionClock::start((0, None), 0);
         let mut stamp = |key, after, wall| {
             clock.sweep();
-            clock.stamp(Time(wall * 1000), (TypeId(0), Distinct::InType), key, after, wall).version
+            clock.stamp(TypeId(0), key, after, wall).version
         };
         let versions =
             [("a", 101, 10), ("b", 101, 11), ("c", 0, 12), ("a", 0, 13), ("c", 0, 102), ("b", 0, 200)];
@@ -169,9 +149,6 @@ mod tests {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }
         clock.sweep();
-        assert!(
-            clock.leads.is_empty()
-                && clock.stamp(Time::ZERO, (TypeId(0), Distinct::InKey), "7", 0, 10).version > 1000
-        );
+        assert!(clock.leads.is_empty() && clock.stamp(TypeId(0), "7", 0, 10).version > 1000);
     }
 }

@@ -1,6 +1,6 @@
 //! Gives `latest` writes their versions (P4).
 //!
-//! A version is an *epoch* and a time. The team stays in epoch 0 until a disk fails. The node that has lost its past
+//! A version is an *epoch*, a time and a counter. The team stays in epoch 0 until a disk fails. The node that has lost its past
 //! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
 //!
 //! Invariants:
@@ -9,27 +9,20 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS};
 use rustc_hash::FxHashMap;
 
-use super::clock::{Distinct, Stamp};
+use super::clock::Stamp;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
 use crate::wire::Standing;
 use crate::{Floor, MAX_VERSION};
 
-/// The versions in one epoch. Half of them are Unix milliseconds, up to the year 2109, and the rest leave room to count.
-const EPOCH_SPAN: u64 = 1 << 43;
-const LAST_EPOCH: u64 = MAX_VERSION / EPOCH_SPAN - 1;
+const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
 
 impl Standing {
     pub fn join(self, other: Self) -> Self {
         Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
-    }
-
-    /// The standing of a disk that holds a value of this version.
-    pub(in crate::store) fn of_version(version: u64) -> Self {
-        Self { epoch: epoch_of(version), met: NodeSet::EMPTY }
     }
 }
 
@@ -91,7 +84,8 @@ impl Versions {
 
     /// The version that stands for a Unix time in the present epoch.
     pub fn at(&self, wall_ms: u64) -> u64 {
-        self.standing.epoch * EPOCH_SPAN + wall_ms.min(EPOCH_SPAN / 2)
+        self.standing.epoch * VERSIONS_PER_EPOCH
+            + wall_ms.saturating_mul(VERSIONS_PER_MS).min(VERSIONS_PER_EPOCH / 2)
     }
 
     pub fn top(&self, origin: NodeId) -> u64 {
@@ -158,12 +152,12 @@ impl Versions {
 }
 
 pub fn epoch_of(version: u64) -> u64 {
-    version / EPOCH_SPAN
+    version / VERSIONS_PER_EPOCH
 }
 
 /// The same time of the epoch that begins at `start`.
 pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
-    start + version % EPOCH_SPAN
+    start + version % VERSIONS_PER_EPOCH
 }
 
 impl Store {
@@ -177,23 +171,10 @@ impl Store {
         version
     }
 
-    /// This node, and those that have a value or a deletion of a key here.
-    pub fn writers(&self, kind: TypeId, key: &str) -> NodeSet {
-        let origins = self.entries_of_key(kind, plain_key(key)).map(|(_, value)| self[value.run].name.origin);
-        origins.chain([self.me]).collect()
-    }
-
     /// The version of a new write of a shared time-sensitive type.
-    pub fn stamp_urgent(&mut self, now: Time, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
-        let def = &self.schema[kind];
-        let (key, distinct) = match (def.policy, def.is_fast()) {
-            (Policy::Latest, false) => (key, Distinct::InType),
-            (Policy::Latest, true) => (key, Distinct::InKey),
-            (_, false) => ("", Distinct::InKey),
-            (_, true) => ("", Distinct::Never),
-        };
-        let stamp =
-            self.clock.stamp(now, (kind, distinct), key, after.min(MAX_VERSION), self.versions.at(wall_ms));
+    pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
+        let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
+        let stamp = self.clock.stamp(kind, key, after.min(MAX_VERSION), self.versions.at(wall_ms));
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
@@ -201,8 +182,8 @@ impl Store {
     }
 
     /// The version under which a held time-sensitive value is written again.
-    pub fn restamp_urgent(&mut self, now: Time, kind: TypeId, key: &str) -> Stamp {
-        self.stamp_urgent(now, kind, key, 0, self.wall_ms)
+    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str) -> Stamp {
+        self.stamp_urgent(kind, key, 0, self.wall_ms)
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
@@ -210,11 +191,6 @@ impl Store {
         let last = self.versions.last_local.max(self.clock.top()).max(after.min(MAX_VERSION));
         self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
         self.versions.last_local
-    }
-
-    /// By how many milliseconds a version is ahead of the wall clock.
-    pub fn lead(&self, version: u64, wall_ms: u64) -> u64 {
-        version.saturating_sub(self.versions.at(wall_ms))
     }
 
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.

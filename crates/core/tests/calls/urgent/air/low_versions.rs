@@ -464,5 +464,5 @@ fn one_fault_starts_one_epoch() {
     lose_disk(&mut team);
     meet(&mut team, &[0, 1, 2]);
     let versions = [kind, crate::team::LATEST].map(|kind| team.write(0, kind, "key", b"").version);
-    assert_eq!(versions.map(|version| version >> 43), [1, 1]);
+    assert_eq!(versions.map(|version| version / rille_types::VERSIONS_PER_EPOCH), [1, 1]);
 }

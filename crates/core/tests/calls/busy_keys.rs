@@ -1,13 +1,15 @@
-//! A key that one node rewrites faster than versions count.
+//! Keys that are written thousands of times a second do not get ahead of the clock.
 
 use std::time::Duration;
 
 use rille_core::{CallId, Keys, Notice, Refusal, Start, Token, Write};
-use rille_types::{Policy, Time, TypeId};
+use rille_types::{Policy, Time, TypeId, VERSIONS_PER_MS};
 
 use crate::team::*;
 
 const START_MS: u64 = 1_000_000;
+/// A version that is a quarter of an hour ahead.
+const FAR_AHEAD: u64 = START_MS * 2 * VERSIONS_PER_MS;
 
 /// Two nodes that have met, and are apart.
 fn apart() -> Script {
@@ -89,26 +91,24 @@ fn lead_of_shared_key(is_urgent: bool, sizes: [usize; 3]) -> Duration {
         }
         step(&mut team);
     }
-    Duration::from_millis(top.saturating_sub(team.wall_ms))
+    Duration::from_millis((top / VERSIONS_PER_MS).saturating_sub(team.wall_ms))
 }
 
 #[test]
 fn nodes_that_share_a_busy_key_do_not_drive_it_ever_further_ahead() {
     for sizes in [[900; 3], [50; 3], [2000, 300, 1]] {
         let lead = lead_of_shared_key(false, sizes);
-        assert!(lead < Duration::from_millis(sizes[0] as u64), "{sizes:?}: {lead:?}");
+        assert!(lead < Duration::from_millis(5), "{sizes:?}: {lead:?}");
     }
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-fn nodes_that_share_a_busy_time_sensitive_key_still_drive_it_ahead() {
-    assert!(lead_of_shared_key(true, [900; 3]) > Duration::from_secs(10));
+fn nodes_that_share_a_busy_time_sensitive_key_do_not_drive_it_ahead() {
+    assert!(lead_of_shared_key(true, [900; 3]) < Duration::from_millis(5));
 }
 
-/// An expected failure, listed in the known issues.
 #[test]
-fn a_write_on_top_of_a_teammates_unanswered_burst_still_beats_a_later_one() {
+fn a_write_on_top_of_a_teammates_burst_loses_to_a_later_one() {
     let mut team = Script::new(3, None);
     team.run(5);
     team.group(&[0, 1]);
@@ -117,14 +117,14 @@ fn a_write_on_top_of_a_teammates_unanswered_burst_still_beats_a_later_one() {
     (0..500).for_each(|_| step(&mut team));
     let earlier = team.write(1, LATEST, "order", b"go").version;
     (0..10).for_each(|_| step(&mut team));
-    assert!(team.write(2, LATEST, "order", b"stop").version < earlier);
+    assert!(team.write(2, LATEST, "order", b"stop").version > earlier);
 }
 
 #[test]
 fn a_key_that_a_teammate_has_put_far_ahead_holds_a_write_up_only_for_a_moment() {
     let mut team = apart();
     team.group(&[0, 1]);
-    let write = Write { kind: LATEST, key: "order".into(), payload: "go".into(), after: START_MS * 2 };
+    let write = Write { kind: LATEST, key: "order".into(), payload: "go".into(), after: FAR_AHEAD };
     team.nodes[1].write(team.now, team.wall_ms, vec![write]).unwrap();
     (0..2000).for_each(|_| step(&mut team));
     for _ in 0..10 {
@@ -137,7 +137,7 @@ fn a_key_that_a_teammate_has_put_far_ahead_holds_a_write_up_only_for_a_moment() 
 fn no_write_waits_for_another_key_or_for_a_clock_that_is_far_ahead() {
     let mut team = apart();
     rewrite(&mut team, "order", 3000);
-    for after in [0, START_MS * 2, 0] {
+    for after in [0, FAR_AHEAD, 0] {
         let write = Write { kind: LATEST, key: "other".into(), payload: "go".into(), after };
         let call = team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
         assert!(answer(&mut team, call) < Duration::from_millis(5));
@@ -159,21 +159,14 @@ fn a_later_time_sensitive_write_beats_one_that_has_followed_a_burst() {
 }
 
 #[test]
-fn a_busy_key_is_refused_while_too_many_answers_wait_and_other_keys_are_not() {
+fn the_largest_batches_of_one_key_are_answered_at_once_and_lead_by_a_millisecond_for_each_thousand() {
     let mut team = apart();
-    for _ in 0..4 {
+    for _ in 0..5 {
         let call = rewrite(&mut team, "order", 1 << 15);
-        while !team.notices[0].iter().any(|notice| matches!(notice, Notice::Paced(paced) if *paced == call)) {
-            step(&mut team);
-        }
+        assert!(answer(&mut team, call) < Duration::from_millis(5));
+        (0..16).for_each(|_| step(&mut team));
     }
-    for (key, times) in [("order", 1), ("other", 2)] {
-        let outcome = team.call_write(0, LATEST, &vec![(key, &b"go"[..]); times]);
-        assert!(matches!(outcome, Err(Refusal::OverRate(_))), "{key}: {outcome:?}");
-    }
-    team.write(0, LATEST, "other", b"go");
-    team.run(34);
-    rewrite(&mut team, "order", 1);
+    assert_later_write_wins(&mut team);
 }
 
 /// Three nodes in range, with two time-sensitive `latest` types and one of policy `all`.
@@ -224,7 +217,7 @@ fn a_wrong_floor_stays_with_its_time_sensitive_key_and_a_listener_still_beats_th
     for first in [0, 1] {
         let (mut team, [kind, ..]) = trio();
         team.group(&[0, 1]);
-        let write = Write { kind, key: "other".into(), payload: "old".into(), after: START_MS * 2 };
+        let write = Write { kind, key: "other".into(), payload: "old".into(), after: FAR_AHEAD };
         team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
         (0..2000).for_each(|_| step(&mut team));
         team.write(1, kind, "other", b"new");
@@ -234,7 +227,7 @@ fn a_wrong_floor_stays_with_its_time_sensitive_key_and_a_listener_still_beats_th
 }
 
 #[test]
-fn a_restart_passes_a_lead_on_to_no_other_time_sensitive_type() {
+fn no_write_waits_after_a_restart_that_follows_a_burst() {
     for burst in [None, Some(0), Some(1)] {
         let (mut team, kinds) = trio();
         team.call_write(0, burst.map_or(LATEST, |burst| kinds[burst]), &vec![("order", &b"go"[..]); 1000])
@@ -242,22 +235,31 @@ fn a_restart_passes_a_lead_on_to_no_other_time_sensitive_type() {
         (0..100).for_each(|_| step(&mut team));
         team.restart(0);
         let call = team.call_write(0, kinds[0], &[("order", b"go")]).unwrap();
-        assert_eq!(answer(&mut team, call) > Duration::from_millis(500), burst == Some(0), "{burst:?}");
+        assert!(answer(&mut team, call) < Duration::from_millis(5), "{burst:?}");
     }
 }
 
 #[test]
-fn a_caller_can_have_a_time_sensitive_type_refused_while_it_is_far_ahead() {
-    let (mut team, kinds) = trio();
-    let passes = |team: &Script, kind| {
-        let write = Write { kind, key: "other".into(), payload: "go".into(), after: 0 };
-        team.nodes[0].check_pace(team.now, &rille_core::Batch::new(&team.team, vec![write])).is_ok()
-    };
-    team.call_write(0, kinds[0], &vec![("order", &b"go"[..]); 1500]).unwrap();
-    (0..100).for_each(|_| step(&mut team));
-    assert_eq!(kinds.map(|kind| passes(&team, kind)), [false, true, true]);
-    (0..500).for_each(|_| step(&mut team));
-    assert!(passes(&team, kinds[0]));
+fn a_wrong_floor_stays_with_its_key_through_crashes_of_its_writer_and_a_listener() {
+    for first in [0, 1] {
+        let (mut team, _) = trio();
+        let brief = team.add_urgent_type(Policy::Latest, Duration::from_secs(10));
+        team.group(&[0, 1]);
+        let write = Write { kind: brief, key: "other".into(), payload: "old".into(), after: FAR_AHEAD };
+        team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
+        while team.get(1, brief, "other").is_none() {
+            step(&mut team);
+        }
+        team.group(&[]);
+        team.restart(first);
+        // Any restart can put the clock 4 s ahead.
+        (0..5000).for_each(|_| step(&mut team));
+        assert!(team.write(first, brief, "other", b"new").version > FAR_AHEAD + 1, "{first}");
+        assert!(
+            team.write(first, brief, "order", b"go").version / VERSIONS_PER_MS <= team.wall_ms,
+            "{first}"
+        );
+    }
 }
 
 /// Two nodes apart, with a time-sensitive `latest` type of which the first may write 4,000 records a second.
@@ -298,23 +300,11 @@ fn a_later_write_beats_one_that_has_followed_a_burst_of_its_fast_type() {
 }
 
 #[test]
-fn of_a_fast_type_only_the_key_that_is_far_ahead_is_refused() {
-    let (mut team, kind) = with_fast_type();
-    team.call_write(0, kind, &vec![("order", &b"go"[..]); 1500]).unwrap();
-    (0..100).for_each(|_| step(&mut team));
-    let passes = |key: &str| {
-        let write = Write { kind, key: key.into(), payload: "go".into(), after: 0 };
-        team.nodes[0].check_pace(team.now, &rille_core::Batch::new(&team.team, vec![write])).is_ok()
-    };
-    assert_eq!(["order", "other"].map(passes), [false, true]);
-}
-
-#[test]
-fn the_keys_of_a_fast_type_share_versions_and_keep_their_identities_everywhere() {
+fn the_keys_of_a_batch_keep_their_identities_everywhere() {
     let (mut team, kind) = with_fast_type_of(Policy::Latest, 60);
     let records = ["a", "b", "c"].map(|key| (key, &b"go"[..]));
     let receipts = team.write_all(0, kind, &records).unwrap();
-    assert!(receipts.is_sorted_by(|left, right| left.version == right.version && left.id.seq < right.id.seq));
+    assert!(receipts.is_sorted_by(|left, right| left.id.seq < right.id.seq));
     let assert_read = |team: &mut Script, node| {
         let values = team.read(node, kind, Keys::Prefix { prefix: String::new(), from: None }).records;
         assert!(
@@ -392,7 +382,7 @@ fn a_busy_key_of_a_fast_type_gets_so_little_ahead_that_a_restart_neither_stops_n
 }
 
 #[test]
-fn a_teammate_exports_each_record_of_a_fast_stream_once_though_they_share_a_version() {
+fn a_teammate_exports_each_record_of_a_fast_stream_once() {
     let (mut team, kind) = with_fast_type_of(Policy::All, 60);
     team.group(&[0, 1]);
     for rounds in 1..=2 {
@@ -461,7 +451,6 @@ fn a_teammate_exports_the_records_of_a_new_disk_once_and_last_though_their_versi
     warn(&mut team, kind, 2..4);
     team.run(5);
     assert_eq!(numbers(&team), [0, 1, 2, 3]);
-    // The third node outranks them, so that they are sent and logged again.
     team.group(&[0, 1, 2]);
     team.run(5);
     warn(&mut team, kind, 4..5);
