@@ -31,3 +31,20 @@ fn seq_after(boot: BootId, version: u64) -> u64 {
     const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
     version.wrapping_add(boot.to_u64().wrapping_mul(SPREAD)).wrapping_mul(SPREAD) >> (u64::BITS - 27)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The numbers are from a node of version 0.5.0, for a type with the default `max_rate` and one with 4,000.
+    #[test]
+    fn it_knows_the_first_sequences_that_version_0_5_gave() {
+        let boot = BootId::from_u64(6_656_539_784_013);
+        for (seq, version, next) in
+            [(68_506_234, 1_799_416_129_001, 98_399_351), (76_497_047, 1_799_416_129_002, 55_540_638)]
+        {
+            assert!(is_next(boot, Mark { seq, version }, next));
+            assert!(!is_next(boot, Mark { seq: seq - 1, version: version - 1 }, next));
+        }
+    }
+}

@@ -703,7 +703,9 @@ fn no_floor_changes_a_version() {
     let (mut team, _) = met(2);
     let pose = team.add_urgent_type(Policy::Latest, std::time::Duration::from_secs(5));
     team.run(3);
-    for (kind, origin, version) in [(LATEST, 0, MAX_VERSION >> 3), (LATEST, 1, MAX_VERSION), (pose, 0, MAX_VERSION)] {
+    for (kind, origin, version) in
+        [(LATEST, 0, MAX_VERSION >> 3), (LATEST, 1, MAX_VERSION), (pose, 0, MAX_VERSION)]
+    {
         let floors = vec![Floor { kind, key: "key".into(), origin: NodeId(origin), version }];
         let answer = team.nodes[0].read(team.now, &read_key(kind, floors));
         assert!(answer.is_err() || answer.is_ok_and(|values| values.records.is_empty()));
@@ -721,7 +723,10 @@ fn a_write_after_the_highest_version_affects_no_other_key_and_no_emptied_disk() 
     let write = |after| vec![Write { kind: LATEST, key: "key".into(), payload: "high".into(), after }];
     team.nodes[0].write(team.now, 1, write(MAX_VERSION)).unwrap();
     let highest = assert_ends_with(&mut team, "high");
-    assert_eq!([0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version), [rille_types::VERSIONS_PER_MS; 2]);
+    assert_eq!(
+        [0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version),
+        [rille_types::VERSIONS_PER_MS; 2]
+    );
     strike(&mut team, Fault::Emptied, &backup);
     team.nodes[0].write(team.now, 1, write(highest)).unwrap();
     assert!(matches!(team.nodes[0].write(team.now, 1, write(u64::MAX)), Err(Refusal::Invalid(_))));

@@ -235,7 +235,10 @@ fn local_records_move_no_version_of_a_shared_type() {
         let receipts = team.receipts(0, call);
         assert!(receipts.is_sorted_by(|a, b| a.version < b.version) && receipts[2].version > 1 << 40);
     }
-    assert_eq!(team.write(0, NONE, "other key", b"sample").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
+    assert_eq!(
+        team.write(0, NONE, "other key", b"sample").version,
+        team.wall_ms * rille_types::VERSIONS_PER_MS
+    );
     assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
     team.wall_ms += 10_000;
     team.restart(0);

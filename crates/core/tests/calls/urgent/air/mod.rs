@@ -23,6 +23,7 @@ mod room;
 mod survivors;
 mod total;
 mod type_tables;
+mod upgrades;
 mod versions;
 
 use std::time::Duration;

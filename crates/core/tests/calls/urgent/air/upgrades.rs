@@ -1,0 +1,71 @@
+//! The living records and the tokens of version 0.5.0 outlast an upgrade.
+
+use std::sync::Arc;
+
+use rille_core::{Mark, Receipt, Start, Token};
+use rille_log::Log;
+
+use super::*;
+use crate::team::records;
+
+/// Restarts the first node's process on its disk as format 3 would have left it after the write of `last`. That has these
+/// further entries for the type.
+fn restart_from_format_3(team: &mut Script, last: &Receipt, tags: &[u8]) {
+    team.disks[0].crash(0);
+    let mut log = Log::open(Arc::new(team.disks[0].clone()), None).unwrap();
+    log.put(b"I", &[&[3], &log.get(b"I").unwrap()[1..]].concat());
+    let keys: Vec<_> = log.entries_from(b"").map(|(key, _)| key.to_vec()).collect();
+    keys.iter().filter(|key| b"<=>?".contains(&key[0])).for_each(|key| log.delete(key));
+    let number = &keys.iter().find(|key| key[0] == b'g').expect("a note of births")[1..3];
+    log.put(&[b"N", number].concat(), &postcard::to_stdvec(&last.version).unwrap());
+    tags.iter().for_each(|tag| log.put(&[&[*tag], number, &[0]].concat(), &[1; 32]));
+    log.commit(0).unwrap();
+    team.restart_process(0);
+}
+
+/// A token of that version had a mark of only the last boot that it had read.
+fn old_token(Receipt { id, version, .. }: &Receipt) -> Start {
+    Start::Token(Token([((id.kind, id.origin, id.boot), Mark { seq: id.seq, version: *version })].into()))
+}
+
+#[test]
+fn an_old_token_gets_what_it_has_not_read_once_and_without_a_gap() {
+    let (mut team, kind) = team(2, true, Policy::All, 600);
+    team.group(&[]);
+    let mut receipts = Vec::new();
+    for boot in [["1", "2"], ["3", "4"]] {
+        receipts.extend(boot.map(|payload| team.write(0, kind, "", payload.as_bytes())));
+        restart_from_format_3(&mut team, receipts.last().unwrap(), b"");
+    }
+    for payload in ["5", "6"] {
+        team.write(0, kind, "", payload.as_bytes());
+        team.restart_process(0);
+    }
+    team.group(&[0, 1]);
+    team.run(5);
+    let all = records(["1", "2", "3", "4", "5", "6"]);
+    for node in [0, 1] {
+        assert_eq!(team.history(node, kind), all);
+        for (read, receipt) in receipts.iter().enumerate() {
+            assert_eq!(team.events(node, kind, old_token(receipt)), all[read + 1..], "{node} {read}");
+        }
+    }
+}
+
+#[test]
+fn a_record_that_was_raised_is_not_sent_again_under_its_first_version() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 600);
+    let receipt = team.write(0, kind, "gate", b"go");
+    restart_from_format_3(&mut team, &receipt, b"^");
+    assert_eq!(team.history(0, kind), []);
+}
+
+#[test]
+fn a_value_that_left_only_a_trace_keeps_those_from_before_the_upgrade_from_winning() {
+    for (tags, expected) in [(&b""[..], Some(b"go".to_vec())), (b"~", None)] {
+        let (mut team, kind) = team(2, true, Policy::Latest, 600);
+        let receipt = team.write(0, kind, "gate", b"go");
+        restart_from_format_3(&mut team, &receipt, tags);
+        assert_eq!((team.get(0, kind, "gate"), team.history(0, kind)), (expected, records(["go"])));
+    }
+}
