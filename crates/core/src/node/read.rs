@@ -8,7 +8,8 @@ use super::Node;
 use super::write::check_name;
 use crate::store::Current;
 use crate::store::{PAGE_BYTES, PAGE_KEYS};
-use crate::subscription::{self, Subscription, cursors, repeats, stamps};
+use crate::subscription::meaning::{self, MarkMeaning};
+use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
     CallId, Deferred, Deletion, Event, Floor, Keys, Mark, Notice, Read, Record, RecordId, Refusal, Start,
     Subscribe, SubscriptionId, Token, Values,
@@ -205,14 +206,17 @@ impl Node {
     }
 
     fn check_token(&self, token: &Token) -> Result<(), Refusal> {
-        token.places().zip(token.0.values()).try_for_each(|(place @ RecordId { kind, origin, .. }, mark)| {
+        token.0.iter().try_for_each(|(key @ &(kind, origin, _), mark)| {
             self.check_stream(kind, origin)?;
-            let place = if self.schema.is_bulk_latest(kind) { repeats::split(place).0 } else { place };
-            match place.seq >> repeats::OFFSET_BITS {
+            let seq = match MarkMeaning::of(&self.schema, key, mark) {
+                MarkMeaning::Offset { place, .. } | MarkMeaning::Record(place) => place.seq,
+                MarkMeaning::Stamp { incarnation, .. } => incarnation,
                 // The sequence of a time-sensitive value is its version.
-                _ if self.schema.is_urgent(kind) && self.schema[kind].policy == Policy::Latest => {
-                    self.check_version(mark.seq.max(mark.version))
+                MarkMeaning::Key { .. } | MarkMeaning::OldBoot { .. } => {
+                    return self.check_version(mark.seq.max(mark.version));
                 }
+            };
+            match seq >> meaning::OFFSET_BITS {
                 0 => self.check_version(mark.version),
                 _ => Err(Refusal::Invalid(format!(
                     "{} is not a sequence number that a node has given out",
@@ -248,7 +252,9 @@ impl Node {
         };
         let is_vouched = stamps::is_vouched(&self.store, &token);
         stamps::renew(&self.store, &mut token, &kinds);
-        for (place, _) in subscription::places(&token).filter(|(place, _)| kinds.contains(&place.kind)) {
+        for (place, _) in
+            meaning::offsets(&self.schema.clone(), &token).filter(|(place, _)| kinds.contains(&place.kind))
+        {
             self.seek_mark(place, is_vouched);
         }
         // The token itself may have shown a fault.

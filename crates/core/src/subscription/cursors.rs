@@ -1,15 +1,16 @@
 //! Named cursors: tokens that the node keeps, and that hold back pruning.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::{DeadMarks, RunCursor, keys, repeats, stamps};
+use super::meaning::{MarkMeaning, meanings};
+use super::{DeadMarks, RunCursor, keys, stamps};
 use crate::store::{Section, Store};
 use crate::urgent::Board;
-use crate::{Mark, RecordId, Token};
+use crate::{Mark, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.
 pub const CLAIMS: &str = "";
@@ -118,31 +119,24 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
             (if is_old_valid { &mut new } else { &mut old }).0.retain(|(of, ..), _| *of != kind);
         }
     }
-    let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (place, mark) in new.places().zip(new.0.values()).filter(|(place, _)| !stamps::is_stamp(place.boot)) {
-        streams.entry((place.kind, place.origin)).or_default().push((place, mark.version));
-    }
+    let stamps = meanings(&store.schema, &new).filter(|(_, meaning)| meaning.is_stamp());
+    let stamped: BTreeSet<_> = stamps.map(|((kind, ..), _)| kind).collect();
     let mut merged = new.clone();
-    for (place, (key, mark)) in old.places().zip(&old.0) {
-        let stays = match (streams.get(&(place.kind, place.origin)), new.0.get(key)) {
-            _ if stamps::is_stamp(place.boot) => {
-                !new.places().any(|new| new.kind == place.kind && stamps::is_stamp(new.boot))
+    for (key, meaning) in meanings(&store.schema, &old) {
+        let (mark, same) = (old.0[&key], new.0.get(&key));
+        let others = || new.others(key).map(|(boot, other)| ((key.0, key.1, boot), other));
+        let is_covered = match meaning {
+            MarkMeaning::Stamp { .. } => stamped.contains(&key.0),
+            MarkMeaning::Offset { .. } => others()
+                .chain(same.map(|same| (key, same)))
+                .any(|(at, other)| implies(store, MarkMeaning::of(&store.schema, &at, other), meaning)),
+            MarkMeaning::OldBoot { version } if same.is_none() => {
+                others().any(|(_, it)| it.version >= version)
             }
-            (None, _) => true,
-            (Some(others), same) if store.schema.is_urgent(place.kind) => match same {
-                Some(new) => (new.seq, new.version) < (mark.seq, mark.version),
-                None if keys::is_mark(&store.schema, key, mark)
-                    || !store.schema.is_urgent_latest(place.kind) =>
-                {
-                    true
-                }
-                // Version 0.4.0 marked the boots of `latest` types.
-                None => others.iter().all(|(_, version)| *version < mark.version),
-            },
-            (Some(others), _) => !others.iter().any(|(other, _)| implies(store, *other, place)),
+            _ => same.is_some_and(|same| (same.seq, same.version) >= (mark.seq, mark.version)),
         };
-        if stays {
-            merged.0.insert(*key, *mark);
+        if !is_covered {
+            merged.0.insert(key, mark);
         }
     }
     keys::trim(&store.schema, &mut merged, &new);
@@ -150,8 +144,12 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
 }
 
 /// Whether a subscriber that has passed one place of a stream is known to have passed another.
-fn implies(store: &Store, place: RecordId, other: RecordId) -> bool {
-    let ((place, next), (other, other_next)) = (repeats::split(place), repeats::split(other));
+fn implies(store: &Store, passed: MarkMeaning, other: MarkMeaning) -> bool {
+    let (MarkMeaning::Offset { place, owed: next }, MarkMeaning::Offset { place: other, owed: other_next }) =
+        (passed, other)
+    else {
+        return false;
+    };
     if place.boot == other.boot {
         return (other.seq, other_next) <= (place.seq, next);
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, Time, TypeId};
 
-use super::stamps;
+use super::meaning::{MarkMeaning, meanings, select};
 use crate::schema::Schema;
 use crate::store::values::digest::key_hash;
 use crate::urgent::{Board, Post};
@@ -42,16 +42,13 @@ fn lifetime(schema: &Schema, kind: TypeId) -> Duration {
     schema[kind].limits.map_or(Duration::ZERO, |limits| limits.expiry * 2)
 }
 
-/// Whether a token's mark is one of these.
-pub fn is_mark(schema: &Schema, &(kind, _, boot): &(TypeId, NodeId, BootId), mark: &Mark) -> bool {
-    schema.is_urgent_latest(kind) && mark.seq == 0 && !stamps::is_stamp(boot)
-}
-
 /// Drops the oldest of these marks from a token that has too many, unless `kept` has them.
 pub fn trim(schema: &Schema, token: &mut Token, kept: &Token) {
     let mut streams = BTreeMap::<_, Vec<_>>::new();
-    for (&key @ (kind, origin, _), mark) in token.0.iter().filter(|(key, mark)| is_mark(schema, key, mark)) {
-        streams.entry((kind, origin)).or_default().push((mark.version, key));
+    for (key @ (kind, origin, _), meaning) in meanings(schema, token) {
+        if let MarkMeaning::Key { version } = meaning {
+            streams.entry((kind, origin)).or_default().push((version, key));
+        }
     }
     for mut marks in streams.into_values() {
         marks.sort_unstable();
@@ -62,9 +59,9 @@ pub fn trim(schema: &Schema, token: &mut Token, kept: &Token) {
 }
 
 impl KeyMarks {
-    /// Takes these marks out of a token.
-    pub fn take_from(now: Time, schema: &Schema, board: &Board, token: &mut Token) -> Self {
-        let presented = Token(token.0.extract_if(.., |key, mark| is_mark(schema, key, mark)).collect());
+    /// Begins with these marks of a token.
+    pub fn new(now: Time, schema: &Schema, board: &Board, token: &Token) -> Self {
+        let presented = select(schema, token, |it| matches!(it, MarkMeaning::Key { .. }));
         let mut kept: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         // A value that is not here has expired, or has yet to come back after a restart.
         for (&(kind, origin, boot), mark) in &presented.0 {

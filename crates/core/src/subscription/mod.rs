@@ -5,14 +5,15 @@ mod dead_marks;
 mod floors;
 mod keys;
 mod marks;
+pub mod meaning;
 mod posts;
-pub mod repeats;
+mod repeats;
 mod runs;
 pub mod stamps;
 mod streams;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{Policy, Time, TypeId};
 
 pub use self::dead_marks::DeadMarks;
 pub use self::floors::Floors;
@@ -22,7 +23,7 @@ pub use self::runs::RunCursor;
 use crate::store::Current;
 use crate::store::Store;
 use crate::urgent::Board;
-use crate::{Deferred, Event, Floor, RecordId, Token};
+use crate::{Deferred, Event, Floor, Token};
 
 pub struct Subscription {
     runs: RunCursor,
@@ -123,9 +124,4 @@ impl Subscription {
         self.was_dry |= self.dry;
         event
     }
-}
-
-/// The places of a token's marks in runs, each with the next origin whose value is to [follow a deletion](repeats).
-pub fn places(token: &Token) -> impl Iterator<Item = (RecordId, Option<NodeId>)> {
-    token.places().filter(|place| !stamps::is_stamp(place.boot)).map(repeats::split)
 }

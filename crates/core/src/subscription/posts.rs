@@ -5,8 +5,9 @@
 use rille_types::{Time, TypeId};
 
 use super::keys::KeyMarks;
+use super::meaning::{MarkMeaning, select};
 use super::streams::StreamCursor;
-use super::{DeadMarks, Floors, stamps};
+use super::{DeadMarks, Floors};
 use crate::schema::Schema;
 use crate::urgent::{Board, Post};
 use crate::{Event, Token};
@@ -33,11 +34,11 @@ impl PostCursor {
         token: &Token,
     ) -> Self {
         let mut marks = token.clone();
-        marks.0.retain(|(kind, _, boot), _| kinds.contains(kind) && !stamps::is_stamp(*boot));
-        let keys = KeyMarks::take_from(now, schema, board, &mut marks);
-        let old_marks =
-            Token(marks.0.extract_if(.., |(kind, ..), _| schema.is_urgent_latest(*kind)).collect());
-        let streams = StreamCursor::new(now, dead, marks);
+        marks.0.retain(|(kind, ..), _| kinds.contains(kind));
+        let keys = KeyMarks::new(now, schema, board, &marks);
+        let old_marks = select(schema, &marks, |it| matches!(it, MarkMeaning::OldBoot { .. }));
+        let streams =
+            StreamCursor::new(now, dead, select(schema, &marks, |it| matches!(it, MarkMeaning::Record(_))));
         Self {
             kinds,
             next: 0,

@@ -1,30 +1,13 @@
 //! Gives the values that have survived a deletion once more after it, for a subscriber that applies events in order.
 //!
 //! A token may be stored after any event, so it must say which of those values are still owed. Until the last of them,
-//! an event's place is the *start* of the deletion, with the next origin that is owed in the high bits of its sequence.
+//! an event's place is the *start* of the deletion, with the next origin that is owed.
 
 use rille_types::{NodeId, TypeId};
 
 use super::Floors;
-use crate::RecordId;
 use crate::store::values::tombstone::tombstone_key;
 use crate::store::{Current, Store};
-
-/// The bits of a sequence that an offset may use.
-pub const OFFSET_BITS: u32 = 46;
-
-/// The place of a subscriber that has had the deletion which starts at `start`, and is owed the values from `next` on.
-pub fn owing(start: RecordId, next: NodeId) -> RecordId {
-    RecordId { seq: start.seq | (u64::from(next.0) + 1) << OFFSET_BITS, ..start }
-}
-
-/// The inverse of [`owing`]. Any other place stays as it is.
-pub fn split(place: RecordId) -> (RecordId, Option<NodeId>) {
-    match (place.seq >> OFFSET_BITS).checked_sub(1).and_then(NodeId::at) {
-        Some(next) => (RecordId { seq: place.seq % (1 << OFFSET_BITS), ..place }, Some(next)),
-        None => (place, None),
-    }
-}
 
 /// The values of a deleted key that are owed again, in the order of their origins, from `first` on.
 pub fn owed(

@@ -14,7 +14,7 @@ use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::marks::{Marks, widely_known};
-use super::{Floors, places, repeats};
+use super::{Floors, meaning, repeats};
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
@@ -55,7 +55,9 @@ pub struct RunCursor {
 impl RunCursor {
     pub fn new(store: &Store, kinds: Vec<TypeId>, token: &Token) -> Self {
         let mut cursor = Self { kinds, ..Self::default() };
-        for (place, next) in places(token).filter(|(place, _)| cursor.kinds.contains(&place.kind)) {
+        for (place, next) in
+            meaning::offsets(&store.schema, token).filter(|(place, _)| cursor.kinds.contains(&place.kind))
+        {
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
         }
@@ -303,7 +305,7 @@ impl RunCursor {
         self.repeating.insert(begin, next);
         self.passed.insert(no, start);
         self.turn = (no, TURN_STEPS);
-        Some((repeats::owing(begin, next), Some(record)))
+        Some((meaning::owing(begin, next), Some(record)))
     }
 
     /// Whether a pending mark may imply that the byte at `offset` was read. This boot's records came after any token.

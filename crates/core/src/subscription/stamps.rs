@@ -1,50 +1,43 @@
 //! The marks by which a token names its types, and the [incarnation](Store::incarnation) of the disk that made it.
 //!
-//! A subscription's first token has a *stamp* for each type: a mark of boot 0, whose sequence is the incarnation. So a
+//! A subscription's first token has a *stamp* for each type, which has the incarnation. So a
 //! cursor that is moved to it knows its types, even those that have no record yet.
 //!
 //! A place in a `latest` stream stands for all the values before it, also those that were skipped for a successor or a
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
-//!
-//! A stamp's version is 1 while the token has marks that may be of another team.
 
-use rille_types::{BootId, NodeId, Policy, TypeId};
+use rille_types::{NodeId, Policy, TypeId};
 
 use super::marks::LOCAL_MARKS;
+use super::meaning::{MarkMeaning, STAMP, meanings, offsets};
 use crate::store::Store;
 use crate::{Mark, RecordId, Token};
 
-const STAMP: BootId = BootId([0; 6]);
-
-pub fn is_stamp(boot: BootId) -> bool {
-    boot == STAMP
-}
-
 /// The node and the incarnation in which a token has read a type. Tokens of version 0.4.0 count as of this node's first.
 pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
-    let mut marks = token.0.range((kind, NodeId(0), STAMP)..).take_while(|((of, ..), _)| *of == kind);
-    marks
-        .find(|((.., boot), _)| is_stamp(*boot))
-        .map_or((store.me, 0), |((_, node, _), stamp)| (*node, stamp.seq))
+    let stamp = meanings(&store.schema, token).find_map(|((of, node, _), meaning)| match meaning {
+        MarkMeaning::Stamp { incarnation, .. } if of == kind => Some((node, incarnation)),
+        _ => None,
+    });
+    stamp.unwrap_or((store.me, 0))
 }
 
 /// Whether a token is known to be of this team: it names a boot that this disk knows, and had done so before it got its others.
 pub fn is_vouched(store: &Store, token: &Token) -> bool {
-    !token.0.iter().any(|(&(.., boot), mark)| is_stamp(boot) && mark.version > 0)
+    !meanings(&store.schema, token).any(|(_, it)| matches!(it, MarkMeaning::Stamp { is_doubtful: true, .. }))
         && token.places().any(|place| store.find(&place.into()).is_some())
 }
 
 /// The types in which a token has marks that this disk does not know.
 fn unknown_kinds(store: &Store, token: &Token) -> impl Iterator<Item = TypeId> {
-    let is_unknown = |place: &RecordId| {
-        !is_stamp(place.boot) && store.schema.is_bulk(place.kind) && store.find(&(*place).into()).is_none()
-    };
-    token.places().filter(is_unknown).map(|place| place.kind)
+    let is_unknown =
+        |place: &RecordId| store.schema.is_bulk(place.kind) && store.find(&(*place).into()).is_none();
+    offsets(&store.schema, token).map(|(place, _)| place).filter(is_unknown).map(|place| place.kind)
 }
 
 fn set_doubt(token: &mut Token, is_doubtful: bool) {
-    let stamps = token.0.iter_mut().filter(|((.., boot), _)| is_stamp(*boot));
+    let stamps = token.0.iter_mut().filter(|((.., boot), _)| *boot == STAMP);
     stamps.for_each(|(_, stamp)| stamp.version = is_doubtful.into());
 }
 
@@ -80,18 +73,17 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
         }
         let is_unsafe =
             store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
-        token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && !is_stamp(boot));
+        token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && boot != STAMP);
         token.0.insert((kind, store.me, STAMP), Mark { seq: incarnation, version: 0 });
     }
 }
 
 /// How many boots of a `none` stream a token has marks for, if this disk knows none of them. Otherwise 0.
 fn strange_boots(store: &Store, token: &Token, kind: TypeId) -> usize {
-    let is_own = |place: &RecordId| (place.kind, place.origin) == (kind, store.me) && !is_stamp(place.boot);
-    let own = || token.places().filter(is_own);
-    let is_strange = store.schema[kind].policy == Policy::None
-        && !store.schema.is_urgent(kind)
-        && own().all(|place| store.find(&place.into()).is_none());
+    let places = || offsets(&store.schema, token).map(|(place, _)| place);
+    let own = || places().filter(|place| (place.kind, place.origin) == (kind, store.me));
+    let is_strange =
+        store.schema[kind].policy == Policy::None && own().all(|place| store.find(&place.into()).is_none());
     if is_strange { own().count() } else { 0 }
 }
 
