@@ -14,6 +14,6 @@ The tests are `an_addition_of_two_is_repeated_after_a_founders_lost_disk`, and t
 **Why it is open.** The command could safely make directories without `first-start`. But it learns whether to from a status that it asks for after the answer, and a restart between the two would
 lose the doubt, and bring the double grant back. The doubt would have to travel with the answer, which changes the API. That was not tried.
 
-**The way out** is in [the manual](../../../docs/operating/deployment.md#add-a-rover). It loses nothing.
+**The way out** is in [the manual](../../../docs/operating/recovery.md#add-a-rover). It loses nothing.
 
 **Test.** `a_founders_lost_disk_still_blocks_repeating_an_addition_of_two` in `crates/claims/src/tests/team_changes.rs` is expected to fail.
