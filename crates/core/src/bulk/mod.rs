@@ -3,8 +3,14 @@
 //! Nothing is queued for anybody. Each node says what it holds (`tell`), keeps track of what its neighbours hold
 //! (`learn`, `ask`), and fills each frame with the bytes that they lack most (`survey`, `offer`, `clique`, `mix`).
 //! Every message only adds to what is known, so one that is lost, repeated or late costs air and never an answer.
+//!
+//! Invariants, which `invariants` asserts:
+//! - A view belongs to a run of the store, and an active run is listed under its own type.
+//! - The offers of a run are in order and do not overlap, and each is for nodes that lack it.
+//! - Only `latest` types are compared, with other nodes, and only a walk of all entries makes one level.
 
 mod dropped;
+mod invariants;
 mod mix_cache;
 mod recovery;
 mod send;

@@ -120,7 +120,7 @@ impl Node {
         self.store.note_living(now, &ranges);
         let mut grown = self.store.settle(ranges);
         // The commit may have freed the room that their values wait for.
-        let freed = self.store.contested.take_settled().chain(self.store.enterable());
+        let freed = self.store.values.finish_commit().chain(self.store.enterable());
         grown.extend(freed.filter(|no| !grown.contains(no)).collect::<BTreeSet<_>>());
         self.urgent.settle(now, urgent);
         for write in writes {

@@ -12,6 +12,7 @@ impl Node {
     /// simulation: a module checks what has changed, or what is small.
     pub fn check_invariants(&self) {
         self.store.check_invariants();
+        self.bulk.check_invariants(&self.store);
         self.urgent.check_invariants();
         self.scheduler.check_invariants();
         self.subscriptions

@@ -242,7 +242,7 @@ impl Node {
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, class);
         }
-        if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.contested.wants_commit() {
+        if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.values.wants_commit() {
             self.commits.within(now, Duration::ZERO);
         }
     }

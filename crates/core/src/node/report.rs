@@ -51,7 +51,7 @@ impl Node {
         Counters {
             urgent_repeats: self.urgent.repeat_count,
             holes_given_up: self.bulk.holes_given_up(),
-            values_overtaken: self.store.values_overtaken,
+            values_overtaken: self.store.values.overtaken(),
             ..self.counters
         }
     }

@@ -130,7 +130,7 @@ impl Store {
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();
-        self.contested.begin_commit();
+        self.values.begin_commit();
         self.log.begin_commit(wall_ms)
     }
 

@@ -7,6 +7,7 @@ impl Store {
     pub fn check_invariants(&self) {
         self.check_hold();
         self.check_room();
+        self.check_trees();
         self.runs.check_invariants(&self.log, &self.schema);
     }
 }

@@ -44,9 +44,8 @@ pub use values::versions::epoch_of;
 
 use self::room::living::Living;
 use self::runs::Runs;
+use self::values::ValueTable;
 use self::values::ceiling::Ceiling;
-use self::values::damage::Damage;
-use self::values::digest::Digests;
 use self::values::hold::Hold;
 use self::values::versions::Versions;
 use crate::schema::Schema;
@@ -66,21 +65,17 @@ pub struct Store {
     room: room::Room,
     /// For each type, its number on this disk.
     pub type_numbers: Vec<u16>,
-    pub contested: values::contested::Contested,
     living: BTreeMap<RunNo, Living>,
     births: births::Births,
     pub versions: Versions,
-    pub digests: Digests,
+    pub values: ValueTable,
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
     /// The format that this boot has found.
     pub stored_format: u32,
-    damage: Damage,
     chains: deltas::bases::Chains,
     pins: deltas::pins::Pins,
-    /// How many of this disk's values have lost to one from another disk of this node, in this boot.
-    pub values_overtaken: u64,
     pub clock: values::clock::VersionClock,
     pub ceiling: Ceiling,
     /// The Unix time at the start of the last commit.

@@ -11,10 +11,9 @@ use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
 use super::room::Room;
 use super::runs::Runs;
 use super::table::{self, Identity, StoredRun, StoredType};
+use super::values::ValueTable;
 use super::values::ceiling::Ceiling;
 use super::values::clock::VersionClock;
-use super::values::damage::Damage;
-use super::values::digest::Digests;
 use super::values::hold::Hold;
 use super::values::versions::Versions;
 use super::{Stage, Store, restore};
@@ -51,18 +50,15 @@ impl Store {
             wall_ms: 0,
             runs: Runs::new(&log, &schema),
             room: Room::load(&log),
-            contested: Default::default(),
             living: BTreeMap::new(),
             births: Default::default(),
             versions: Versions::load(&log, me, size, schema.types.len()),
-            digests: Digests::new(schema.types.len()),
+            values: ValueTable::new(schema.types.len()),
             hold: Hold::load(&log),
             first_stage: None,
             stored_format: stored_format.unwrap_or(table::FORMAT),
-            damage: Damage::default(),
             chains: Default::default(),
             pins: Default::default(),
-            values_overtaken: 0,
             log,
             schema,
             me,

@@ -222,7 +222,7 @@ fn following(
     &Probe { origin, kind, ref subject, .. }: &Probe,
 ) -> Option<(BootId, Range<u64>)> {
     let Subject::Value { key, is_tombstone: false, .. } = subject else { return None };
-    let value = store.current(kind, store.digests.key(key)?, origin)?;
+    let value = store.current(kind, store.key_named(key)?, origin)?;
     let (run, held) = (&store[value.run], store.held(value.run).get(&value.start)?);
     let span = run.span_at(value.start);
     let end = held.end.min(run.applied).min(span.end);

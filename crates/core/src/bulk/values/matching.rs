@@ -188,6 +188,21 @@ impl Matching {
         })
     }
 
+    pub(in crate::bulk) fn check_invariants(&self, store: &Store) {
+        assert!(self.outbox.len() <= MOST_ITEMS);
+        for (&(kind, scope), comparison) in &self.trees {
+            let Some(Walk { peer, level_round, .. }) = comparison.walk else { continue };
+            assert!(
+                store.schema.is_bulk_latest(kind) && peer != store.me,
+                "{kind:?} is compared with {peer:?}"
+            );
+            assert!(
+                level_round.is_none() || scope == Scope::All,
+                "tombstones alone are to make {kind:?} level"
+            );
+        }
+    }
+
     pub(super) fn push(&mut self, node: NodeId, item: ValueItem) {
         if self.outbox.len() < MOST_ITEMS && !self.outbox.iter().any(|(_, other)| *other == item) {
             self.outbox.push_back((node, item));

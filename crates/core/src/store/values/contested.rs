@@ -14,7 +14,7 @@ use crate::wire::{Ancestry, RunName};
 
 /// For each run, where those records start.
 #[derive(Default)]
-pub struct Contested {
+pub(super) struct Contested {
     staged: BTreeMap<RunNo, u64>,
     committing: BTreeMap<RunNo, u64>,
 }
@@ -24,16 +24,15 @@ impl Contested {
         self.committing.get(&no).or(self.staged.get(&no)).copied()
     }
 
-    pub fn wants_commit(&self) -> bool {
+    pub(super) fn wants_commit(&self) -> bool {
         !self.staged.is_empty()
     }
 
-    pub(in crate::store) fn begin_commit(&mut self) {
+    pub(super) fn begin_commit(&mut self) {
         self.committing = std::mem::take(&mut self.staged);
     }
 
-    /// The runs that the finished commit lets subscribers go on in.
-    pub fn take_settled(&mut self) -> impl Iterator<Item = RunNo> + use<> {
+    pub(super) fn take_settled(&mut self) -> impl Iterator<Item = RunNo> + use<> {
         std::mem::take(&mut self.committing).into_keys()
     }
 }
@@ -45,15 +44,16 @@ impl Store {
         let is_rival = |other: RunNo| {
             other != no
                 && [no, other].iter().any(|run| self[*run].ancestry == Ancestry::Proxy)
-                && (self[other].applied < self[other].durable() || self.contested.start(other).is_some())
+                && (self[other].applied < self[other].durable()
+                    || self.values.contested.start(other).is_some())
         };
         if self.stream(kind, origin).any(is_rival) {
-            self.contested.staged.entry(no).or_insert(start);
+            self.values.contested.staged.entry(no).or_insert(start);
         }
     }
 
     /// Whether the `latest` record at `offset` is entered, and must be kept from subscribers until the next commit.
     pub fn is_contested(&self, no: RunNo, offset: u64) -> bool {
-        self.contested.start(no).is_some_and(|start| (start..self[no].applied).contains(&offset))
+        self.values.contested.start(no).is_some_and(|start| (start..self[no].applied).contains(&offset))
     }
 }

@@ -46,7 +46,7 @@ impl Store {
     ) {
         let (entry, is_bulk) = (self.current_key(kind, key, origin), self.schema.is_bulk(kind));
         if is_bulk {
-            self.digests.set(kind, key, origin, new);
+            self.values.digests.set(kind, key, origin, new);
         }
         match new {
             Some(new) if is_bulk => table::save(&mut self.log, &entry, &new),
@@ -76,7 +76,7 @@ impl Store {
     /// Whether this node can read `origin`'s value of a key at `version`, or else a tombstone at `version`, or has
     /// anything that supersedes that.
     pub fn has_version(&self, kind: TypeId, key: &ShortKey, origin: Option<NodeId>, version: u64) -> bool {
-        let Some(key) = self.digests.key(key) else { return false };
+        let Some(key) = self.key_named(key) else { return false };
         self.entries_of_key(kind, key).any(|(other, value)| {
             let suffices = match deleted_key(other) {
                 Some(_) => value.version > version || value.version == version && origin.is_none(),

@@ -16,7 +16,7 @@ use crate::store::{Store, StoreEvent};
 use crate::wire::RunName;
 
 #[derive(Default)]
-pub struct Damage {
+pub(super) struct Damage {
     /// The values that were current when their damage was found, by run and start.
     values: BTreeMap<(RunNo, u64), (String, Current)>,
     /// Those that are lost, until the node takes them.
@@ -44,7 +44,7 @@ impl Store {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
-                self.digests.set(kind, key, origin, Some((value, checksum)));
+                self.values.digests.set(kind, key, origin, Some((value, checksum)));
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));
                 }
@@ -53,7 +53,7 @@ impl Store {
             for (key, value) in damaged {
                 // Damage may have taken the run's end. The value needs a hole, to be fetched again or given up.
                 self.learn_end(value.run, value.end);
-                self.damage.values.insert((value.run, value.start), (key, value));
+                self.values.damage.values.insert((value.run, value.start), (key, value));
             }
         }
     }
@@ -65,7 +65,7 @@ impl Store {
             return;
         }
         self.note_damaged_values(no);
-        self.damage.has_hit_this_boot |= self.is_current(no)
+        self.values.damage.has_hit_this_boot |= self.is_current(no)
             && self[no].done.gaps(&(self[no].last_span().start..self.known_end(no))).next().is_some();
         // The table does not know the versions of records that it has yet to enter.
         if origin == self.me && self[no].done.gaps(&(self[no].applied..self.known_end(no))).next().is_some() {
@@ -79,23 +79,26 @@ impl Store {
         let damaged = self.values_of(kind, origin).filter(|(_, value)| !self.is_intact(*value));
         let damaged: Vec<_> =
             damaged.map(|(key, value)| ((value.run, value.start), (key.to_owned(), value))).collect();
-        self.damage.values.extend(damaged);
+        self.values.damage.values.extend(damaged);
     }
 
     /// Removes the damaged values that a new void has cut.
     pub(in crate::store) fn give_up_damaged(&mut self, no: RunNo, void: &Range<u64>) {
         let RunName { kind, origin, .. } = self[no].name;
-        let cut =
-            self.damage.values.extract_if((no, 0)..(no, void.end), |_, (_, value)| value.end > void.start);
+        let cut = self
+            .values
+            .damage
+            .values
+            .extract_if((no, 0)..(no, void.end), |_, (_, value)| value.end > void.start);
         for (_, (key, value)) in cut.collect::<Vec<_>>() {
             if self.current(kind, &key, origin) != Some(value) {
                 continue;
             } else if !self.is_void(value) {
-                self.damage.values.insert((no, value.start), (key, value));
+                self.values.damage.values.insert((no, value.start), (key, value));
                 continue;
             }
             self.set_current(kind, &key, origin, None);
-            self.damage.lost.push((key, value));
+            self.values.damage.lost.push((key, value));
             self.events.insert(StoreEvent::ValuesLost);
             if origin == self.me {
                 self.fall_behind();
@@ -105,6 +108,6 @@ impl Store {
 
     /// The keys and values behind [`StoreEvent::ValuesLost`].
     pub fn take_lost_values(&mut self) -> Vec<(String, Current)> {
-        std::mem::take(&mut self.damage.lost)
+        std::mem::take(&mut self.values.damage.lost)
     }
 }

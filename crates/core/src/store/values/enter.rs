@@ -146,7 +146,7 @@ impl Store {
             return None;
         }
         // After damage, the winner may be a teammate's copy of a later write of this boot.
-        let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.damage.has_hit_this_boot
+        let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.values.damage.has_hit_this_boot
             || self.is_fresher(loser, winner);
         let again = is_newer.then(|| self.fetch(loser)).flatten();
         if again.is_none() {
@@ -154,7 +154,7 @@ impl Store {
                 key,
                 "a value from another disk of this node has replaced one that this disk wrote"
             );
-            self.values_overtaken += 1;
+            self.values.overtaken += 1;
         }
         again.map(|content| Content { version: winner.version + 1, ..content })
     }

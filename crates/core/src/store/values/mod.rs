@@ -1,10 +1,14 @@
 //! The current `latest` values, and the versions that rank them (P4).
+//!
+//! Invariants, which `check_trees` asserts:
+//! - A bulk type's trees have exactly its entries in the table.
+//! - The table has nothing that a tombstone beside it removes.
 
 pub(super) mod ceiling;
 pub mod clock;
-pub(super) mod contested;
+mod contested;
 pub(super) mod current;
-pub(super) mod damage;
+mod damage;
 pub mod digest;
 pub(super) mod enter;
 pub(super) mod hold;
@@ -12,3 +16,47 @@ pub(super) mod stale;
 pub mod tombstone;
 pub mod tree;
 pub(super) mod versions;
+
+use rille_log::RunNo;
+
+use self::contested::Contested;
+use self::damage::Damage;
+use self::digest::Digests;
+
+/// What is kept in memory about the table of current values. The entries themselves are in the log.
+pub struct ValueTable {
+    digests: Digests,
+    contested: Contested,
+    damage: Damage,
+    overtaken: u64,
+}
+
+impl ValueTable {
+    pub(super) fn new(types: usize) -> Self {
+        Self {
+            digests: Digests::new(types),
+            contested: Contested::default(),
+            damage: Damage::default(),
+            overtaken: 0,
+        }
+    }
+
+    /// How many of this disk's values have lost to one from another disk of this node, in this boot.
+    pub fn overtaken(&self) -> u64 {
+        self.overtaken
+    }
+
+    /// Whether anything waits for the next commit.
+    pub fn wants_commit(&self) -> bool {
+        self.contested.wants_commit()
+    }
+
+    pub(super) fn begin_commit(&mut self) {
+        self.contested.begin_commit();
+    }
+
+    /// The runs that the finished commit lets subscribers go on in.
+    pub fn finish_commit(&mut self) -> impl Iterator<Item = RunNo> + use<> {
+        self.contested.take_settled()
+    }
+}
