@@ -37,6 +37,7 @@ use crate::intervals::Intervals;
 use crate::link::Links;
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
+use crate::store::values::EntryBudget;
 use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
 use crate::subscription::{DeadMarks, Subscription, cursors};
 use crate::urgent::Urgent;
@@ -169,6 +170,7 @@ impl Node {
         node.urgent.publish_survivors(now, &mut node.store);
         // The claims say who is retired, and so whose acknowledgements count.
         node.store.retired = node.retired();
+        node.apply(now, &runs, EntryBudget::UNLIMITED);
         node.runs_grew(now, &runs);
         node.store.finish_opening()?;
         node.store.renew_witness()?;
@@ -206,7 +208,7 @@ impl Node {
 
     /// Passes newly durable bytes on to all that reads or sends them.
     fn runs_grew(&mut self, now: Time, runs: &[RunNo]) {
-        self.apply(now, runs);
+        self.apply(now, runs, EntryBudget::STEP);
         for &no in runs {
             let (bulk, cx) = self.bulk(now);
             bulk.grown(&cx, no);

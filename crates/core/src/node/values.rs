@@ -8,6 +8,7 @@ use rille_types::{NodeId, NodeSet, Team, Time, TypeId};
 
 use super::Node;
 use crate::store::record::Content;
+use crate::store::values::EntryBudget;
 use crate::store::values::tombstone::plain_key;
 use crate::store::{self, Current, Stage};
 use crate::subscription::Subscription;
@@ -68,11 +69,14 @@ impl Node {
     }
 
     /// Enters the runs' new records in the table of current values.
-    pub(super) fn apply(&mut self, now: Time, runs: &[RunNo]) {
+    pub(super) fn apply(&mut self, now: Time, runs: &[RunNo], mut budget: EntryBudget) {
         for &no in runs {
             let kind = self.store[no].name.kind;
             if self.schema.is_tabled(kind) {
-                self.store.apply(no).into_iter().for_each(|value| self.write_copies(now, kind, &[value]));
+                self.store
+                    .apply(no, &mut budget)
+                    .into_iter()
+                    .for_each(|value| self.write_copies(now, kind, &[value]));
             }
         }
         if runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_core::{Keys, Notice, Read, Receipt, Values};
+use rille_core::{Keys, Notice, Read, Receipt, Start, Values};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Time};
 
@@ -231,6 +231,35 @@ fn an_emptied_disk_catches_up_soon_while_some_of_many_keys_are_rewritten() {
         team.call_write(1, LATEST, &[(&keys[rng.random_range(1..keys.len())], b"y")]).unwrap();
     });
     assert!(team.now - began < Duration::from_secs(27), "{:?}", team.now - began);
+}
+
+#[test]
+fn the_keys_behind_a_hole_are_entered_in_steps_and_all_before_the_node_is_in_step() {
+    const KEYS: usize = 40_000;
+    let mut team = Script::new(3, None);
+    team.write(0, LATEST, "first", b"");
+    team.run(3);
+    team.group(&[1]);
+    team.run(10);
+    let keys: Vec<_> = (1..KEYS).map(|key| key.to_string()).chain(["key".into()]).collect();
+    let receipts =
+        team.write_all(0, LATEST, &Vec::from_iter(keys.iter().map(|key| (&**key, &b"x"[..])))).unwrap();
+    // Node 2 returns when most of the keys have crossed, and its hole is the last thing to be filled.
+    let (subscription, _) = team.subscribe(1, LATEST, Start::Now);
+    team.group(&[0, 1]);
+    while team.drain(1, subscription).is_empty() {
+        team.step();
+    }
+    team.restart(2);
+    let (subscription, _) = team.subscribe(2, LATEST, Start::Now);
+    let call = team.nodes[0].wait_received(team.now, receipts[KEYS - 1].clone(), NodeId(2)).unwrap();
+    team.group(&[0, 1, 2]);
+    let mut counts = Vec::new();
+    let value = first_in_step(&mut team, 2, |team| counts.push(team.drain(2, subscription).len()));
+    assert!(value.is_some() && counts.iter().sum::<usize>() == KEYS, "it is in step too early");
+    assert!(counts.iter().all(|count| *count <= 2 * 4096), "{:?} in one step", counts.iter().max());
+    team.run(10);
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
 
 #[test]

@@ -285,8 +285,8 @@ impl Bulk {
 
     /// Goes on with a tree's walk, or begins the next.
     pub(super) fn compare(&mut self, cx: &mut Context, tree @ (kind, scope): Tree) {
-        // During a hold, this node's own past is not in the table yet.
-        if cx.store.hold_stage().is_some() {
+        // Some of what this node has is not in the table yet. During a hold that is its own past.
+        if cx.store.hold_stage().is_some() || cx.store.is_entering(kind) {
             return;
         }
         let unmatched = if scope == Scope::All { self.level.unmatched(cx, kind) } else { Vec::new() };

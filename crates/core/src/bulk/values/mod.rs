@@ -92,6 +92,7 @@ impl Bulk {
         let awaited: u64 = moving.map(|(no, run)| cx.store.known_end(no).saturating_sub(run.prefix())).sum();
         awaited > self.intervals.base_rate.bytes_in(BACKLOG_TIME) as u64
             || cx.store.unentered(kind).next().is_some()
+            || cx.store.is_entering(kind)
     }
 }
 

@@ -64,9 +64,15 @@ impl Store {
         self.unentered(kind).any(|no| self.held_from(no) < u64::MAX)
     }
 
-    /// The runs whose values have waited for room, if there is some now.
+    /// The runs whose values have waited for a later step, or for room if there is some now.
     pub fn enterable(&self) -> impl Iterator<Item = RunNo> {
-        self.room.unentered.waiting.iter().copied().filter(|_| !self.is_table_full())
+        self.room
+            .unentered
+            .waiting
+            .iter()
+            .copied()
+            .filter(|_| !self.is_table_full())
+            .chain(self.put_off_runs())
     }
 
     /// Notes that a run has no whole record left to enter.

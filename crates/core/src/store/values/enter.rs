@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use rille_log::RunNo;
 use rille_types::BootId;
 
+use super::EntryBudget;
 use super::tombstone::{deleted_key, plain_key};
 use crate::intervals::Class;
 use crate::store::Store;
@@ -17,13 +18,21 @@ use crate::store::table::Current;
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
-    /// Enters a run's newly durable records. Returns the values that this node must write again, under these versions.
-    pub fn apply(&mut self, no: RunNo) -> Vec<Content> {
+    /// Enters a run's newly durable records, as far as `budget` goes. This boot's own writes have been limited by their
+    /// commit, and must be read back at once. Returns the values that this node must write again, under these versions.
+    pub fn apply(&mut self, no: RunNo, budget: &mut EntryBudget) -> Vec<Content> {
         let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
         let mut is_read = false;
+        self.values.put_off.remove(&no);
         while !self.is_deferred(no) {
             let start = self[no].applied;
-            let end = match reader.next(self, no, start) {
+            let step = reader.next(self, no, start);
+            let bytes = if let Step::Record { end, .. } = step { end - start } else { 0 };
+            if !matches!(step, Step::Wait { .. }) && !self.is_current(no) && !budget.spend(bytes) {
+                self.values.put_off.insert(no);
+                break;
+            }
+            let end = match step {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,

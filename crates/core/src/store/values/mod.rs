@@ -13,19 +13,25 @@ pub mod digest;
 pub(super) mod enter;
 pub(super) mod hold;
 pub(super) mod stale;
+mod steps;
 pub mod tombstone;
 pub mod tree;
 pub(super) mod versions;
+
+use std::collections::BTreeSet;
 
 use rille_log::RunNo;
 
 use self::contested::Contested;
 use self::damage::Damage;
 use self::digest::Digests;
+pub use self::steps::EntryBudget;
 
 /// What is kept in memory about the table of current values. The entries themselves are in the log.
 pub struct ValueTable {
     digests: Digests,
+    /// The runs whose records wait for a later [step](steps).
+    put_off: BTreeSet<RunNo>,
     contested: Contested,
     damage: Damage,
     overtaken: u64,
@@ -35,6 +41,7 @@ impl ValueTable {
     pub(super) fn new(types: usize) -> Self {
         Self {
             digests: Digests::new(types),
+            put_off: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
             overtaken: 0,
@@ -48,7 +55,8 @@ impl ValueTable {
 
     /// Whether anything waits for the next commit.
     pub fn wants_commit(&self) -> bool {
-        self.contested.wants_commit()
+        // Steps take turns with commits, so that no commit has to save many steps' entries.
+        self.contested.wants_commit() || !self.put_off.is_empty()
     }
 
     pub(super) fn begin_commit(&mut self) {
