@@ -2,6 +2,11 @@
 //!
 //! A frame counts only once its sender's boot has echoed a stamp of this boot, and only if its own stamp is newer
 //! than the last. So a recorded frame, played back at any time, can at most provoke a greeting.
+//!
+//! Invariants:
+//! - A neighbour is heard, and its last frame said that it hears this node. Only a teammate with a session is heard.
+//! - The layout is that of the nodes which are heard now.
+//! - No anchor dates a frame later than it arrived, or a record could pass for younger than it is (P5).
 
 pub mod clock;
 mod distance;
@@ -124,6 +129,19 @@ impl Links {
             has_echoed: false,
             duplicate_node: None,
             unanswered: NodeSet::EMPTY,
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        let Self { heard, neighbours, layout, .. } = self;
+        assert!(heard.covers(*neighbours) && !heard.contains(self.me), "{neighbours:?} among {heard:?}");
+        assert!((layout.beyond & *heard).is_empty(), "{:?} are heard and beyond", layout.beyond);
+        assert!(heard.covers(layout.better_placed | layout.worse_placed), "a silent node has a place");
+        for node in heard.iter() {
+            let session = self.session(node);
+            assert_eq!(neighbours.contains(node), session.hears.contains(self.me), "{node:?}");
+            let made = session.anchor.earliest(session.stamp.0 as i64);
+            assert!(made <= session.heard_at.0 as i64, "a frame of {node:?} is dated after its arrival");
         }
     }
 

@@ -14,6 +14,7 @@ impl Node {
         self.store.check_invariants();
         self.bulk.check_invariants(&self.store);
         self.urgent.check_invariants();
+        self.links.check_invariants();
         self.scheduler.check_invariants();
         self.subscriptions
             .values()

@@ -61,6 +61,12 @@ impl Delay {
         }
     }
 
+    pub fn check_invariants(&self) {
+        let Self { floor, jitter, wait, reported, .. } = *self;
+        assert!(floor <= MOST_FLOORS[1] && jitter <= MOST_JITTER, "{floor} s and {jitter} s are no queue");
+        assert!(wait >= 0.0 && reported >= 0.0, "queues of {wait} s and {reported} s");
+    }
+
     /// Notes a frame whose bytes take `bytes_time`, and the queue that its sender sees.
     pub fn hear(&mut self, arrived: Time, from: NodeId, wait: f64, bytes_time: f64, reported: f64) {
         let elapsed = (arrived - self.heard_at).as_secs_f64();

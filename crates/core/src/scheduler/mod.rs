@@ -11,6 +11,11 @@
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //!
 //! `timing` puts their answers together, and `frames` tells them of each frame that is sent or heard.
+//!
+//! Invariants:
+//! - Nothing stops bulk for good: its rate is above zero, and its pauses are bounded.
+//! - No more than a bounded wait is ever taken for no queue.
+//! - Only a broadcast radio has home slots, and it has one outlet.
 
 mod delay;
 mod demand;
@@ -127,7 +132,11 @@ impl Scheduler {
     }
 
     pub fn check_invariants(&self) {
-        self.pacer.pauses.check_invariants();
+        self.pacer.check_invariants();
+        self.delay.check_invariants();
+        assert!(!self.broadcast || self.outlets.len() == 1, "{} outlets", self.outlets.len());
+        let is_sound = |timer: Timer| timer.outlet < self.outlets.len() && (self.broadcast || !timer.is_home);
+        assert!(self.timer.is_none_or(is_sound), "{:?}", self.timer);
     }
 
     /// For each outlet, the nodes that its frames are for.

@@ -83,6 +83,16 @@ impl Pacer {
         }
     }
 
+    pub fn check_invariants(&self) {
+        let Self { load, rate, credit, .. } = *self;
+        assert!(load.is_finite() && load >= LEAST_LOAD, "a load of {load}");
+        assert!(
+            rate.is_finite() && rate > 0.0 && credit.is_finite(),
+            "a rate of {rate}, with credit {credit}"
+        );
+        self.pauses.check_invariants();
+    }
+
     /// The share of the nominal channel that this node's bulk may take.
     pub fn rate(&self) -> f64 {
         self.rate

@@ -9,7 +9,8 @@ use rille_types::NodeId;
 #[track_caller]
 fn assert_caught(scenario: &Scenario, node: NodeId, bug: Bug, promise: Promise) {
     play(scenario);
-    let mut simulation = start(scenario);
+    // A node might notice the bug itself, before the checker can.
+    let mut simulation = start(scenario).skip_invariants();
     simulation.plant(node, bug);
     let report = simulation.finish().report;
     assert!(report.violations_by_promise.contains_key(&promise), "{report}");
