@@ -40,6 +40,9 @@ board keeps every record, and a subscription sorts them. A token keeps a boot's 
 | Keep the list through a noticed fault | A token at the backup's last record would miss the lost ones without a gap. The price is a gap for nothing after a false alarm. |
 | At an upgrade, read the last old sequence back from the log | It may be pruned. The first new boot goes on with 0.5.0's hashed number instead, which takes no flag. |
 
+The model's rule gives the gap after a fault only to a token that has marks. Disk seeds 2389 and 2607 showed a damaged disk whose first record no
+teammate had: their tokens had no mark, and got no gap, though the disk knew that it had written. Such a disk now skips number 1.
+
 A record that is whole but behind missing ones is now posted *early*, and a subscription takes it if no gap comes before it. A restarted listener's
 token so gets a new record within 500 ms, while 400 kB that it has read already are still crossing again.
 

@@ -135,17 +135,18 @@ impl Node {
         cursors::drop_unwanted_disputes(&mut store);
         let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
         let audiences: Vec<_> = scheduler.audiences().collect();
+        let urgent = Urgent::new(&mut store, intervals.clone(), now, clock);
         let mut node = Self {
             sealer: Sealer::new(&key),
             links: Links::new(schema.clone(), &intervals, me, boot, now),
             scheduler,
-            urgent: Urgent::new(&mut store, intervals.clone(), now, clock),
             bulk: Bulk::new(&store, intervals.clone(), &audiences),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
             introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
             room_waits: RoomWaits::default(),
-            writer: Writer::new(&store),
+            writer: Writer::new(&store, &urgent),
+            urgent,
             commits: Commits::default(),
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),

@@ -15,7 +15,7 @@ use crate::store::deltas::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::values::clock::Stamp;
 use crate::store::values::tombstone::{deleted_key, tombstone_key};
-use crate::urgent::{Coder, Urgent, ValueHold, old_numbers};
+use crate::urgent::{Coder, Urgent, ValueHold};
 use crate::wire::Greeting;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
@@ -133,10 +133,10 @@ impl Accepted {
 }
 
 impl Writer {
-    pub fn new(store: &Store) -> Self {
+    pub fn new(store: &Store, urgent: &Urgent) -> Self {
         Self {
             queue: VecDeque::new(),
-            counts: store.schema.ids().map(|kind| old_numbers::first_count(store, kind)).collect(),
+            counts: store.schema.ids().map(|kind| urgent.boots.first_count(store, kind)).collect(),
             type_bytes: vec![TypeBytes::default(); store.schema.types.len()],
             refused_bytes: 0,
             table_bytes: 0,

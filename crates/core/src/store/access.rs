@@ -60,11 +60,6 @@ impl Store {
         self.log.delete(&table::key(section as u8, key));
     }
 
-    /// Deletes all entries of a section.
-    pub fn clear(&mut self, section: Section) {
-        table::delete_tagged(&mut self.log, section as u8);
-    }
-
     /// Has an entry, or its absence, outlive damage to one commit.
     pub fn repeat(&mut self, section: Section, key: &[u8]) {
         self.log.repeat(&table::key(section as u8, key));

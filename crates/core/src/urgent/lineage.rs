@@ -7,7 +7,8 @@
 //! Invariants:
 //! - A boot's last sequence is saved in the commit of that record.
 //! - A boot is named until its records have expired, and always by the first record after it.
-//! - No boot from before a noticed disk fault is named, since the disk may not know its last record.
+//! - No boot from before a noticed disk fault is named, since the disk may not know its last record. If it had written
+//!   the type, the next record is number 2, so that every subscriber is told of a gap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,8 +50,12 @@ struct WritingBoot {
 impl OwnBoots {
     pub fn load(now: Time, store: &mut Store) -> Self {
         if store.first_stage() == Some(Stage::Behind) {
-            store.clear(Section::UrgentBoots);
-            store.clear(Section::UrgentLast);
+            let entries = [Section::UrgentBoots, Section::UrgentLast].map(|section| store.section(section));
+            let types = entries.into_iter().flatten().map(|(key, _)| key.to_vec());
+            for key in types.filter(|key| key != RUNNING_TIME).collect::<Vec<_>>() {
+                store.save(Section::UrgentBoots, &key, &Vec::<WritingBoot>::new());
+                store.delete(Section::UrgentLast, &key);
+            }
         }
         let load = |kind| Some((kind, store.load(Section::UrgentBoots, &store.type_prefix(kind))?));
         let running_time = store.load(Section::UrgentBoots, RUNNING_TIME).unwrap_or_default();
@@ -67,6 +72,12 @@ impl OwnBoots {
             assert!(writers.len() <= MOST_BOOTS + 1, "{} boots are kept", writers.len());
             assert!(writers.iter().rev().skip(1).all(|it| it.boot != self.boot), "this boot is not the last");
         }
+    }
+
+    /// The sequence before this boot's first record of a type, while it has none.
+    pub fn first_count(&self, store: &Store, kind: TypeId) -> u64 {
+        let has_lost_boots = |writers: &Vec<WritingBoot>| u64::from(writers.is_empty());
+        self.writers.get(&kind).map_or_else(|| old_numbers::first_count(store, kind), has_lost_boots)
     }
 
     /// The sum of this disk's uptimes. At least that much time has passed, whatever the clocks did in a power cut.

@@ -9,7 +9,7 @@ use crate::Mark;
 use crate::store::{Section, Store};
 
 /// The sequence before this boot's first record of a type: 0, unless an older version wrote the last.
-pub fn first_count(store: &Store, kind: TypeId) -> u64 {
+pub(super) fn first_count(store: &Store, kind: TypeId) -> u64 {
     let version = store.load(Section::UrgentLast, &store.type_prefix(kind));
     version.zip(store.last_writer(kind)).map_or(0, |(version, boot)| seq_after(boot, version))
 }

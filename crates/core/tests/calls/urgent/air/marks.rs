@@ -105,3 +105,20 @@ fn a_write_that_has_waited_for_a_restart_crosses_two_relays() {
     play(&mut team, 4000, chain);
     assert_eq!(team.history(3, kind), records(["first", "second"]));
 }
+
+#[test]
+fn a_token_without_marks_is_told_of_the_records_that_a_fault_has_taken() {
+    let (mut team, kind) = team(2, true, Policy::All, 60);
+    team.group(&[]);
+    team.write(0, kind, "", b"lost");
+    let disk = std::sync::Arc::new(team.disks[0].clone());
+    rille_core::Node::mark_restored(&team.team, NodeId(0), disk).unwrap();
+    for _ in 0..2 {
+        team.restart_process(0);
+        team.run(1);
+    }
+    team.write(0, kind, "", b"next");
+    team.group(&[0, 1]);
+    team.run(3);
+    assert_eq!(team.history(1, kind), [None, Some("next".into())]);
+}
