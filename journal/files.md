@@ -47,6 +47,14 @@ and a program that removed the one it had fetched would otherwise cancel its own
   leave no room for a new one. Chunks that nobody is owed are now pruned 4 MiB at a time. That ignores the ten minutes for which a restarted node
   waits for its subscribers, because the one reader has a cursor.
 
+A tester who had not written it found these within minutes:
+
+- **One window for all types.** A file for an absent lander stopped a 19-byte file of another type for a rover in range. A mission-critical file
+  took 39.5 s behind four others, against 8.9 s alone. Each type now has its own.
+- **Any equal file that is still on its way stands for a repeated call.** Sending plan A, plan B and plan A again left B the newest. A file that a
+  recipient had removed could not be sent again while another recipient slept. Now only the last file of that name counts, and only while nobody has dropped it.
+- **By name, any file at hand will do.** After the newest had been taken, the same call gave an older one. Only each origin's newest counts now.
+
 ## Measured
 
 `python/benchmark_files.py`, two real nodes on loopback, the dev profile, at a load of 35 to 45 on 32 cores. One run each. The file's time

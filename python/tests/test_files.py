@@ -314,3 +314,33 @@ def test_a_full_recipient_takes_a_file_once_it_has_room(stopped: list[Node], inb
             fetch(recipient, second, inbox)
         finally:
             process.kill()
+
+
+def test_a_name_stands_for_the_last_file_that_was_sent(stopped: list[Node], inbox: Path) -> None:
+    origin, recipient, _ = stopped
+    origin.start()
+    recipient.start()
+    source = inbox.parent / "plan"
+    for size in [1, 2, 1]:
+        origin.client.send_file("file", made(source, size))
+    eventually(lambda: states(recipient) == [Transfer.STATE_WHOLE] * 3)
+    fetch(recipient, source, inbox)
+    recipient.client.remove_file("file", "plan", id=recipient.client.transfers()[2].id)
+    with pytest.raises(TimeoutError):
+        recipient.client.receive_file("file", "plan", into=inbox, timeout=0.3)
+
+    eventually(lambda: origin.client.transfers()[2].recipients[0].state == Transfer.STATE_REMOVED)
+    origin.client.send_file("file", source)
+    fetch(recipient, source, inbox)
+
+
+def test_an_absent_recipient_holds_up_no_other_type(stopped: list[Node], inbox: Path) -> None:
+    origin, recipient, _ = stopped
+    other = '[[type]]\nname = "cloud"\npolicy = "all"\nurgency = "key"\nfiles = true\nto = ["rover-2"]'
+    edit(stopped, "files = true", f"files = true\n{other}")
+    origin.start()
+    recipient.start()
+    origin.client.send_file("cloud", made(inbox.parent / "large", 6_000_000))
+    eventually(lambda: origin.client.status().types[-1].written_bytes >= 2 * RATE_BPS / 8)
+    origin.client.send_file("file", made(inbox.parent / "small", 19))
+    fetch(recipient, inbox.parent / "small", inbox)

@@ -1,5 +1,6 @@
 //! Answers the applications' calls about files.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rille_client::proto::transfer::{Recipient, State};
@@ -98,12 +99,21 @@ impl Worker {
         let known = self.manifests().map(|(_, manifest)| manifest.sent_ms.saturating_add(1));
         let (origin, sent_ms) = (self.catalog.me.clone(), known.fold(now_ms, u64::max));
         let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms };
-        let is_same = |other: &Manifest| Manifest { sent_ms, ..other.clone() } == manifest;
-        let is_sound = |id: &FileId| {
-            self.list_one(*id).is_some_and(|file| file.recipients.iter().all(|it| it.state() != State::Lost))
+        // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
+        let is_awaited = |file: &Transfer| {
+            file.recipients.iter().all(|it| !matches!(it.state(), State::Lost | State::Removed))
         };
-        match self.sender.files.iter().find(|(id, file)| is_same(&file.manifest) && is_sound(id)) {
-            Some((earlier, _)) => Ok(*earlier),
+        let is_same = |file: &Transfer| {
+            self.sender
+                .files
+                .get(&file.id)
+                .is_some_and(|it| Manifest { sent_ms, ..it.manifest.clone() } == manifest)
+        };
+        let named = |it: &Manifest| {
+            (&it.kind, &it.name, &it.origin) == (&manifest.kind, &manifest.name, &manifest.origin)
+        };
+        match self.list(named).pop().filter(|last| is_same(last) && is_awaited(last)) {
+            Some(last) => Ok(last.id),
             None => self.sender.add(&self.shelf, id, manifest).map(|()| id),
         }
     }
@@ -122,7 +132,9 @@ impl Worker {
             )));
         }
         let mut files = self.named(request);
-        files.retain(|file| file.origin != *me);
+        // Only each teammate's newest, or a program would be given an older file after a newer one.
+        let newest: BTreeMap<_, _> = files.iter().map(|file| (file.origin.clone(), file.id)).collect();
+        files.retain(|file| file.origin != *me && newest[&file.origin] == file.id);
         let can_be_sent =
             |file: &Transfer| self.catalog.manifests.get(&file.id).is_some_and(|(_, it)| *it == Source::Kept);
         let is_at_hand = |file: &&Transfer| !matches!(file.state(), State::Removed | State::Lost);

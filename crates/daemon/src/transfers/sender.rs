@@ -15,7 +15,8 @@ use super::catalog::Catalog;
 use super::notes::{FileId, Manifest, Note, Piece, Source};
 use super::shelf::{Saved, Shelf};
 
-/// How many seconds of the radio's rate may be written and not yet replicated. A new file waits that long for its turn.
+/// How many seconds of the radio's rate may be written to one type and not yet replicated. A new file waits that long
+/// for its turn. Each type has its own, so that the core orders them, and an absent recipient holds up no other type.
 /// `journal/files.md` has the runs behind these constants.
 const WINDOW_SECONDS: f64 = 2.0;
 /// A chunk is this share of the window, within [`CHUNK_BYTES`].
@@ -48,9 +49,9 @@ pub struct Outgoing {
 pub struct Sender {
     pub files: BTreeMap<FileId, Outgoing>,
     last_turn: FileId,
-    /// Each wait for a chunk's replication gives the bytes that it takes of the window.
-    waits: JoinSet<f64>,
-    unreplicated: f64,
+    /// Each wait for a chunk's replication gives its type, and the bytes that it takes of the window.
+    waits: JoinSet<(String, f64)>,
+    unreplicated: BTreeMap<String, f64>,
     /// The bytes of the chunks that a crash would have written again.
     unsaved: u64,
     /// The node's status, for who is retired, what is owed and how well each type compresses.
@@ -163,7 +164,8 @@ impl Sender {
             .max()
             .unwrap_or(0);
         let has_room = owed <= self.status.disk_used.saturating_add(self.status.disk_room) / 4;
-        let has_window = self.unreplicated < window_bytes(catalog);
+        let has_window =
+            |kind: &str| self.unreplicated.get(kind).is_none_or(|bytes| *bytes < window_bytes(catalog));
         let mut turns = self
             .files
             .range((Excluded(self.last_turn), Unbounded))
@@ -171,7 +173,7 @@ impl Sender {
         let is_ready = |(id, file): &(&FileId, &Outgoing)| {
             !file.queue.is_empty()
                 && !file.is_cancelled
-                && (has_window || file.manifest.carry)
+                && (has_window(&file.manifest.kind) || file.manifest.carry)
                 && catalog.manifests.contains_key(id)
         };
         turns.find(is_ready).filter(|_| has_room).map(|(id, _)| *id)
@@ -199,9 +201,12 @@ impl Sender {
                 counts.map_or(1.0, |counts| counts.written_bytes as f64 / counts.sent_bytes.max(1) as f64);
             let (client, bytes) =
                 (catalog.client.clone(), length as f64 / ratio.clamp(1.0, MOST_COMPRESSION));
-            self.unreplicated += bytes;
+            *self.unreplicated.entry(kind.clone()).or_default() += bytes;
             // However it ends, the chunk is no longer waited for. A recipient that lacks it asks again.
-            self.waits.spawn(async move { client.wait_replicated(&receipt).await.map_or(bytes, |_| bytes) });
+            self.waits.spawn(async move {
+                let _ = client.wait_replicated(&receipt).await;
+                (receipt.id.kind, bytes)
+            });
         }
         self.unsaved += length;
         if self.unsaved as f64 >= window_bytes(catalog) / SAVES_IN_WINDOW { self.save(shelf) } else { Ok(()) }
@@ -210,7 +215,10 @@ impl Sender {
     /// Returns once a chunk has left the window.
     pub async fn replicated(&mut self) {
         match self.waits.join_next().await {
-            Some(bytes) => self.unreplicated -= bytes.expect("a wait neither panics nor is aborted"),
+            Some(ended) => {
+                let (kind, bytes) = ended.expect("a wait neither panics nor is aborted");
+                *self.unreplicated.entry(kind).or_default() -= bytes;
+            }
             None => std::future::pending().await,
         }
     }
