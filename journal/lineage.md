@@ -61,6 +61,10 @@ The first build held every boot's values. Late poses when 32 new nodes start tog
 | The sender's part of the greeting goes once in a frame, which saves a byte an echo | 46 | 48 |
 | **The greeting leaves out versions of the boot that it is for** | 25 | 60 |
 
+After sleeps the hold made no more records late. `kestrel-short` had none on seeds 8101 to 8112, as with 0.5.0. Six nodes that each sleep every 8 s, on a mesh that is up 40% of
+the time for 2 s at a go, had none either at 5% and 20% loss (24 seeds, about 5,000 deliveries each), with and without broadcast. At 40% loss without broadcast they had 4.25 for each of 36
+seeds, and 0.5.0 had 4.33. Those builds have the release's other changes too.
+
 A held value stays in its feed, and leaves as usual until the boot's first echo. Nobody can take it until then, and it makes strangers hurry with their greetings.
 
 The model starts an epoch at any sign of a lost past. Here only a boot's first greeting does, and later ones just move the clock. Two robots that run one

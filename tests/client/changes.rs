@@ -51,7 +51,8 @@ fn a_newcomer_starts_no_epoch_until_its_disk_is_replaced() {
         let mut new = Node::at(team.path().join(into).join("new"));
         new.start();
         text(&new, &["put", "map.coarse", into, "tile", "--received-by", "lander"], 0);
-        objects(&lander, &["get", "map.coarse", into], 0)[0]["version"].as_u64().unwrap() >> 43
+        objects(&lander, &["get", "map.coarse", into], 0)[0]["version"].as_u64().unwrap()
+            / rille_types::VERSIONS_PER_EPOCH
     };
     assert_eq!(epoch_of_newcomer(&mut first, "first"), 0);
     let refusal = finish(&mut add(&lander, "new", &team.path().join("moved")), 1).1;
