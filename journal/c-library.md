@@ -25,3 +25,9 @@ A program that polls with a limit of 0 would cancel each attempt to reconnect. S
 from before the step is kept for as long.
 
 The Rust subscription read skipped keys through its client's connection, which nobody drives while the program polls. It now uses its own.
+
+The same holds after a call that has timed out. A tester had four programs give up 15 MiB writes and then idle. Their resets never left, and another
+program's large write waited 17 s for their turns. A failed call now gives the runtime four more turns, and that write takes 0.1 s. An idle C client
+still does not answer a stopping node's farewell, so that stop takes its full half second.
+
+Poses resumed 49 to 66 ms after the node's socket was back, when it had been down for 60 s.

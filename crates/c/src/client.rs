@@ -11,6 +11,9 @@ use crate::arguments::{path, required, time_limit};
 use crate::error::{Code, Failure, Result};
 use crate::owned::{close, open};
 
+/// The turns of the runtime in which a dropped call's reset reaches the socket: one for each task on its way, and a spare.
+const CANCELLING_TURNS: usize = 4;
+
 /// A client of one node. It reconnects by itself, and remembers the versions that it has handed over.
 #[derive(Clone)]
 pub struct Client {
@@ -32,7 +35,12 @@ impl Client {
             // be sent on the dead one. The first turn reads the socket's state, and the second acts on it.
             yield_now().await;
             yield_now().await;
-            within(timeout_ms, call).await
+            let outcome = within(timeout_ms, call).await;
+            // Nor will anybody until the next. The node must hear now of a call that is given up, which may hold its turn.
+            for _ in 0..if outcome.is_err() { CANCELLING_TURNS } else { 0 } {
+                yield_now().await;
+            }
+            outcome
         })
     }
 
