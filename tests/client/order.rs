@@ -93,9 +93,9 @@ async fn a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one() {
 }
 
 #[tokio::test]
-async fn writes_that_wait_for_the_clock_leave_their_memory_to_others() {
+async fn large_batches_of_one_key_are_answered_and_leave_their_memory_to_others() {
     let (_team, node) = team::alone();
-    // Together they take more than the node admits. Each key is 30 s ahead.
+    // Together they take more than the node admits.
     let mut busy = JoinSet::new();
     for key in ["a", "b", "c"] {
         let (client, record) = (node.client(), NewRecord::new("map.coarse", key, vec![0; 400]));
@@ -104,8 +104,15 @@ async fn writes_that_wait_for_the_clock_leave_their_memory_to_others() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
-    node.client().write("finding", "ice", vec![0; 1 << 20]).await.unwrap();
-    assert!(busy.try_join_next().is_none(), "a write has waited for another key's answer");
+    let answers = async {
+        node.client().write("finding", "ice", vec![0; 1 << 20]).await.unwrap();
+        busy.join_all().await
+    };
+    // A version for each millisecond would take 30 s.
+    for receipts in timeout(Duration::from_secs(20), answers).await.expect("a write has waited for the clock")
+    {
+        assert_eq!(receipts.unwrap().len(), 30_000);
+    }
 }
 
 #[tokio::test]
