@@ -17,8 +17,20 @@ A build without that reset, from 200 s on so that the same hole arises, still la
 links one always is. That stopped all of the node's bulk. Only the pauses of `make_way` had a limit, and only if they were unbroken.
 
 **Fix.** All causes of a pause share one account (`scheduler/pauses.rs`). Free time pays back twice its length, so a pause that is renewed a moment after it has ended counts too.
-After two seconds, bulk has one second in which nothing pauses it. The case now settles in 6.1 minutes. On seeds 11 and 12 of `crowd`, `fading`, `kestrel-wifi`, `patchy-wifi` and a team of 32 with outages,
-no share moves by more than 0.1, and no record is late.
+After two seconds, bulk has one second in which nothing pauses it.
+
+**The first form of that was wrong,** though this seed passed with it. It took the time after a pause's end for free. But the pause of 20 ms lapsed between polls, and the poll that would have sent renewed it.
+The case came back with the next change of frames, and on seed 1. That no figure of `crowd` had moved should have told me. A pause now lasts until a poll finds it over.
+The case's own seed and seeds 1 to 5 settle in 4.0 to 4.7 minutes. With the first form they took 4.6 to 8.9, and one never did.
+
+| seeds 11 and 12 | delivered with 0.5.0 | now | late with 0.5.0 | now |
+| --- | --- | --- | --- | --- |
+| `crowd` | 15.2% | 15.7% | 0 of 244,559 | 2 |
+| 32 nodes with outages | 30.0% | 29.4% | 0 | 0 |
+| `kestrel-wifi` | 66.4% | 65.7% | 0 | 0 |
+| `patchy-wifi` | 86.3% | 85.8% | 0 | 0 |
+
+"Now" includes other changes of 0.6.0. The two late records were not traced.
 
 **Pauses for a queue** count a fifth. At the full price, 20,953 of 82,060 records were late in nine seeds of `faded-channel-is-late` with 10% loss, against 14,346 with 0.5.0.
 I guessed that the summaries in the turn's home frames were the cause, but keeping them out gave 21,958. It is the bulk itself. At a fifth, 14,255 are late.
@@ -26,4 +38,4 @@ I guessed that the summaries in the turn's home frames were the cause, but keepi
 **Also tried.** An odd silence can be made rarer among many links: divide its chance by their number over seven, and count in the teammate's own pace. On those seeds that raised the delivered
 share of `crowd` from 15.2% to 31.6%, and that of the team of 32 from 30.0% to 49.4%. But 3 of 244,559 records of `crowd` were late, and none before. So it is left out until those are explained.
 
-**Tests.** `regressions/value-never-arrives-in-large-team.toml`, and `bulk_has_a_third_of_the_time_however_pauses_are_renewed`.
+**Tests.** `regressions/value-never-arrives-in-large-team.toml`, and `a_third_of_the_polls_find_no_pause_though_each_renews_it`.

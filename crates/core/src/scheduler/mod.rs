@@ -188,6 +188,7 @@ impl Scheduler {
             self.pacer.pauses.forgive();
             self.pacer.pauses.pause(now, self.intervals.greeting_gap + self.latency());
         }
+        self.pacer.pauses.note_poll(now);
         let (mut bids, mut known) = (PerNode::filled(Bid::default()), NodeSet::of(self.me));
         for (node, bid) in
             self.teammates.iter().filter_map(|node| Some((node, self.slots.bid_of(node, links)?)))

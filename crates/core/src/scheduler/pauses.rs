@@ -2,6 +2,8 @@
 //!
 //! Invariant: over any stretch, pauses count for at most [`LONGEST`] more than twice the time between them. When they have
 //! reached that, bulk has a [`TURN`] in which nothing pauses it.
+//!
+//! Frames leave only at polls. So a pause lasts until a poll finds it over, or one that each poll renews would count for next to nothing.
 
 use std::time::Duration;
 
@@ -23,11 +25,13 @@ pub struct Pauses {
     until: Time,
     /// How much of [`LONGEST`] will be used by then.
     used: Duration,
+    /// The last poll that found no pause.
+    free_at: Time,
 }
 
 impl Pauses {
     pub fn new(now: Time) -> Self {
-        Self { until: now, used: Duration::ZERO }
+        Self { until: now, used: Duration::ZERO, free_at: now }
     }
 
     pub fn check_invariants(&self) {
@@ -37,6 +41,13 @@ impl Pauses {
     /// When the last pause ends.
     pub fn until(&self) -> Time {
         self.until
+    }
+
+    /// Notes a poll, once it has renewed the pauses that it will.
+    pub fn note_poll(&mut self, now: Time) {
+        if now >= self.until {
+            self.free_at = now;
+        }
     }
 
     /// Pauses for `time` from now, as far as that is allowed.
@@ -50,11 +61,12 @@ impl Pauses {
     }
 
     fn extend(&mut self, now: Time, time: Duration, discount: u32) {
-        let (free, start) = (now - self.until, self.until.max(now));
-        if time.is_zero() || self.used == LONGEST && free < TURN {
+        if time.is_zero() || self.used == LONGEST && now < self.until + TURN {
             return;
         }
+        let free = if self.used == LONGEST { TURN } else { self.free_at - self.until };
         self.used = self.used.saturating_sub(free.mul_f64(LONGEST.div_duration_f64(TURN)));
+        let start = self.until.max(self.free_at).max(now - STEP);
         let price = ((now + time.min(STEP) - start) / discount).min(LONGEST - self.used);
         (self.until, self.used) = (start + price * discount, self.used + price);
     }
@@ -80,18 +92,18 @@ mod tests {
     }
 
     #[test]
-    fn bulk_has_a_third_of_the_time_however_pauses_are_renewed() {
-        for (gap, length) in [(1, 20), (19, 20), (21, 20), (100, 500), (510, 3000)] {
-            let (mut pauses, mut free) = (Pauses::new(Time::ZERO), 0);
-            for millis in 0..60_000 {
-                let now = Time::ZERO + ms(millis);
-                if millis % gap == 0 {
-                    pauses.pause(now, ms(length));
-                }
+    fn a_third_of_the_polls_find_no_pause_though_each_renews_it() {
+        for (gap, length) in [(1, 20), (19, 20), (21, 20), (90, 20), (100, 500), (70, 3000)] {
+            let mut pauses = Pauses::new(Time::ZERO);
+            let is_free = |poll: &u64| {
+                let now = Time::ZERO + ms(poll * gap);
+                pauses.pause(now, ms(length));
+                pauses.note_poll(now);
                 pauses.check_invariants();
-                free += u64::from(now >= pauses.until());
-            }
-            assert!((19_000..25_000).contains(&free), "{gap}, {length}: {free}");
+                now >= pauses.until()
+            };
+            let free = (0..3000).filter(is_free).count();
+            assert!((950..1100).contains(&free), "{gap}, {length}: {free}");
         }
     }
 }
