@@ -64,3 +64,29 @@ holds old table entries.
   it could not read, and compaction finds the rest.
 - Commits of 1 MiB ran at half the bare rate (104 against 206 MiB/s). I blamed the five syncs of each seal. `strace`
   showed 2.5 ms a commit between `brk` calls, faulting in fresh buffers. Reusing two buffers gave 158 against 223.
+
+## Figures of 0.1.0
+
+Measured on version 0.1.0 with `cargo bench -p rille-log --bench log -- commit open open-10 table sim`, on a 32-core AMD EPYC virtual machine
+with ext4, without a journal, on a virtual disk. Other work kept the load average at 60 to 70. The logs hold
+1,300-byte pieces of interleaved runs, a third of them out of order, and a nearly full tail of 72,000 small commits,
+which is the slowest to open. Ranges are over three runs.
+
+| | Log | Bare append and sync |
+| --- | --- | --- |
+| Commit of one pose, median / p99 | 0.32 / 6.9 ms | 0.40 / 7.2 ms |
+| Bytes written for it, as `/proc/self/io` counts them | 4,305 | |
+| Commits of 1 MiB | 158 MiB/s | 223 MiB/s |
+
+| | 1 GB | 10 GB |
+| --- | --- | --- |
+| Opening with a cold cache | 69 to 98 ms | 91 to 116 ms |
+| The process's memory after opening | 3.7 MiB | 8.5 MiB |
+| At most, which is during opening | 13 MiB | 18 MiB |
+| Reading 1.4 KB from anywhere, median, warm | 16 to 19 µs | 48 to 52 µs |
+| The same, cold | 0.27 to 0.33 ms | 0.41 to 0.51 ms |
+| Replaying 60-byte commits, a second | 6.5 to 8.5 million | 3.8 to 7.3 million |
+
+On the simulated disk, 250,000 commits that hold 1 GB write 3.1 GB to the device.
+
+On version 0.3.0 the fuzzer `open_log` ran 241,000 inputs in five minutes, with no panic, no hang and no allocation over 64 MB.
