@@ -61,3 +61,51 @@ heals. Counting the wait in barriers has neither fault. The 400 ms pause is a gu
 
 Retirement at first left the majority and the recovery quorum as they were. [Rosters](rosters.md) replaced that, and the
 witnesses by which a retirement was done. That entry also covers taking tasks away, and copies of a node.
+
+## The long searches
+
+As recorded with 0.5.0.
+
+**Random runs** draw a team of 2 to 32, partitions, crashes between any two outputs, wipes, rollbacks, pruning,
+retirements, other changes of the team, and tasks that are taken away. In half of them, calls pile up on a task. Then they
+heal the team, first with up to three nodes still asleep if it has not changed, and demand an answer to every call. Last
+they switch the retired off, and demand that every task can be handed back.
+
+Seeds 0 to 99,999 break no promise. They hold 8.1 million calls, 447,000 crashes, 691,000 wipes, 529,000 rollbacks,
+104,000 prunings, 300,000 requests to retire, 374,000 to change the team and 593,000 to take a task away. 79,000 of them end
+on a later roster, 48,000 with newcomers. They take 47 minutes of one core of a busy AMD EPYC, in the dev profile.
+
+**The model check** tries every order of its moves to a fixed depth, with two nodes contending for one task. From every
+state it also heals the team and demands answers. A move is a call, a restart, a wipe, a rollback, or communication:
+either one message or timer, or any group talking for one trip or until it falls silent.
+
+| nodes | f | faults in a run | communication | starts from | depth | states, none with a violation |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 1 | single messages | an idle team | 11 | 1,370,102 |
+| 3 | 1 | 1 | single messages | calls piled up during a release | 8 | 573,753 |
+| 3 | 1 | 2 | groups | an idle team | 6 | 478,273 |
+| 4 | 2 | 2 | groups | an idle team | 5 | 1,673,859 |
+| 5 | 2 | 2 | groups | a proposal in flight | 3 | 86,830 |
+| 5 | 1 | 1 | groups | a promise lost with a disk | 3 | 19,556 |
+| 3 | 1 | 1 | groups | a call to take the task away | 6 | 503,235 |
+| 3, then 2 | 1 | 1 | groups | a call to retire | 6 | 599,418 |
+| 4, then 3 | 1 | 1 | groups | a grant under the new roster, lost with a disk | 4 | 58,197 |
+| 3, then 5 | 0 | 0 | groups | one node alone in the new roster | 3 | 85,597 |
+
+**Planted mistakes** exist only in test builds. The random runs and the model check each find a double grant for all
+six.
+
+| mistake | random runs with a double grant, of 3,000 | the model check's counterexample |
+| --- | --- | --- |
+| A disk that is not empty is trusted | 59 | 3 nodes |
+| Recovery takes a bare majority that counts the node itself | 71 | 3 nodes |
+| Boots are not checked | 44 | 5 nodes, after the lost promise |
+| The next roster is entered without a collection | 27 | 3 nodes that become 5 |
+| Closed nodes count votes | 2 | 3 nodes that become 5 |
+| Any recovery under one roster counts under the next | 6 | 4 nodes that become 3 |
+
+```sh
+RILLE_SEEDS=0..100000 cargo test --release -p rille-claims many_seeds -- --ignored --nocapture
+cargo test --release -p rille-claims model -- --include-ignored --nocapture
+RILLE_SEEDS=0..3000 cargo test --release -p rille-claims how_often -- --ignored --nocapture
+```
