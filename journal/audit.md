@@ -409,3 +409,42 @@ With that backlog, a newcomer said "catching up" for some type for 150 s in the 
 | `437ca7b` | nine hosts | 107,238 writes. Late: 0 of 223,919 without a flood, 1 of 95,337 poses and warnings in one (505 ms), and 32 of the flood's 30,492, half of them in a one-way partition. Nothing else. |
 | `8cb96dc` | one machine, unicast at 8 Mbit/s, seed 32 | One pose of 10,248 in floods took 509 ms. Nothing else. |
 | `6afc1f6` | nine hosts, and one machine twice | See [the audit's page](../docs/internals/audit.md#results). |
+
+## The results of 0.4.0 in full
+
+These are single runs of `6afc1f6` with `--deadline`, on a build of the dev profile. No record was lost, and no answer was wrong.
+Two promises about time were broken:
+
+- **A few of a flood's own records were late.** No pose or warning was.
+- **Mission-critical records stood still while budgets were full.** One node's reached no teammate for 13 s, and seven of the eight
+  only after 29 s, while a restored node's backlog of key records crossed. That began 5 s before a flood, and the audit reported it
+  for the flood's 3 s. In another such spell, those of an intact node took 39 s to reach anybody. Their median was 0.2 s.
+
+| | nine hosts | one machine, `--nodes 8 --seed 33` | one machine, `--unicast --rate 8000000 --seed 34` |
+| --- | --- | --- | --- |
+| Saved writes | 109,252 | 26,484 | 24,774 |
+| Power cuts | 35 | | |
+| Times that a saved write was looked for on a disk (P1) | 67,708 | 18,647 | 17,835 |
+| Replicated writes looked for on peers' disks (P2) | 10,828 | 1,873 | 2,509 |
+| Deliveries checked for order (P3) | 529,932 | 131,983 | 104,105 |
+| Reads (P4) | 71,249 | 16,458 | 13,949 |
+| Time-sensitive records checked for age (P5) | 778,033 | 177,891 | 128,182 |
+| Claims granted (P7) | 1,181 | 240 | 339 |
+| Violations of P1 to P5 and P7 | 0 | 0 | 0 |
+| Floods in which no mission-critical record arrived | **1**, on eight nodes | 0 | 0 |
+| Late without a flood (P6) | 0 of 218,238 | 0 of 41,425 | 0 of 32,574 |
+| Their delay in ms: median, p99, longest | 52, 190, 351 | 47, 183, 310 | 9, 109, 214 |
+| Poses and warnings late in a flood | 0 of 101,519 | 0 of 20,150 | 0 of 9,866 |
+| The flood's own records late | **20** of 31,488 | **3** of 5,916 | 0 of 6,246 |
+| The longest delay in a flood, in ms | 985 | 1,041 | 357 |
+| The longest wait for a refusal, in ms | 144 | 152 | 114 |
+
+The hosts' record first had three findings of P3 too, which were [the check's mistake](audit.md#a-cursor-that-goes-back).
+
+The hosts were virtual, with two AMD EPYC cores each, `--budget 12` and `--bytes-a-second 4000`. Their speeds may differ by a
+factor of two, their traffic is tunnelled, and their clocks were 85 ms apart. Eight founded the team, one joined and one was
+retired. The 485 s had three power cuts of the whole team, seven partitions, one of them one-way, a pause, clock steps, a slow
+disk, a full one, forged tokens, two wipes, a ruined block and all five kinds of restore. One host kept its node on a disk image,
+where its five power cuts lost no unsynced write. Budgets were mostly full in the second half.
+
+The single machine had 32 cores that other work shared, at a load average of about 9.
