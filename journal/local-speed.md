@@ -149,3 +149,67 @@ keys that were written out of order, at 7 µs of the node's time for each, since
 - Nearly every restart took 52 ms, at either size. That is the client's 50 ms pause after a first try that finds no
   socket. The one restart that missed the pause took 18 ms.
 - `get` took 0.05 ms on the busy machine and 0.2 ms on the idle one, probably because idle cores are slow to wake.
+
+## The figures of 0.3.0
+
+Some are from earlier versions. They are the range of three runs on an otherwise idle 32-core AMD EPYC virtual machine, with ext4.
+
+### Calls
+
+One client talks to a node whose teammate is away. The two rivals run inside the client's process and take turns with
+Rille on the same disk: a file that gets an append and an `fdatasync`, and SQLite with WAL, `synchronous=FULL`, a
+prepared statement and one table with no index. Python's figures are from the same runs, on a node of their own. Small
+records have 64 bytes. Tiles have 64 KiB and do not compress.
+
+| | Bare file | SQLite | Rust client | Rust, write stream | Python, blocking | Python, asyncio |
+| --- | --- | --- | --- | --- | --- | --- |
+| One saved write, median, ms | 0.26–0.27 | 0.30–0.31 | 0.43–0.50 | | 0.73–0.96 | 0.71–0.96 |
+| The same, p99 | 0.43–0.50 | 0.48–0.66 | 0.79–0.93 | | 1.4–2.2 | 1.1–2.1 |
+| Small records in batches of 1,000, thousands a second | 2,061–2,460 | 715–914 | 841–1,018 | 2,387–2,722 | 294–405 | |
+| Tiles in batches of 16, MB/s | 768–1,115 | 157–202 | 302–433 | 422–501 | 160–221 | |
+| `get`, median, ms | | | 0.18–0.20 | | 0.43–0.51 | 0.47–0.60 |
+| `get`, p99 | | | 0.27–0.34 | | 0.64–1.16 | 0.71–1.05 |
+| Small records replayed, thousands a second | | | 1,046–1,433 | | 150–246 | |
+
+Run by run, the Rust client compares with the goals like this:
+
+| Goal | Measured | |
+| --- | --- | --- |
+| A saved write within 0.5 ms of the bare fsync | 0.17–0.23 ms more | Met. Both Python clients missed it in two runs of three, with 0.44–0.70. |
+| Small records at twice SQLite's rate | 3.0–3.3 times streamed, and 1.1–1.2 times when each batch is awaited | Met by a stream only. The bare file and one call's round trip already take longer than the goal allows. |
+| Tiles at half the disk's rate | 44–55% streamed, and 39–40% awaited | Met by a stream in two runs of three. |
+| `get` p99 under 1 ms | 0.27–0.34 ms | Met. Python is at the edge. |
+| Replay at 200,000 records a second | 1.0–1.4 million | Met. Python is at the edge. |
+
+A client made from the `.proto` should send large batches as `groups`. Python does so only for a batch of one type.
+
+### A pose beside a busy client
+
+The time from `write` on one node to a subscriber on another, over loopback UDP, for at least 200 poses. Meanwhile a
+second client of the first node repeats one thing without a pause. Times are in milliseconds.
+
+| The other client | Median | p99 | Most | Node's memory as it stops |
+| --- | --- | --- | --- | --- |
+| Does nothing | 1.3–1.5 | 1.8–2.5 | 2.9 | 10 MB |
+| Replays 500,000 records | 1.7–2.3 | 2.5–4.0 | 6.4 | 11–12 MB |
+| Writes 16 MiB records | 4.8–6.8 | 13–16 | 31 | 47–64 MB |
+| Writes 16 MiB records that compress | 0.8–1.4 | 7.5–11 | 12 | 68 MB |
+| Reads such a record | 1.0–1.4 | 4.8–6.9 | 9.6 | 57 MB |
+| Writes a million keys, twice over | 3.9–6.5 | 15–27 | 42 | 133–134 MB |
+
+A node that is built with glibc gives freed memory back every 5 seconds. Six seconds after the large records it has 13 to 14 MB.
+
+### Restarting with a backlog
+
+A node gets 200-byte records of an `all` type over 16 boots, and owes them all to its teammate. It is killed, and its
+log's files are dropped from the page cache; the program itself stays cached, and the virtual disk's host may have a
+cache of its own. The clock runs from starting the process. A client tries to connect every 50 ms, which is most of
+these times.
+
+| Backlog | Restarts | First answer | A pose at the teammate | Peak memory in the first 2 s |
+| --- | --- | --- | --- | --- |
+| 5 million records, 1 GB | 9 | 18–53 ms | 19–54 ms | 11–14 MB |
+| 50 million records, 10 GB | 3, in one run | 53–54 ms | 54–55 ms | 11 MB |
+
+Keys of `latest` and `none` types are another matter: each has an entry in memory, and a million of them
+[take about a second to open](../docs/internals/disk-format.md#limits).
