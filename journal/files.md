@@ -55,6 +55,12 @@ A tester who had not written it found these within minutes:
   recipient had removed could not be sent again while another recipient slept. Now only the last file of that name counts, and only while nobody has dropped it.
 - **By name, any file at hand will do.** After the newest had been taken, the same call gave an older one. Only each origin's newest counts now.
 
+- **Debts are debts.** The pause for an absent teammate counted all records and all teammates, so maps that were owed to a sleeping rover stopped a file for the lander.
+  It now counts the type's recipients and urgency. And one refused marker stopped the files of every other type.
+- **Two programs never fetch one file into one folder.** Each removed the other's draft as a leftover. Drafts are locked now.
+
+On the lossy 1 Mbps radio that tester had 94% of plain records' rate with eight nodes, and 96% over three hops.
+
 ## Measured
 
 `python/benchmark_files.py`, two real nodes on loopback, the dev profile, at a load of 35 to 45 on 32 cores. One run each. The file's time
@@ -68,6 +74,8 @@ includes giving it to the node and fetching it. These are from before the second
 
 ## Left open
 
+- **A small file passes a large one only at the origin.** The window opens on any teammate's acknowledgement, so the queue builds at a relay, or for a sleeper. Over three hops
+  19 bytes took 59 s behind 2 MB. Pacing by the farthest recipient would slow the near ones, and its acknowledgements take longer than the window. Not built.
 - The simulator does not play files, since they lie in the daemon. So no swarm draws them, and a kill is the only power cut that they have met.
 - The window follows the team's one `rate_bps`. With a rate for each link it must follow the best link.
 - A start forgets the window, so each boot out of range queues two more seconds.

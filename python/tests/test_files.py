@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -262,6 +263,7 @@ def test_mistakes_change_nothing(alone: Node, inbox: Path) -> None:
         (["receive", "file", "..", "--into", inbox], "not a file's name"),
         (["receive", "file", "x", "--into", source], "cannot save in"),
         (["transfers", "--cancel", "file", "absent"], "knows no file"),
+        (["transfers", "--cancel", "file", "absent", "--id", "1"], "knows no file"),
     ]
     for words, cause in mistakes:
         assert cause in command(alone, *words, status=1)
@@ -344,3 +346,41 @@ def test_an_absent_recipient_holds_up_no_other_type(stopped: list[Node], inbox: 
     eventually(lambda: origin.client.status().types[-1].written_bytes >= 2 * RATE_BPS / 8)
     origin.client.send_file("file", made(inbox.parent / "small", 19))
     fetch(recipient, inbox.parent / "small", inbox)
+
+
+def test_a_full_class_and_an_absent_teammate_hold_up_no_pressing_file(
+    stopped: list[Node], inbox: Path
+) -> None:
+    origin, recipient, _ = stopped
+    other = '[[type]]\nname = "plan"\npolicy = "all"\nurgency = "mission-critical"\nfiles = true'
+    edit(stopped, "files = true", f"files = true\n{other}")
+    edit(stopped, "format = 1", 'format = 1\ndisk_budget = "16 MB"')
+    origin.start()
+    for size in range(8):
+        origin.client.send_file("file", made(inbox.parent / f"small-{size}", size))
+    for size in [1_000_000, 10_000, 10]:
+        with pytest.raises(rille.DiskFull):
+            while True:
+                origin.client.write_batch([("map.fine", "", os.urandom(size))] * (1 if size > 10 else 100))
+    origin.restart()
+    recipient.start()
+    origin.client.send_file("plan", made(inbox.parent / "plan", 100_000))
+    assert recipient.client.receive_file("plan", "plan", into=inbox, timeout=LONG).size == 100_000
+
+
+def test_programs_that_save_one_file_at_once_all_succeed(team: list[Node], inbox: Path) -> None:
+    source = made(inbox.parent / "cloud", 3_000_000)
+    file = team[0].client.send_file("file", source)
+    made(inbox / f".rille-{file.id:016x}-left", 10)
+    with ThreadPoolExecutor(6) as pool:
+        words: list[str | Path] = ["receive", "file", "cloud", "--into", inbox, "--keep"]
+        commands = [pool.submit(command, team[1], *words) for _ in range(3)]
+        list(pool.map(lambda _: team[1].client.receive_file("file", "cloud", into=inbox), range(3)))
+    assert all("whole" in done.result() for done in commands)
+    assert [path.read_bytes() for path in inbox.iterdir()] == [source.read_bytes()]
+
+
+def test_a_copy_that_is_cut_short_is_called_lost(team: list[Node], inbox: Path) -> None:
+    file = team[0].client.send_file("file", made(inbox.parent / "image", 1000), offer=True)
+    made(team[0].directory / f"files/{file.id:016x}", 10)
+    assert "no longer has" in command(team[1], "receive", "file", "image", "--into", inbox, status=1)

@@ -23,6 +23,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.target.run(async |client| {
         if let [kind, name] = &args.cancel[..] {
+            // To the node an unknown id is a file that has been removed already.
+            if let Some(id) = args.id {
+                let is_known = client
+                    .transfers()
+                    .await?
+                    .iter()
+                    .any(|file| (file.id, &file.kind, &file.name) == (id, kind, name));
+                anyhow::ensure!(is_known, "the node knows no file {name:?} with the id {id:016x}");
+            }
             client.remove_file(kind, name, args.id).await?;
         } else if args.output.json {
             client.transfers().await?.iter().try_for_each(|file| args.output.print(file))?;

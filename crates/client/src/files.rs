@@ -120,7 +120,12 @@ impl Client {
         }
         // Only a flush tells of a write that has failed.
         draft.flush().await.and(draft.sync_all().await).map_err(unwritable)?;
-        draft_path.persist_noclobber(path).map_err(|error| unwritable(error.error))?;
+        // Another program may have saved the same file meanwhile.
+        if let Err(error) = draft_path.persist_noclobber(path)
+            && !has_content(path, &file).await.map_err(unwritable)?
+        {
+            return Err(unwritable(error.error));
+        }
         sync_folder(folder).await.map(|()| file).map_err(unwritable)
     }
 
@@ -192,10 +197,20 @@ async fn new_draft(folder: PathBuf, id: u64) -> io::Result<tempfile::NamedTempFi
     let mut entries = fs::read_dir(&folder).await?;
     while let Some(entry) = entries.next_entry().await? {
         if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) {
-            fs::remove_file(entry.path()).await?;
+            // A program locks its draft before it writes. One that goes meanwhile has been renamed or dropped.
+            let is_left = |draft: std::fs::File| {
+                draft.metadata().is_ok_and(|it| it.len() > 0) && draft.try_lock().is_ok()
+            };
+            if std::fs::File::open(entry.path()).is_ok_and(is_left) {
+                let _ = fs::remove_file(entry.path()).await;
+            }
         }
     }
-    tempfile::Builder::new().prefix(&prefix).permissions(PermissionsExt::from_mode(0o666)).tempfile_in(folder)
+    let draft = tempfile::Builder::new()
+        .prefix(&prefix)
+        .permissions(PermissionsExt::from_mode(0o666))
+        .tempfile_in(folder)?;
+    draft.as_file().lock().map(|()| draft)
 }
 
 async fn sync_folder(folder: &Path) -> io::Result<()> {

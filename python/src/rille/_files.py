@@ -1,10 +1,12 @@
 """Passes files to the node and back through its socket. The caller's thread reads and writes the disk."""
 
 import errno
+import fcntl
 import hashlib
 import os
 import secrets
 import stat
+from contextlib import suppress
 from pathlib import Path
 
 from . import rille_pb2 as proto
@@ -50,16 +52,22 @@ async def receive(
             draft, checksum = _new_draft(folder, file.id), hashlib.sha256()
             try:
                 with draft.open("xb") as output:
+                    fcntl.flock(output, fcntl.LOCK_EX)
                     while data:
                         checksum.update(data)
                         request.id, request.offset = file.id, request.offset + output.write(data)
                         data = (await fetch()).data if request.offset < file.size else b""
                     output.flush()
                     os.fsync(output.fileno())
-                if checksum.digest() != file.sha256:
-                    raise OSError(f"the node's copy of {file.name!r} has been damaged; have it sent again")
-                # Unlike a rename, this replaces nothing.
-                os.link(draft, path)
+                    if checksum.digest() != file.sha256:
+                        raise OSError(f"the node's copy of {file.name!r} is damaged; have it sent again")
+                    try:
+                        # Unlike a rename, this replaces nothing.
+                        os.link(draft, path)
+                    except FileExistsError:
+                        # Another program may have saved the same file meanwhile.
+                        if not _has_content(path, file):
+                            raise
             finally:
                 draft.unlink(missing_ok=True)
         os.fsync(handle)
@@ -86,5 +94,9 @@ def _new_draft(folder: Path, transfer: int) -> Path:
     """A hidden name. It removes the drafts that a killed program has left of the same transfer."""
     prefix = f".rille-{transfer:016x}-"
     for left in folder.glob(f"{prefix}*"):
-        left.unlink(missing_ok=True)
+        # A program locks its draft before it writes.
+        with suppress(OSError), left.open("rb") as draft:
+            if draft.read(1):
+                fcntl.flock(draft, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                left.unlink()
     return folder / f"{prefix}{secrets.token_hex(4)}"

@@ -1,13 +1,16 @@
 //! Writes the chunks of this node's files: in turns, and only a little ahead of the radio.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rangemap::RangeSet;
-use rille_client::Status;
+use rille_client::proto::Peer;
 use rille_client::proto::peer::Link;
+use rille_client::{Error, Receipt, Status};
+use rille_types::Urgency;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -55,7 +58,33 @@ pub struct Sender {
     /// The bytes of the chunks that a crash would have written again.
     unsaved: u64,
     /// The node's status, for who is retired, what is owed and how well each type compresses.
-    pub status: Status,
+    status: Status,
+    /// The bytes of the chunks since that status.
+    uncounted: u64,
+    refused: Refused,
+}
+
+/// The types for which the log has had no room since the last status. They hold up no other.
+#[derive(Default)]
+struct Refused(BTreeSet<String>);
+
+impl Refused {
+    /// `None` if there is no room.
+    async fn write(
+        &mut self,
+        catalog: &Catalog,
+        kind: &str,
+        key: &str,
+        payload: Vec<u8>,
+    ) -> Result<Option<Receipt>> {
+        if !self.0.contains(kind) {
+            match catalog.client.write(kind, key, payload).await {
+                Err(Error::DiskFull(_)) => self.0.insert(kind.into()),
+                receipt => return Ok(Some(receipt?)),
+            };
+        }
+        Ok(None)
+    }
 }
 
 impl Sender {
@@ -124,11 +153,9 @@ impl Sender {
                 shelf.remove_all(id)?;
                 self.files.remove(&id);
             } else if file.queue.is_empty() && !file.is_marked {
-                catalog
-                    .client
-                    .write(&file.manifest.kind, &Piece::EndOf { pass: file.pass }.key(id), "")
-                    .await?;
-                file.is_marked = true;
+                let key = Piece::EndOf { pass: file.pass }.key(id);
+                file.is_marked =
+                    self.refused.write(catalog, &file.manifest.kind, &key, Vec::new()).await?.is_some();
             }
         }
         Ok(())
@@ -155,15 +182,6 @@ impl Sender {
 
     /// The file whose turn it is, if a chunk may be written now.
     pub fn next_turn(&self, catalog: &Catalog) -> Option<FileId> {
-        // An absent recipient is owed every chunk, which must leave the disk to other records.
-        let owed = self
-            .status
-            .peers
-            .iter()
-            .map(|peer| peer.owed_key + peer.owed_mission_critical)
-            .max()
-            .unwrap_or(0);
-        let has_room = owed <= self.status.disk_used.saturating_add(self.status.disk_room) / 4;
         let has_window =
             |kind: &str| self.unreplicated.get(kind).is_none_or(|bytes| *bytes < window_bytes(catalog));
         let mut turns = self
@@ -175,8 +193,26 @@ impl Sender {
                 && !file.is_cancelled
                 && (has_window(&file.manifest.kind) || file.manifest.carry)
                 && catalog.manifests.contains_key(id)
+                && !self.refused.0.contains(&file.manifest.kind)
+                && self.has_room(catalog, &file.manifest)
         };
-        turns.find(is_ready).filter(|_| has_room).map(|(id, _)| *id)
+        turns.find(is_ready).map(|(id, _)| *id)
+    }
+
+    /// An absent recipient is owed every chunk, which must leave the disk to other records. A file of one chunk is like those.
+    fn has_room(&self, catalog: &Catalog, file: &Manifest) -> bool {
+        let is_key = catalog.file_type(&file.kind).is_some_and(|def| def.urgency == Urgency::Key);
+        let is_recipient =
+            |peer: &&Peer| catalog.recipients(&file.kind, &file.origin).any(|node| node == peer.node);
+        let owed = |peer: &Peer| if is_key { peer.owed_key } else { peer.owed_mission_critical };
+        let share = self.status.disk_used.saturating_add(self.status.disk_room) / 4;
+        file.size <= *CHUNK_BYTES.end()
+            || self.status.peers.iter().filter(is_recipient).all(|peer| owed(peer) + self.uncounted <= share)
+    }
+
+    /// Takes a fresh status, and tries the types again that had no room.
+    pub fn note_status(&mut self, status: Status) {
+        (self.status, self.uncounted, self.refused) = (status, 0, Refused::default());
     }
 
     pub async fn write_chunk(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
@@ -186,15 +222,23 @@ impl Sender {
             .clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
         let next = file.queue.first().expect("a file has a turn only for a chunk");
         let (offset, length, kind) = (next.start, most.min(next.end - next.start), &file.manifest.kind);
-        let receipt = catalog
-            .client
-            .write(kind, &Piece::Chunk { offset }.key(id), shelf.read(id, offset, length)?)
-            .await?;
+        let chunk = match shelf.read(id, offset, length) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+                tracing::warn!("the copy of {:?} is gone or cut short, so it is lost", file.manifest.name);
+                self.files.remove(&id);
+                return shelf.remove_all(id);
+            }
+            chunk => chunk.with_context(|| format!("cannot read the copy of {:?}", file.manifest.name))?,
+        };
+        let Some(receipt) =
+            self.refused.write(catalog, kind, &Piece::Chunk { offset }.key(id), chunk).await?
+        else {
+            return Ok(());
+        };
         file.queue.remove(offset..offset + length);
         file.is_unsaved = true;
 
-        // Until the next status, so that a carried file does not run far past its share of the disk.
-        self.status.peers.iter_mut().for_each(|peer| peer.owed_key += length);
+        self.uncounted += length;
         if !file.manifest.carry {
             let counts = self.status.types.iter().find(|counts| counts.name == *kind);
             let ratio =
