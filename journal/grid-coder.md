@@ -67,3 +67,55 @@ Deflate still wins on `f64` cells that were widened from `f32`, and on a colour 
 ## Not tried
 
 A library's range coder. The binary one here is 120 lines, and the stored format must never move with a dependency.
+
+## The figures of 0.4.0
+
+### What it gains
+
+Bulk bytes that real nodes sent for ten minutes of a recorded laser log, flushed every 10 s as tiles of a `latest`
+type, with air to spare. The logs are Freiburg 079 and the Intel lab. Heights are lunar terrain under the same scans,
+with simulated noise. Tiles have 64 × 64 cells unless stated. Each figure for now is the larger of two runs of commit 6afc1f6.
+
+| tiles | 0.3.0, with deflate | now | times fewer |
+| --- | --- | --- | --- |
+| Occupancy in percent | 560,530 | 159,493 | 3.5 |
+| The same, with a listener that is off for 2/9 of the time | 583,185 | 189,461 | 3.1 |
+| The same, flushed every 2 s for 200 s | 501,711 | 139,684 | 3.6 |
+| The same, Intel, 100 × 100 | 430,650 | 105,146 | 4.1 |
+| Free, occupied or unknown | 228,345 | 49,026 | 4.7 |
+| The same, Intel, 32 × 32 | 150,681 | 59,214 | 2.5 |
+| Log-odds as `f32`, 48 × 48 | 973,511 | 261,626 | 3.7 |
+| Log-odds as `i16`, 128 × 128 | 1,135,539 | 180,063 | 6.3 |
+| Heights as `u16` | 902,553 | 147,810 | 6.1 |
+| The same, Intel | 577,485 | 132,572 | 4.4 |
+| Heights as `f32` | 2,468,796 | 678,145 | 3.6 |
+| The Moon as measured, `f32`, one version of each tile | 131,509 | 98,390 | 1.3 |
+
+On a full link fewer versions are sent, so each differs more from the last, and the gain moves towards that of whole tiles.
+The [`content` of scenarios](../docs/reference/scenarios.md#load) is generated. It compares with the recorded tiles like this, in bytes a version:
+
+| | deflate | whole | delta |
+| --- | --- | --- | --- |
+| Occupancy: recorded; generated | 516; 370 | 330; 194 | 114; 86 |
+| Heights as `u16` | 1,995; 2,669 | 1,052; 1,580 | 217; 450 |
+| Heights as `f32` | 5,347; 6,375 | 3,698; 4,624 | 1,154; 2,724 |
+
+### What it costs
+
+Coding and decoding run on other threads than the one that handles poses. A node keeps 8 MiB of the payloads that it has
+decoded, so a subscriber's next version takes one step. Any other read decodes the whole version and each delta after it.
+
+These times are from `cargo run --release -p rille-codec --example recorded` at commit 6a18724, on one core of a busy 32-core EPYC.
+
+| | coding | decoding | coding a delta | decoding it |
+| --- | --- | --- | --- | --- |
+| Occupancy in percent, 64 × 64 | 0.47 ms | 0.27 ms | 0.26 ms | 0.18 ms |
+| Heights as `u16`, 64 × 64 | 0.75 ms | 0.49 ms | 0.30 ms | 0.18 ms |
+| The Moon as `f32`, 64 × 64 | 1.3 ms | 0.74 ms | | |
+| A building's map in one record of 1.8 MB | 33 ms | 25 ms | 30 ms | 29 ms |
+| 16 MiB of `f32` terrain | 1.0 s | 0.9 s | | |
+
+A `get` of a 64 × 64 tile that the node has decoded lately takes 0.5 to 0.6 ms from Python, and 0.9 to 1.3 ms at p99. The first after a restart
+decodes up to seven deltas too, and takes 1.8 to 2.0 ms, and 4.5 to 5.5 ms at p99. Those are from the development build of commit 7eb2602,
+at a load average of about 20. In the first four minutes of `rille run survey`, with a subscriber to everything on each node, a node of
+commit 6afc1f6 takes 3.7 to 4.7% of a core and at most 25 MB.
