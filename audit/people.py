@@ -51,7 +51,7 @@ async def present_forgeries(directory: Path, recorder: Recorder) -> None:
         for mark in foreign.marks:
             mark.boot = random.getrandbits(48)
         for mark in ahead.marks:
-            mark.seq, mark.version = mark.seq + 10**6, mark.version + 10**9
+            mark.seq, mark.version = mark.seq + 10**6, mark.version + 10**12
         floors = [
             proto.Floor(kind=kind, key=key, origin=origin, version=1 << 61)
             for kind in (team.TILE, team.POSE)

@@ -239,3 +239,46 @@ A survivor now does not count as a holder if it lost its disk after the retireme
 ## What a reader found still loose
 
 - The simulator's excuse for unlisted values rests on a rule of thumb for "little is free".
+
+## The changes of 0.6.0
+
+These verdicts are model-reviewed. A model that wrote none of the changes read the diffs of the tests, the checker, the swarm's draws and the audit since 0.5.0,
+and compared the names of all Rust tests. It left out the bridge's, and did not replay the seeds that the authors cite. A star marks a change that its author had not listed.
+
+### Laxer, and tightened
+
+Nothing failed after any of these.
+
+| commit | what was too lax | now |
+| --- | --- | --- |
+| 303c5e92* | Versions became 1,024 times larger, and four numbers did not. The swarm's made-up marks were never ahead of the clock, and the audit's by 16 minutes in place of 11 days. Two tests' bounds for "above the lost value" were far below it. | All four are in the new unit. |
+| 303c5e92 | The test of a batch's identities said nothing of its versions. | They must rise. |
+| bade1b8a* | The simulated operator answered any node that said that a majority had lost their disks. | A node that says so of a sound disk is a violation. The simulator still does not count the others. |
+| cc57c281 | A faded, lossy channel was judged by the median seed, which is blind to bad ones: it was 15% where the sum was 19%. | The sum again, over 31 seeds and not 3. It is 5.5%, against the limit of 20%. |
+| cc57c281, 183d16d7 | Collisions on a slow channel, and a weak listener's share, went from one seed to a median. Single seeds did fail on 0.5.0 too, but nothing bounded the worst. | The worst seed has a limit too: 20% collided (10.9% measured), and a share of 0.45 (0.53). A single seed is still held to less than in 0.5.0. |
+| 8631209a | After a crash `get` withholds short-lived values, as designed, and five tests read them another way. None said that this ends. | A scan must be in step once they have expired. |
+| 20c358c2* | The bisection's random test went with it. Its successor compared 30 pairs of tables one way, in place of 50 both ways. | 120. |
+| 7e3d3b2a | The script of a reboot without a witness was deleted, and the fix had no test on real processes. | It is in `tests/bugs/assumed`. `reboot-expires-record-that-a-teammate-dates` fails on 0.5.0, and holds. |
+
+### Laxer, and left so
+
+| commit | what | why |
+| --- | --- | --- |
+| b5d32f20, 12ab89f8* | An open bug that does not show no longer fails, in `still_late.rs` or `tests/bugs`. | That hides no fault. But a cured bug stays listed until somebody reads the warning. |
+| a2312a97 | The writers beside a small budget begin 2 s later, once they can have heard of it. | The first history still passes the budget, which `limits.md` says. It is still played, for the node's going on. |
+| 65a9a585 | Two restores that leave no sign are tested with `rille restored`, which passes for any restore. | They are now among those that need it. |
+| bade1b8a, 01a86de7 | Teams that went on by themselves now get the operator's word in their tests. | The guesses are gone on purpose, and the tests assert the wait too. But a *restored* majority waits as well, and no test met that with `chown -R`: see `chown-after-power-cut-stops-claims`. |
+| 7e3d3b2a | Five tests write on a clock without a name, so that a power cut still takes their record. | Their assertions are the same, and `dating.rs` has the dated histories. |
+
+### As strict, or stricter
+
+| commit | what |
+| --- | --- |
+| 94cd8248 | Answers to separate waits are sorted before they are compared. No promise orders them, and the sets are exact. |
+| 83588216 | "Unknown" in place of `expired`, which was the wrong answer. It is as exact. |
+| 8631209a, 303c5e92, a2312a97 | Expected failures were turned round, with their histories. The tests of pacing and of its refusals went with that mechanism. |
+| bade1b8a | The clone's script has more cases. Its original is killed and not paused, which the clone cannot tell apart. |
+| 0f20e2eb* | A write that has waited for its node may expire early by an eighth of that wait, as the manual says, and counts towards the rate when it arrives. No write waited before. |
+| 0f20e2eb, 52ff32fa, 60329b48 | The checker demands living records, unchanged versions, true waits and a true `in_step`. |
+| 0f20e2eb*, 60329b48* | `--focus contacts` draws other cases for some seeds, with more kinds of fault. Cases that had found bugs are files. |
+| b5d32f20 | The swarm's ranges are the same, in 16 parts. |

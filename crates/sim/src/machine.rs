@@ -213,6 +213,13 @@ impl Machine {
             process.node.resume_claims(local);
         }
         if process.node.has_lost_majority() && process.node.roster().size == self.machines {
+            if !self.has_had_disk_fault {
+                self.recorder.fail(
+                    now,
+                    self.me,
+                    "waits for the operator, though its disk is sound".to_owned(),
+                );
+            }
             process.node.resume_claims(local);
         }
         if has_committed && let Some((used, budget)) = self.storage.take_excess() {

@@ -304,7 +304,7 @@ fn the_keys_of_a_batch_keep_their_identities_everywhere() {
     let (mut team, kind) = with_fast_type_of(Policy::Latest, 60);
     let records = ["a", "b", "c"].map(|key| (key, &b"go"[..]));
     let receipts = team.write_all(0, kind, &records).unwrap();
-    assert!(receipts.is_sorted_by(|left, right| left.id.seq < right.id.seq));
+    assert!(receipts.is_sorted_by(|left, right| left.version < right.version && left.id.seq < right.id.seq));
     let assert_read = |team: &mut Script, node| {
         let values = team.read(node, kind, Keys::Prefix { prefix: String::new(), from: None }).records;
         assert!(

@@ -158,7 +158,7 @@ fn the_receipts_of_values_that_a_lost_past_outranks_before_their_commit_have_the
     let pose = script.add_urgent_type(Policy::Latest, Duration::from_secs(2));
     script.run(2);
     script.wall_ms = 100_000;
-    script.write(0, pose, "key", b"lost");
+    let lost = script.write(0, pose, "key", b"lost");
     script.run(1);
     (script.wall_ms, script.slow_commits) = (0, true);
     script.replace_disk(0, SimDisk::new(9));
@@ -170,7 +170,7 @@ fn the_receipts_of_values_that_a_lost_past_outranks_before_their_commit_have_the
         // A value's sequence is the version under which it is delivered.
         assert_eq!(receipt.version, receipt.id.seq);
     }
-    assert!(script.read(0, pose, Keys::One("key".into())).records[0].version > 100_000);
+    assert!(script.read(0, pose, Keys::One("key".into())).records[0].version > lost.version);
 }
 
 /// Has node 1 hear node 0 alone for a while, and then pass on what it got to node 2 alone.

@@ -15,18 +15,17 @@ fn most_small_records_are_in_time_at_a_third_of_the_declared_rate() {
     assert!(shares[3] < 0.015 && shares.iter().sum::<f64>() / 7.0 < 0.025, "{shares:?}");
 }
 
-/// Single seeds range from 3% to over 50% late, so the median is judged.
+/// Single seeds differ widely, so many are summed.
 #[test]
 fn most_are_in_time_if_it_loses_frames_too() {
     let text = include_str!("../late/faded-channel-is-late.toml").replace("loss = 0.0", "loss = 0.1");
     let mut scenario = Scenario::parse(&text).unwrap();
-    let mut shares: [f64; 31] = std::array::from_fn(|index| {
-        scenario.seed = index as u64 + 1;
+    let (late, count) = (1..=31).fold((0, 0), |(late, count), seed| {
+        scenario.seed = seed;
         let urgent = rille_sim::simulate(&scenario).unwrap().report.urgent;
-        urgent.late as f64 / urgent.count as f64
+        (late + urgent.late, count + urgent.count)
     });
-    shares.sort_by(f64::total_cmp);
-    assert!(shares[15] < 0.2, "{shares:?}");
+    assert!(late * 5 < count, "{late} of {count}");
 }
 
 #[test]

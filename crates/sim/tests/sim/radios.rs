@@ -59,7 +59,7 @@ fn delay_on_the_way_to_a_listener_is_not_taken_for_a_queue() {
     }
 }
 
-/// A quarter of single seeds have more collisions, so the median is judged.
+/// A quarter of single seeds have more collisions, so the limit is for the median, with a higher one for the worst.
 #[test]
 fn slots_grow_on_a_channel_that_is_slower_than_declared() {
     let mut scenario =
@@ -71,7 +71,7 @@ fn slots_grow_on_a_channel_that_is_slower_than_declared() {
         report.air.collided_share
     });
     shares.sort_by(f64::total_cmp);
-    assert!(shares[7] < 0.1, "{shares:?}");
+    assert!(shares[7] < 0.1 && shares[14] < 0.2, "{shares:?}");
 }
 
 /// `c` has only a cable to `b`, which relays.

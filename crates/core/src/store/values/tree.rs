@@ -240,7 +240,7 @@ mod tests {
     fn a_walk_finds_just_the_values_that_are_lacking_in_few_questions() {
         let mut rng = Pcg64::seed_from_u64(1);
         let sizes = [(0, 1, 1), (3, 1, 2), (7, 2, 7), (1, 32, 3), (40, 12, 300), (20_000, 1, 5)];
-        for (keys, origins, changes) in sizes.repeat(5) {
+        for (keys, origins, changes) in sizes.repeat(20) {
             let places = (0..keys).flat_map(|key| (0..origins).map(move |origin| (key, origin)));
             let common: BTreeMap<_, _> = places.map(|place| (place, 5)).collect();
             let mut tables = [common.clone(), common];

@@ -453,7 +453,8 @@ fn no_teammate_is_shown_a_value_that_is_then_written_again() {
                 numbers.len() >= 20 && numbers.is_sorted_by(|a, b| a < b),
                 "{broadcast} {seed}: {numbers:?}"
             );
-            assert!(events.iter().all(|it| it.record.as_ref().unwrap().version > 1_000_000));
+            let past = 1_000_000 * rille_types::VERSIONS_PER_MS;
+            assert!(events.iter().all(|it| it.record.as_ref().unwrap().version > past));
         }
     }
 }

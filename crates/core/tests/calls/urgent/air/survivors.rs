@@ -204,6 +204,10 @@ fn a_brief_value_is_read_after_a_clean_stop_unless_it_has_lost_and_after_a_crash
     team.write(0, kind, "arm", &[0]);
     team.run(1);
     assert_eq!(read(&mut team), [Some(0), None, None, None]);
+    // The doubt ends with the values from before the crash.
+    team.run(6);
+    let values = team.read(1, kind, Keys::Prefix { prefix: String::new(), from: None });
+    assert!(values.in_step && values.records.len() == 1);
 }
 
 #[test]
