@@ -72,4 +72,5 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |
+| [impossible](impossible.md) | Which known issues can no design remove, and which break no promise? |
 | [test-corrections](test-corrections.md) | Which tests were changed, why, and who checked that? |

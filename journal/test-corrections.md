@@ -282,3 +282,5 @@ Nothing failed after any of these.
 | 0f20e2eb, 52ff32fa, 60329b48 | The checker demands living records, unchanged versions, true waits and a true `in_step`. |
 | 0f20e2eb*, 60329b48* | `--focus contacts` draws other cases for some seeds, with more kinds of fault. Cases that had found bugs are files. |
 | b5d32f20 | The swarm's ranges are the same, in 16 parts. |
+| b4794410*, 6c797bab* | Two tests on real nodes still counted on pacing and on the old unit, and failed. Their successors have the same load, and assert the new behaviour. |
+| 4621558f* | A planted bug is played without the nodes' own invariants, so that the checker must be the one to catch it. |

@@ -1,4 +1,5 @@
 """Plays bugs on real processes. Those in `fixed/` must be gone, and those in `open/` are expected to fail.
+Those in `assumed/` go beyond what is promised, and must show what the manual says happens then.
 
 A script exits with 0 if its promise holds, with 1 if it shows the bug, and with 2 if its set-up failed. Its first lines
 say what it does, and `--control` leaves the trigger out. To play one by hand:
@@ -92,6 +93,8 @@ def names(folder: str) -> list[str]:
 
 
 def play(case: str, scratch: Path) -> None:
+    if "full-btrfs-keeps" in case and "btrfs" not in Path("/proc/filesystems").read_text():
+        pytest.skip("the kernel has no Btrfs")
     name, *options = case.split()
     environment = os.environ | {
         "RILLE": str(BINARY),
@@ -127,9 +130,13 @@ def test_fixed(case: str, tmp_path: Path) -> None:
 @pytest.mark.xfail(raises=BugShown, reason="see the known issues")
 @pytest.mark.parametrize("case", names("open") + OPEN_VARIANTS)
 def test_open(case: str, tmp_path: Path) -> None:
-    if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
-        pytest.skip("the kernel has no Btrfs")
     play(case, tmp_path)
+
+
+@pytest.mark.parametrize("case", names("assumed"))
+def test_assumed(case: str, tmp_path: Path) -> None:
+    with pytest.raises(BugShown):
+        play(case, tmp_path)
 
 
 def test_the_known_issues_list_each_open_bug() -> None:

@@ -16,4 +16,6 @@ program that has been told "granted" has no call by which it would learn that.
 **What narrows it.** Only an operator causes it, and both commands say so. No call of the old holder is answered wrongly, since each
 rests on a majority. The next grant has a higher fencing number. `rille retire` refuses a node that is still heard.
 
-**Test.** `tests/bugs/open/known-11-revoked-holder-believes.py`, which is expected to fail.
+**Test.** `tests/bugs/assumed/known-11-revoked-holder-believes.py`.
+
+It is now [an assumption](../../impossible.md), and no open bug.

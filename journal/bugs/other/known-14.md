@@ -12,4 +12,6 @@ the same in both. Order in the first means holding back every new record until e
 The other two parts are of the same kind. After damage that takes every note of a boot, no node can tell whether a backup of it exists. And a named cursor is
 on the disk, so a restored one is bit for bit a cursor that has not moved: it repeats, and gives a record that was a gap. A stored token does neither.
 
-**Tests.** `tests/bugs/open/known-14-record-of-earlier-boot-comes-late.py`, which is expected to fail.
+**Tests.** `tests/bugs/assumed/known-14-record-of-earlier-boot-comes-late.py`.
+
+It is now [an assumption](../../impossible.md), and no open bug.

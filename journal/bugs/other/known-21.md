@@ -19,5 +19,7 @@
   for the origin to do so would miss the deadline. Boot and sequence identify the record.
 - **`rille resume` allows old reads.** That is what it is for, and they say that they are not in step.
 
-**Tests.** `tests/bugs/open/known-21-value-comes-twice-after-disk-fault.py`, which is expected to fail. For the part that is fixed,
+**Tests.** `tests/bugs/assumed/known-21-value-comes-twice-after-disk-fault.py`. For the part that is fixed,
 `a_subscription_that_outlives_its_nodes_disk_gives_no_value_or_deletion_again` in `tests/client/restore.rs`, and `tests/bugs/fixed/open-subscription-repeats-after-wipe.py`.
+
+It is now [an assumption](../../impossible.md), and no open bug.

@@ -21,4 +21,6 @@ before it met one, as in [known 13](../subscriptions/known-13.md), so the record
 saved data that has come back.
 
 ## Test
-`tests/bugs/open/known-16-expired-then-delivered.py` is expected to fail.
+`tests/bugs/assumed/known-16-expired-then-delivered.py` shows it.
+
+It is now [an assumption](../../impossible.md), and no open bug.

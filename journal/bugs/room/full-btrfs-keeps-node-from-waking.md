@@ -17,4 +17,6 @@ sleeps, and made the socket once the files were gone. Until then, programs that 
 **Why the rest stays.** Nothing that a program can set aside on Btrfs is sure to give metadata back. With mixed block groups a socket elsewhere does not help: `strace` showed that Btrfs then refuses even to overwrite 16 bytes
 of a file without copy-on-write, so no commit could be made. A node without `--socket` could only use an abstract socket, which has no file mode to keep other users out.
 
-**Tests.** `tests/bugs/fixed/no-room-for-socket-stops-other-socket.py`. `tests/bugs/open/full-btrfs-keeps-node-from-waking.py` is expected to fail. It failed after the first sleep, and now fails after the second.
+**Tests.** `tests/bugs/fixed/no-room-for-socket-stops-other-socket.py`. `tests/bugs/assumed/full-btrfs-keeps-node-from-waking.py` shows it. It failed after the first sleep, and now fails after the second.
+
+It is now [an assumption](../../impossible.md), and no open bug.

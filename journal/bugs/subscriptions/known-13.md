@@ -27,4 +27,6 @@ It is as narrow as it can safely be: a finished inquiry is saved and told on unt
 spreading the record at its first meeting. The record was never replicated, or more than one disk was lost.
 
 ## Test
-`tests/bugs/open/known-13-gap-to-some.py` is expected to fail.
+`tests/bugs/assumed/known-13-gap-to-some.py` shows it.
+
+It is now [an assumption](../../impossible.md), and no open bug.

@@ -15,4 +15,6 @@ Keeping every mark tells the two apart. But a token is stored with each result, 
 Keeping the last 16 would only move the bound to backups of one day, for tokens of 16 times the size. Keeping the first boot's mark tells nothing: the origin may have gone on from an earlier backup.
 [`none` types](../restores/token-repeats-local-records-after-restore.md) get by with a note on the disk, because their only origin is the node that was restored.
 
-**Tests.** `tests/bugs/open/known-15-token-repeats-after-all-disks-go-back.py`, which is expected to fail.
+**Tests.** `tests/bugs/assumed/known-15-token-repeats-after-all-disks-go-back.py`.
+
+It is now [an assumption](../../impossible.md), and no open bug.

@@ -28,5 +28,5 @@ A newcomer gets an absent origin's older records, or the news of their gap, only
 That holds for an origin that has lost its disk too, since a newcomer cannot tell which of a stream's chains is the present one.
 
 ## Test
-`a_newcomer_waits_for_an_absent_origin_that_may_hold_what_its_neighbours_have_pruned` and the tests after it in `crates/core/tests/calls/newcomers.rs`, of which the last is an expected failure.
+`a_newcomer_waits_for_an_absent_origin_that_may_hold_what_its_neighbours_have_pruned` and the tests after it in `crates/core/tests/calls/newcomers.rs`. What stays [breaks no promise](../../impossible.md).
 `newcomer-skips-what-absent-origin-holds.py` and `newcomer-skips-to-reach-later-records.py` in `tests/bugs/fixed`.

@@ -13,3 +13,5 @@ Its earlier write of that key won everywhere, in 7 of 7 runs.
 been through further epochs without it. Only holding writes until a majority has answered would tell them apart. A rover with a new disk would then send no value to the one teammate in its range. That was not built.
 
 **Test.** `tests/bugs/open/unaware-retired-node-gives-old-epoch.py`.
+
+A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).

@@ -21,3 +21,5 @@ The rest has no fix, and is among the assumptions of P5:
   Refusing such writes would end programs that were made from the `.proto` of earlier versions. Both client libraries give the time.
 
 `tests/bugs/open/known-24-write-without-time-waits-in-client.py` shows the last.
+
+A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).

@@ -22,7 +22,7 @@ The same tester then found `upgrade-via-040-with-retired-node`. The first fix kn
 
 **What is left.** If three of four are left and one has had `rille restored` before the upgrade, claims stay pending (that script with `--restored`). The mark may be true, and the
 retired node may have voted: a grant by those two and one more disk, put back unnoticed, is on no disk that is left. With the default of two faults, that must not be granted again.
-Status names the way out, which is to lower `disk_faults`. `an_upgraded_team_of_three_with_a_retired_voter_goes_on_with_a_restored_disk` is expected to fail.
+Status names the way out, which is to lower `disk_faults`. `such_a_team_of_three_does_not_go_on_with_a_restored_disk` shows it. It [breaks no promise](../../impossible.md).
 
 **Tests.** `a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade` and
 `such_a_team_does_not_go_on_if_two_disks_are_known_to_be_old`.

@@ -15,5 +15,7 @@ All running nodes are the same in both. And in both the client has acted on the 
 **What changed.** The error told the client to wait, for something that might never come. It now names the two ways on: write the key again, or forget its floor. A scan goes on
 where it was after either.
 
-**Tests.** `tests/bugs/open/known-33-reads-fail-after-lost-value.py`, which is expected to fail, and
+**Tests.** `tests/bugs/assumed/known-33-reads-fail-after-lost-value.py`, and
 `test_a_scan_that_a_lost_value_stops_goes_on_once_its_floor_is_forgotten` in `python/tests/test_endings.py`.
+
+It is now [an assumption](../../impossible.md), and no open bug.

@@ -31,3 +31,5 @@ those are lost and the third is silent.
 
 **Tests.** `one_dead_teammate_holds_up_no_token_whose_boot_was_lost` and
 `a_token_repeats_nothing_when_two_disks_are_lost_and_the_third_that_knew_is_away`.
+
+A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).

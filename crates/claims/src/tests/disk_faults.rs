@@ -173,14 +173,13 @@ fn a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade() {
     }
 }
 
-/// Known issue: the two other disks of four voters are too few to vouch for it.
+/// The two other disks of four voters are too few to vouch for it.
 #[test]
-#[should_panic(expected = "no answer")]
-fn an_upgraded_team_of_three_with_a_retired_voter_goes_on_with_a_restored_disk() {
+fn such_a_team_of_three_does_not_go_on_with_a_restored_disk() {
     let (mut world, living) = before_upgrade(4);
     world.swap_disk(A, world.machine(A).disk.clone().showing(DiskState::Behind));
     world.boot_all(living);
-    assert!(call_within(&mut world, living, C, claim()).is_some(), "no answer");
+    assert_eq!(call_within(&mut world, living, C, claim()), None);
 }
 
 #[test]

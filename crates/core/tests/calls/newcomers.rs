@@ -394,9 +394,9 @@ fn a_newcomer_waits_five_and_a_half_minutes_for_an_origin_behind_relays() {
     assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
 }
 
-/// An expected failure, listed in the known issues.
+/// All had acknowledged it before the newcomer was added, so it is not owed.
 #[test]
-fn a_newcomer_still_skips_what_only_an_absent_relay_holds() {
+fn a_newcomer_gets_a_gap_for_what_only_an_absent_relay_has_kept() {
     let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);
     team.run(45);
     assert_eq!([0, 3].map(|node| team.history(node, finding)), [records(["basalt"]), vec![None]]);

@@ -1,0 +1,48 @@
+# Which known issues no design can remove
+
+## The problem
+
+A triage of 0.5.0's known issues called some impossible under the promises, and said that others break none. Both verdicts end the search for a fix.
+So a model that had written neither the triage nor a fix looked for a design that beats each of the first kind, and for a promise that each of the second breaks.
+The bridge's entries are not among them. Every script showed its history on real processes, and none did with `--control`. The designs below were reasoned, and not built.
+
+## Those that do not stand
+
+They stay in the known issues.
+
+| entry | the two histories that were claimed | what tells them apart |
+| --- | --- | --- |
+| `known-3-damage-after-power-cut` | The disk zeroes the last synced commit, or power failed just before it. | They are equal only because unwritten log is zero. If the tail were first filled with a pattern, a tear would leave the pattern, and zeros would be damage. That writes each block twice. Only a disk that returns its *old* content is beyond every format, and that breaks the assumption about fsync. |
+| `unaware-retired-node-gives-old-epoch` | A new disk's only neighbour is a member of a sleeping team, or was retired and has missed epochs. | They are equal only until the node meets the team. It then learns that its witness was retired, and that a value from before its fault beats one from after. Without a restart it already writes that again: `--awake` holds. A saved note of the witness would carry that across a sleep. The objection was that the copy beats replies. One that is just above the old value beats only what that beats already, but for ties. |
+| `known-24-write-without-time-waits-in-client` | A fresh request, and one that has waited. They are the same bytes. | P5 has the rule for that: a record of unknown age is expired. The node can refuse a time-sensitive write without `called_us`, which the manual already asks of clients. That breaks programs which leave it out, so it is a choice. |
+| `known-34-token-waits-in-team-of-three` | The silent node is dead, or sleeps with the only copy. | That is true of a hole, below. In the script the subscriber has read the lost record, and waits for replicated ones that a fresh subscriber gets at once. Its doubt is whether the token has dropped a mark. A mark that says so would end it, as [its entry](bugs/waits/known-34-lost-record-waits-for-dead-node.md) admits. |
+
+## Impossible
+
+| entry | one history | the other | what was tried against it |
+| --- | --- | --- | --- |
+| `known-11-revoked-holder-believes` | A holder is out of range, and left alone. | It is revoked meanwhile. | It hears nothing in both. A lease stops the first, which P7 forbids. A revocation that waits for the holder never frees a dead robot's task. |
+| `known-13-gap-to-some` | A record's only disk is destroyed. | A backup of it lies in a drawer. | The team must give the gap in both. The restored node could withhold the record until it meets a teammate, but subscriptions must work alone, and an image cannot be told from a sleep. |
+| `known-16-expired-then-delivered` | The same. | The same. | Answering "unknown" would be true in both, but a program could then never learn that it must write again. "No disk of the team has it" is true in both too. |
+| `known-14-record-of-earlier-boot-comes-late` | An absent teammate is dead, and has nothing. | It has a record of the origin's lost disk. | Holding new records until all have answered keeps the order, and lets any new disk stop a stream for as long as one rover is away. Subscriptions must go on, and order across a disk's loss was never promised. |
+| A hole waits for every teammate | The silent node is dead. | It sleeps with the only copy of a replicated record. | Any timeout loses that record. |
+| `known-9-reboot-expires-living-record`, and the gap for such records | Power is off for a second, and no teammate's clock spans that. | It is off for a day. | A real-time clock would tell, but P5 must hold with wrong wall clocks. The gap could wait for an absent relay, which P6 forbids for the next record. |
+| A cloned virtual machine | A node is restored from an image. | The image runs beside it, out of range, with the same devices. | Asking the operator at every boot would end unattended sleeps. |
+
+The verdict on `known-9` is narrower than [the fix](dating.md). That needs one boot of one teammate to span the whole time. A teammate whose process has restarted on a running clock,
+or two whose uptimes overlap, could date the record too. That case is listed as open.
+
+## Those that break no promise
+
+| entry | the nearest promise | why it holds |
+| --- | --- | --- |
+| A newcomer gets a gap for what an absent relay has kept | P3, and nothing owed is dropped | All had acknowledged the record before the newcomer was one of them, and a subscriber that asks for pruned records is told of the gap. The newcomer hears the same if the absent node has pruned it too. |
+| `known-15-token-repeats-after-all-disks-go-back` | P3 | Every disk that knew the later boots is gone, with replicated records, so P2's one fault is passed too. The token is the same whether its boots followed the backup's or a lost disk's. A mark for every boot would tell, and grow for good. |
+| `known-21-value-comes-twice-after-disk-fault` | P4 | The same version again is no regression, and "once" is promised only for `all`. The token is the same whether it was given the value, or skipped it for a successor that the disk has lost. |
+| `known-33-reads-fail-after-lost-value` | P4 | Any answer but the refusal is below the client's floor. The newer value is gone for good, or comes back with a backup. |
+| An upgraded team of four with a restored disk | P7 | A claim may stay pending. The disks are the same if the retired node, the restored one and an unnoticed backup had granted the task. |
+| `full-btrfs-keeps-node-from-waking` | P1 | A full disk is an error. The triage's reason, that every write is refused, holds only with mixed block groups. Otherwise just the socket cannot be made, and `--socket` gives it another place. |
+
+## The choice
+
+What stands is in [the assumptions](../docs/reference/promises.md#assumptions), or on the page of its subject. Its scripts are in `tests/bugs/assumed`, and must go on showing what the manual says.
