@@ -13,7 +13,7 @@ teammate gets any key record, or any mission-critical one, although one waits be
 - Summaries of such a team wait 20 s, so bytes count as on their way for 52 s, and a holder leaves a hole to the winner of its lottery for twice that. One node lacked 32 bytes for 88 s,
   on a channel that was mostly idle. Seeds 3 and 6 stall so.
 
-**Why it stays.** A share for records beside claim messages would make the claims of the same teams slower, which are [late already](../../../README.md#late-records-and-claims). A shorter wait on an idle channel would mend only
+**Why it stays.** A share for records beside claim messages would make the claims of the same teams slower, which are [late already](../../../docs/known-issues.md). A shorter wait on an idle channel would mend only
 the second cause. Neither was built.
 
 **Test.** `backlogs_still_stall_in_a_large_team_on_a_slow_radio`. A run takes 9 to 11 s at a load of about 16.
