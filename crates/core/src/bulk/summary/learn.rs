@@ -1,7 +1,7 @@
 //! Takes in what neighbours send and say about runs.
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Time};
 
 use crate::Counters;
 use crate::bulk::{Bulk, Context, NodeView};
@@ -193,7 +193,8 @@ impl Bulk {
             view.spread.mark_done(range, sender);
         }
         self.large_frames.note_held(from, no, summary.prefix, &summary.ranges);
-        if prefix != node.prefix || !view.known.contains(from) {
+        // An answer to a question is no progress. Taken for one, it would keep other holders from ever stepping in.
+        if prefix != node.prefix || node.told_at == Time::ZERO {
             node.moved_at = cx.now;
         }
         let is_first = !view.known.contains(from);
