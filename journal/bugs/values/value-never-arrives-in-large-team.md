@@ -38,4 +38,7 @@ I guessed that the summaries in the turn's home frames were the cause, but keepi
 **Also tried.** An odd silence can be made rarer among many links: divide its chance by their number over seven, and count in the teammate's own pace. On those seeds that raised the delivered
 share of `crowd` from 15.2% to 31.6%, and that of the team of 32 from 30.0% to 49.4%. But 3 of 244,559 records of `crowd` were late, and none before. So it is left out until those are explained.
 
+**The other holders now step in too.** When the case failed again under the first bound, all 30 teammates owed one node 32 bytes for minutes. With an answer no longer taken for progress, and nothing else changed,
+that build settled in 12.6 minutes, where it had not in 25. So the reset of `moved_at` is gone as well.
+
 **Tests.** `regressions/value-never-arrives-in-large-team.toml`, and `a_third_of_the_polls_find_no_pause_though_each_renews_it`.
