@@ -44,6 +44,8 @@ makes that change by hand, and the checker objects there on 0.5.0. It shows only
   eight nodes on 250 kbps took up to 37 s for the burst with no restart at all, so they now get 1 Mbps. The slowest other control of 239 took 12 s, against the limit of 25.
 - **Judging a wait by what the named node's subscription has given** objected in 3 of 2,000 seeds once an origin's disk fault no longer excused it. All three were false:
   the node held the value, and its subscription was still waiting. The simulator now reads that node at the instant of the answer, so such a case runs on one thread.
+- **The older check of that kind** had the same flaw without any disk fault, in seed 60000060 of the default focus at 17ed739b. The trace showed the value fsynced and entered before the wait ended.
+  The subscriber got it one commit later, and that fsync took 4.9 s. The checker now allows the scenario's slowest fsync, which is 5 ms in most.
 - **`in_step` as "level with some peer since the boot"** never failed in 1,000 seeds. The wrong answer is a flag that stays true afterwards, so the check is now against a lasting neighbour.
 - **Comparing all contact cases after 45 s** objected in three more seeds on 0.5.0, and still did after the fix. Where that was traced, a backlog was still crossing at 100 kbps.
   Only the skipped write, which leaves no such backlog, is held to 45 s. The others keep their two minutes.

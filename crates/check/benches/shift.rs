@@ -75,6 +75,7 @@ fn setup() -> Setup {
         team,
         duration: DURATION,
         settle: DURATION,
+        slowest_sync: Duration::ZERO,
         deadline_is_possible: true,
         overloads: Vec::new(),
         loses_little: true,

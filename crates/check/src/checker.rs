@@ -33,6 +33,8 @@ pub struct Checker {
     /// The subscriptions that started during the run.
     joiners: Order,
     skips: Skips,
+    /// When a wait said that one of some nodes has a value, which none of their applications had seen yet.
+    values_unread: Vec<(Time, Entry, NodeSet)>,
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
     held_unread: Vec<(Time, RecordId, NodeSet)>,
     latest: Latest,
@@ -59,6 +61,7 @@ impl Checker {
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
             skips: Skips::default(),
+            values_unread: Vec::new(),
             held_unread: Vec::new(),
             latest: Latest::default(),
             holdings: Holdings::default(),
@@ -76,6 +79,7 @@ impl Checker {
 
     /// Takes one fact. Causes must come before their effects; times may otherwise be slightly out of order.
     pub fn observe(&mut self, at: Time, observation: Observation) {
+        self.judge_unread_values(at);
         self.facts.world.advance(at);
         match observation {
             Observation::WriteCalled { call, node, kind, key, payload, phase } => {
@@ -219,11 +223,21 @@ impl Checker {
     /// A wait has said that one of `nodes` has a record.
     fn held(&mut self, at: Time, id: RecordId, entry: &Entry, nodes: NodeSet) {
         if self.is_latest(id.kind) {
-            p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, entry, nodes);
+            if !p2_replicated::may_hold_value(&self.facts, &self.latest, entry, nodes) {
+                self.values_unread.push((at, *entry, nodes));
+            }
         } else if !self.is_urgent(id.kind)
             && (nodes & (entry.write.given - NodeSet::of(id.origin))).is_empty()
         {
             self.held_unread.push((at, id, nodes));
+        }
+    }
+
+    /// A node may keep a value that it holds from its subscribers until its next commit is over.
+    fn judge_unread_values(&mut self, now: Time) {
+        let sync = self.facts.setup.slowest_sync;
+        for (at, entry, nodes) in self.values_unread.extract_if(.., |(at, ..)| *at + sync < now) {
+            p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, &entry, nodes);
         }
     }
 
@@ -425,6 +439,7 @@ impl Checker {
 
     /// Ends the run. If that is before the end of the duration, nothing counts as still owed.
     pub fn finish(mut self, end: Time) -> Report {
+        self.judge_unread_values(end);
         self.facts.world.advance(end);
         let mut latest = LatestFigures::default();
         if !self.facts.setup.settle.is_zero() && end >= self.facts.end_of_traffic() {

@@ -30,6 +30,8 @@ pub struct Setup {
     pub duration: Duration,
     /// How long the team may then take to deliver all that is owed. Zero skips that check.
     pub settle: Duration,
+    /// The longest that an fsync takes in the simulator.
+    pub slowest_sync: Duration,
     /// False if the radio makes 500 ms physically impossible. Late records are then only counted.
     pub deadline_is_possible: bool,
     /// The times at which a type may be refused because the team's time-sensitive records need too much air.
@@ -59,6 +61,7 @@ impl Setup {
             may_prune: scenario.team.disk_budget.is_some() || fills_a_disk(scenario),
             duration: scenario.duration,
             settle: scenario.settle,
+            slowest_sync: scenario.slowest_sync(),
             deadline_is_possible: scenario.check_deadline,
             overloads: scenario.overloads(),
             loses_little: loses_little(scenario),

@@ -92,6 +92,15 @@ impl Scenario {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Trouble(trouble))
     }
 
+    /// The longest that an fsync takes in the simulator.
+    pub fn slowest_sync(&self) -> Duration {
+        let slow = self.faults.iter().filter_map(|fault| match fault.kind {
+            FaultKind::Trouble(Trouble::SlowSync(sync)) => Some(sync),
+            _ => None,
+        });
+        slow.fold(self.sync, Ord::max)
+    }
+
     /// The first thing that this scenario asks for and that only the simulator can play, if any.
     pub fn simulator_only(&self) -> Option<&'static str> {
         if self.radios.iter().any(|radio| radio.settings.mischief != Mischief::default())

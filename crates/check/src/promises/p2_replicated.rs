@@ -55,8 +55,17 @@ pub fn demand_held(facts: &Facts, violations: &mut Violations, at: Time, id: Rec
     }
 }
 
-/// A wait for a bulk `latest` value ended in "replicated", for one of `nodes`. An application that reads is given the
-/// value, or what has replaced it, once its node has that.
+/// Whether one of `nodes` may have a `latest` value. An application that reads is given it, or what has replaced it.
+pub fn may_hold_value(facts: &Facts, latest: &Latest, entry: &Entry, nodes: NodeSet) -> bool {
+    let world = &facts.world;
+    let may_hold = |node| !world.now().awake.contains(node) || latest.has_seen(facts, node, entry);
+    facts.setup.applications_may_lag
+        || facts.expiry(entry.kind).is_some()
+        || !world.losses.is_empty()
+        || (nodes - NodeSet::of(entry.origin)).iter().any(may_hold)
+}
+
+/// A wait for a `latest` value ended in "replicated" at `at`, for one of `nodes`, and they have had a commit's time since.
 pub fn value_held(
     facts: &Facts,
     latest: &Latest,
@@ -65,12 +74,7 @@ pub fn value_held(
     entry: &Entry,
     nodes: NodeSet,
 ) {
-    let world = &facts.world;
-    if facts.setup.applications_may_lag || facts.expiry(entry.kind).is_some() || !world.losses.is_empty() {
-        return;
-    }
-    let may_hold = |node| !world.now().awake.contains(node) || latest.has_seen(facts, node, entry);
-    if !(nodes - NodeSet::of(entry.origin)).iter().any(may_hold) {
+    if !may_hold_value(facts, latest, entry, nodes) {
         violations.add(Promise::P2, at, entry.origin, || {
             format!("was told that a teammate has {}, which reads an older value", facts.describe(entry))
         });

@@ -48,6 +48,17 @@ fn objects_to_a_wait_for_a_value_that_the_teammate_does_not_read() {
 }
 
 #[test]
+fn a_subscriber_may_get_a_value_one_commit_after_a_wait_has_ended() {
+    for (delivered, violations) in [(1.9, 0), (2.1, 1)] {
+        let mut story = Story::with(Setup { slowest_sync: std::time::Duration::from_secs(1), ..setup() });
+        let value = story.write(A, TILE);
+        story.at(1.0).observe(Observation::Received(value.id, B));
+        story.at(delivered).deliver(&value, &[A, B, C]);
+        assert_eq!(story.finish().violation_count, violations);
+    }
+}
+
+#[test]
 fn damage_may_lose_only_what_was_not_replicated_before_it() {
     let mut story = Story::new();
     let [safe, _, later] = [1.0, 2.0, 3.0].map(|at| story.at(at).write(A, FINDING));

@@ -58,6 +58,7 @@ pub fn setup() -> Setup {
         team,
         duration,
         settle: duration,
+        slowest_sync: Duration::ZERO,
         deadline_is_possible: true,
         overloads: Vec::new(),
         loses_little: true,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_scenario::{Change, FaultKind, HEADER_BYTES, Scenario, Trouble};
+use rille_scenario::{Change, HEADER_BYTES, Scenario};
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
 const DEADLINE: f64 = 0.5;
@@ -55,12 +55,8 @@ pub fn deadline_is_possible(scenario: &Scenario) -> bool {
         }
     }
 
-    let slow_syncs = scenario.faults.iter().filter_map(|fault| match fault.kind {
-        FaultKind::Trouble(Trouble::SlowSync(sync)) => Some(sync),
-        _ => None,
-    });
     // The write may have to wait for a commit that has just begun.
-    let saving = 2.0 * slow_syncs.fold(scenario.sync, Ord::max).as_secs_f64();
+    let saving = 2.0 * scenario.slowest_sync().as_secs_f64();
     // When a link has just come up, a record's age is known only after a frame has gone each way, and every
     // neighbour has such frames to send.
     let greeting = (neighbours + 1.0) * copies * airtime(0.0) * usual_tries;
