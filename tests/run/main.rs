@@ -116,6 +116,14 @@ fn records_cross_two_radios_and_each_has_its_figures() {
 }
 
 #[test]
+fn claims_go_on_after_a_majority_has_lost_its_disks() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/lost-majority.toml");
+    let report =
+        rille_check::Report::from_json(&Sandbox::new().succeed(&["run", scenario, "--json"])).unwrap();
+    assert!(report.claims.granted > 0 && report.claims.pending == 0, "{report}");
+}
+
+#[test]
 fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
     let sandbox = Sandbox::new();
     for (first, teams, file) in [("0", "2", "a.json"), ("2", "1", "b.json")] {

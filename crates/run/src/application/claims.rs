@@ -1,18 +1,42 @@
 //! The calls that claim, release and complete tasks.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Observation, Outcome, Request};
 use rille_client::{Error, Newcomer, RevokeOutcome, Terms};
-use rille_scenario::{PlannedClaim, TaskKeeper};
+use rille_scenario::{FaultKind, PlannedClaim, TaskKeeper};
 use rille_types::Time;
 use tokio::sync::watch;
 
 use super::{Plan, Session};
 
+/// How often the operator looks at a node's status.
+const STATUS_GAP: Duration = Duration::from_secs(2);
+/// How the one problem begins that only the operator can end in a team that never grows.
+const LOST_MAJORITY: &str = "Most voters have lost their disks";
+
 impl Session<'_> {
+    /// Plays the operator, who runs `rille resume --claims` when status asks for that after most disks were lost.
+    pub async fn operate(&self) -> Result<Infallible> {
+        let mut faults = self.scenario.faults.iter();
+        if !faults.any(|fault| matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback(..))) {
+            return std::future::pending().await;
+        }
+        loop {
+            tokio::time::sleep(STATUS_GAP).await;
+            let status = self.client.status().await.context("it gave no status")?;
+            if status.problems.iter().any(|problem| problem.starts_with(LOST_MAJORITY)) {
+                match self.client.resume_claims().await {
+                    Err(Error::OutcomeUnknown(_)) => {}
+                    answer => _ = answer.context("it refused to resume claims")?,
+                }
+            }
+        }
+    }
+
     /// Makes the calls that `tasks` asks for, while the node is awake.
     pub async fn claim(
         &self,

@@ -78,6 +78,7 @@ impl<'a> Application<'a> {
         tokio::select! {
             ended = session.subscribe(&mut self.subscription, &self.token) => ended,
             ended = session.read_back() => ended,
+            ended = session.operate() => ended,
             ended = session.write(&mut self.writes) => ended,
             ended = session.claim(&mut self.tasks, &mut self.claims, awake) => ended,
         }
