@@ -137,6 +137,9 @@ impl Draw {
         self.aside(Self::clients);
         self.aside(Self::operators);
         self.aside(Self::tiles);
+        if self.focus == Focus::Disks {
+            self.aside(Self::restarts_among_disk_faults);
+        }
     }
 
     /// Its radio leaves no excuse for a slow answer, and its nodes sleep only before the quiet time.

@@ -8,6 +8,8 @@ use super::draw::{Draw, Theme, list, name, time};
 
 /// The most records of a long-lived type. They all cross again after each restart of a listener.
 const MOST_LIVING: f64 = 150.0;
+/// The same on radios that may be slow.
+const FEW_LIVING: f64 = 20.0;
 /// The seconds of air that the last burst takes, in one try.
 const BURST: f64 = 5.0;
 /// The seconds that it gets. Without restarts, the slowest of 240 cases took 12 s on 0.5.0.
@@ -47,6 +49,25 @@ impl Draw {
             self.new_disks();
         }
         self.last_burst();
+    }
+
+    /// Adds long-lived records and restarts to one case in three of [`Focus::Disks`](super::Focus::Disks), whose radios are rougher.
+    pub fn restarts_among_disk_faults(&mut self) {
+        if !self.chance(1.0 / 3.0) {
+            return;
+        }
+        for (kind, policy) in [("hazard", "all"), ("keep-out", "latest")] {
+            self.kind(kind, policy, "time-sensitive");
+            self.set("expiry", time(86_400.0));
+            let writers = self.rng.random_range(1..=self.size);
+            self.window(kind, writers, (0.0, self.duration), self.duration * writers as f64 / FEW_LIVING);
+            self.set("bytes", "[0, 40]");
+        }
+        for _ in 0..self.rng.random_range(1..=3) {
+            let (at, node) = (self.uniform(0.0..=self.duration), self.rng.random_range(0..self.size));
+            let length = self.any_scale(0.05..=8.0);
+            self.lasting_fault(at, node, "restart", length);
+        }
     }
 
     fn lay_out(&mut self, layout: Layout) {
