@@ -37,6 +37,8 @@ struct Reader {
     run: Option<usize>,
     /// The lives of the origin's disk in which it was told of a gap since their last record, as [`bit`]s.
     told: u64,
+    /// Gaps in time-sensitive boots of which nothing had been seen, since a crash had taken the receipt.
+    early_gaps: Vec<RecordId>,
 }
 
 /// The records of different lives may interleave, so a gap in one says nothing of another.
@@ -146,7 +148,14 @@ impl Order {
     ) -> Step<'a> {
         let readers = &mut self.readers[stream];
         let stream = &facts.history.streams[stream];
-        readers[node.index()].cursors.resize(stream.runs.len(), Cursor::default());
+        let Reader { cursors, early_gaps, .. } = &mut readers[node.index()];
+        cursors.resize(stream.runs.len(), Cursor::default());
+        early_gaps.retain(|place| {
+            let Some(run) = stream.run_of(place.boot) else { return true };
+            cursors[run] =
+                Cursor { next: cursors[run].next.max(place.seq + 1), had_gap: true, ..cursors[run] };
+            false
+        });
         Step { facts, violations, at, node, start: self.starts[node.index()], stream, readers }
     }
 
@@ -197,6 +206,9 @@ impl Order {
             self.step(facts, violations, at, node, facts.history.stream_index(place.origin, place.kind));
         let run = step.stream.run_of(place.boot);
         step.reader().told |= run.map_or(u64::MAX, |run| bit(step.stream, run));
+        if run.is_none() && facts.expiry(place.kind).is_some() {
+            step.reader().early_gaps.push(place);
+        }
         let has_cause = facts.expiry(place.kind).is_some()
             || facts.setup.team.disk_budget.is_some()
             || !facts.world.losses.is_empty();

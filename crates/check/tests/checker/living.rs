@@ -92,3 +92,18 @@ fn a_record_is_not_owed_once_its_origin_has_lost_its_disk() {
     story.wipe(A);
     story.keeps_all();
 }
+
+#[test]
+fn a_gap_counts_for_a_record_without_a_receipt_that_turns_up_only_later() {
+    let mut story = Story::unsettled();
+    let cut_off = story.call(A, WARNING);
+    story.restart(A, None);
+    let second = story.write(A, WARNING);
+    story.gap(&cut_off, A);
+    story.deliver(&second, &[A]);
+    story.deliver(&cut_off, &[B]);
+    story.restart(A, None);
+    let third = story.write(A, WARNING);
+    story.deliver(&third, &[A]);
+    assert_eq!(story.checker.violation_count(), 0);
+}
