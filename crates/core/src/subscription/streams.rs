@@ -8,7 +8,7 @@
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use rille_types::{BootId, NodeId, Time, TypeId};
 
@@ -16,8 +16,13 @@ use super::DeadMarks;
 use crate::urgent::{Board, MOST_BOOTS, Post, old_numbers};
 use crate::{Event, RecordId, Token};
 
+/// How many dropped marks a subscription remembers, at 24 bytes each. It is a guess at the restarts since an image was taken.
+const MOST_DROPPED: usize = 1024;
+
 pub struct StreamCursor {
     marks: Token,
+    /// The places of the marks that have gone, oldest first. An origin whose disk goes back may name their boots again.
+    dropped: VecDeque<RecordId>,
     /// The boots with an [early](Post::is_early) record that a gap kept back. The missing ones may yet come.
     stalled: BTreeSet<(TypeId, NodeId, BootId)>,
 }
@@ -25,7 +30,7 @@ pub struct StreamCursor {
 impl StreamCursor {
     pub fn new(now: Time, dead: &mut DeadMarks, marks: Token) -> Self {
         marks.places().for_each(|place| _ = dead.first_seen(now, place));
-        Self { marks, stalled: BTreeSet::new() }
+        Self { marks, dropped: VecDeque::new(), stalled: BTreeSet::new() }
     }
 
     /// The next event on the way to a post. `None` if the subscriber is past it, or must wait.
@@ -37,7 +42,7 @@ impl StreamCursor {
             post = earlier;
         }
         let id = post.record.id;
-        let event = match self.gap_before(post) {
+        let event = match self.gap_before(board, post) {
             Some(_) if post.is_early && goal.is_early => {
                 self.stalled.insert(goal.record.id.boot_key());
                 return None;
@@ -45,6 +50,10 @@ impl StreamCursor {
             Some(place) => Event::new(place, Vec::new(), None),
             None => Event::new(id, dead.others(now, &self.marks, id.boot_key()), Some(post.record.clone())),
         };
+        for place in event.replaces.iter().map(|&boot| RecordId { boot, ..id }) {
+            self.dropped.extend(self.seq(place).map(|seq| RecordId { seq, ..place }));
+        }
+        self.dropped.drain(..self.dropped.len().saturating_sub(MOST_DROPPED));
         self.marks.advance(&event);
         Some(event)
     }
@@ -68,6 +77,24 @@ impl StreamCursor {
         self.marks.0.get(&id.boot_key()).map(|mark| mark.seq)
     }
 
+    fn has_passed(&self, place: RecordId) -> bool {
+        self.seq(place) >= Some(place.seq)
+            || self.dropped.iter().any(|it| it.boot_key() == place.boot_key() && it.seq >= place.seq)
+    }
+
+    /// Whether a boot that has a mark came after the one of `end`. Its records say so while the board has any. Versions then
+    /// stand in, which after a lost disk can give a gap for nothing.
+    fn has_read_after(&self, board: &Board, end: RecordId) -> bool {
+        let version = self.marks.0[&end.boot_key()].version;
+        self.marks.others(end.boot_key()).any(|(boot, mark)| {
+            let at = |seq| RecordId { boot, seq, ..end };
+            match board.posts_of(at(1)..=at(u64::MAX)).next() {
+                Some(post) => named(post).any(|it| it.boot == end.boot),
+                None => 0 < version && version < mark.version,
+            }
+        })
+    }
+
     /// The first due record of a boot, up to `last`.
     fn first_due<'a>(&self, now: Time, board: &'a Board, last: RecordId) -> Option<&'a Post> {
         let first = Some(self.seq(last).unwrap_or(0) + 1).filter(|first| *first <= last.seq)?;
@@ -80,21 +107,21 @@ impl StreamCursor {
     }
 
     /// The place of the next gap that comes before a due record.
-    fn gap_before(&self, post: &Post) -> Option<RecordId> {
+    fn gap_before(&self, board: &Board, post: &Post) -> Option<RecordId> {
         let id = post.record.id;
         let follows = match self.seq(id) {
             Some(seq) => seq + 1 == id.seq,
             None => {
                 // The boots before one that has a mark were closed when it got that.
                 let closed = named(post).rposition(|end| self.seq(end).is_some()).unwrap_or(0);
-                if let Some(end) = named(post).skip(closed).find(|end| self.seq(*end) < Some(end.seq)) {
+                if let Some(end) = named(post).skip(closed).find(|end| !self.has_passed(*end)) {
                     return Some(end);
                 }
                 let mut others = self.marks.others(id.boot_key());
                 match named(post).next_back() {
                     _ if id.seq > 1 => others.any(|(boot, mark)| old_numbers::is_next(boot, *mark, id.seq)),
-                    // A mark beyond the end shows that the origin's disk has gone back.
-                    Some(end) => self.seq(end) == Some(end.seq),
+                    // A mark beyond the end, or in a later boot, shows that the origin's disk has gone back.
+                    Some(end) => self.seq(end) == Some(end.seq) && !self.has_read_after(board, end),
                     // It is the first of a disk, and the last records of the one before may be lost.
                     None => others.next().is_none(),
                 }

@@ -1,6 +1,6 @@
 //! A token has a mark for each boot whose records may still live, and for no others.
 
-use rille_core::{Start, Token, Write};
+use rille_core::{Event, RecordId, Start, Token, Write};
 use rille_types::NodeId;
 
 use super::*;
@@ -121,4 +121,66 @@ fn a_token_without_marks_is_told_of_the_records_that_a_fault_has_taken() {
     team.group(&[0, 1]);
     team.run(3);
     assert_eq!(team.history(1, kind), [None, Some("next".into())]);
+}
+
+/// Node 0's image is taken after its first record. `more` follow in that boot, and the next boot writes until that one's mark is dead.
+/// Then the image is put back, and writes. Returns the token before that, and what an open subscription gets after it.
+fn image_that_names_a_dropped_mark(more: u8) -> (Script, TypeId, Token, Vec<Event>) {
+    let (mut team, kind) = team(2, true, Policy::All, 2);
+    let (subscription, mut token) = team.subscribe(1, kind, Start::Cursor("reader".into()));
+    let mut write_and_read = |team: &mut Script| {
+        team.write(0, kind, "", b"read");
+        team.run(1);
+        team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    };
+    write_and_read(&mut team);
+    let image = team.disks[0].snapshot();
+    (0..more).for_each(|_| write_and_read(&mut team));
+    team.restart(0);
+    (0..5).for_each(|_| write_and_read(&mut team));
+    assert_eq!(boots(&token), 1);
+    team.replace_disk(0, image);
+    team.write(0, kind, "", b"new");
+    team.run(1);
+    let events = team.drain(1, subscription);
+    (team, kind, token, events)
+}
+
+#[test]
+fn the_gap_after_an_old_image_is_at_no_place_that_the_subscription_has_passed() {
+    for more in [0, 2] {
+        let (.., events) = image_that_names_a_dropped_mark(more);
+        let [gap, new] = &events[..] else { panic!("{events:?}") };
+        assert!(gap.record.is_none() && new.record.is_some(), "{events:?}");
+        assert_eq!(gap.place, RecordId { seq: 0, ..new.place });
+    }
+}
+
+#[test]
+fn a_token_that_has_dropped_the_last_boot_of_an_old_image_gets_a_gap_and_no_repeat() {
+    let (mut team, kind, mut token, _) = image_that_names_a_dropped_mark(2);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), [None, Some("new".into())]);
+}
+
+#[test]
+fn a_token_that_has_read_a_boot_which_an_old_image_lacks_gets_a_gap() {
+    // The record that was read has expired by the end, or still lives.
+    for expiry in [5, 600] {
+        let ((mut team, kind), mut token) = (team(2, true, Policy::All, expiry), Token::default());
+        team.write(0, kind, "", b"first");
+        team.run(1);
+        let image = team.disks[0].snapshot();
+        team.restart(0);
+        team.write(0, kind, "", b"second");
+        team.run(2);
+        assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first", "second"]));
+        team.group(&[]);
+        team.write(0, kind, "", b"lost");
+        team.replace_disk(0, image);
+        team.group(&[0, 1]);
+        team.run(20);
+        team.write(0, kind, "", b"new");
+        team.run(2);
+        assert_eq!(read_on(&mut team, 1, kind, &mut token), [None, Some("new".into())], "{expiry} s");
+    }
 }
