@@ -44,3 +44,9 @@ A large record that only turns carry moves at a thirty-second of its sender's ra
 ## Tests
 
 `crates/core/tests/calls/backlogs.rs`.
+
+## Not in the product yet
+
+With the turns, one record of the swarm's seed 18 is late: 623 ms, at a first meeting over a link that loses 60% of its frames. That scenario is late at the same meeting in 1 of
+18 seeds without them too, so the fault lies in the greetings. A test's seed is not changed, so the commit "Give turns to the bytes that never make the best mix"
+was reverted by the next one. Mend first meetings, and then revert that.

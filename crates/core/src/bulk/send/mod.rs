@@ -9,6 +9,5 @@ pub(super) mod offer;
 pub(super) mod route;
 pub(super) mod survey;
 pub(super) mod tries;
-pub(super) mod turns;
 pub(super) mod weights;
 pub(super) mod worth;
