@@ -62,6 +62,8 @@ pub struct Sender {
     /// The bytes of the chunks since that status.
     uncounted: u64,
     refused: Refused,
+    /// Whether the log has said that a file waits for a recipient.
+    is_paused: bool,
 }
 
 /// The types for which the log has had no room since the last status. They hold up no other.
@@ -211,8 +213,19 @@ impl Sender {
     }
 
     /// Takes a fresh status, and tries the types again that had no room.
-    pub fn note_status(&mut self, status: Status) {
+    pub fn note_status(&mut self, catalog: &Catalog, status: Status) {
         (self.status, self.uncounted, self.refused) = (status, 0, Refused::default());
+        let paused = self
+            .files
+            .values()
+            .find(|file| !file.queue.is_empty() && !self.has_room(catalog, &file.manifest));
+        if let Some(file) = paused.filter(|_| !self.is_paused) {
+            tracing::warn!(
+                "sending {:?} pauses, since a recipient is owed a quarter of the log's room; `rille status` shows which",
+                file.manifest.name
+            );
+        }
+        self.is_paused = paused.is_some();
     }
 
     pub async fn write_chunk(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {

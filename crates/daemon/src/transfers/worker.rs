@@ -123,7 +123,7 @@ impl Worker {
         for id in self.catalog.manifests.keys() {
             self.receiver.note_manifest(&self.catalog, &self.shelf, *id);
         }
-        self.sender.note_status(client.status().await?);
+        self.sender.note_status(&self.catalog, client.status().await?);
         Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
     }
 
@@ -178,7 +178,7 @@ impl Worker {
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         if !self.sender.files.is_empty() {
-            self.sender.note_status(self.catalog.client.status().await?);
+            self.sender.note_status(&self.catalog, self.catalog.client.status().await?);
         }
         freed
             .and(acknowledged)
