@@ -24,6 +24,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [epochs](epochs.md) | The same. | A hold until a teammate has answered, and then a new epoch. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
 | [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. |
+| [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |
 | [drain](drain.md) | How long will a backlog take? | It is measured at the acknowledgements, for each origin and hop. |
@@ -44,6 +45,8 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [recipients](recipients.md) | What do nodes do with a type that is not for them? | They carry `all` records, and keep `latest` values. |
 | [urgent](urgent.md), [urgent-tries](urgent-tries.md), [late-records](late-records.md), [late-records-in-0.5](late-records-in-0.5.md) | How do records arrive within 500 ms? | As many tries as the measured loss needs, mostly in frames that leave anyway. |
 | [wire-format-6](wire-format-6.md) | How do frames get room for new items, 128 nodes and fast links, at no cost? | A range of tags for each kind, a key for each sender, and sets that are sized by their members. |
+| [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |
+| [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. Built, and not in the product yet. |
 | [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |
 
 ## Claims
@@ -61,13 +64,15 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
-| [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | |
+| [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
+| [bridge-on-librcl](bridge-on-librcl.md) | The same. | The robot's own `librcl`, loaded at run time. |
 
 ## Testing
 
 | entry | question |
 | --- | --- |
 | [simulator](simulator.md), [checker](checker.md), [carrier-sense-radio](carrier-sense-radio.md) | How is a shift played in virtual time, and judged? |
+| [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
 | [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |

@@ -15,7 +15,8 @@ A review measured these, with the simulator's processor time beside each.
 | Thin LTO | 100 to 120 s, estimated | 2.5 s |
 | No LTO | 75 s | 3.7 s |
 
-`release` is now thin, without debug information. `dist` is fat, for packages and benchmarks.
+`release` is now thin, without debug information. `dist` is fat, for packages and benchmarks. On an idle 32-core machine a cold
+`cargo build --release` then took 57, 60 and 62 s, and 15 processor minutes, with the crates already downloaded.
 
 ## CI
 

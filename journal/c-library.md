@@ -31,3 +31,13 @@ program's large write waited 17 s for their turns. A failed call now gives the r
 still does not answer a stopping node's farewell, so that stop takes its full half second.
 
 Poses resumed 49 to 66 ms after the node's socket was back, when it had been down for 60 s.
+
+## Beside the Rust client
+
+`cargo bench --profile release --bench local -- c`, on an idle 32-core machine. The two take 15 turns on one node.
+
+| µs | Rust, median | C, median | ratio | ratio in the best and the worst turn |
+| --- | --- | --- | --- | --- |
+| A write | 569 | 577 | 1.01 | 0.89, 1.15 |
+| A `get` | 186 | 194 | 1.04 | 0.88, 1.30 |
+| An event of a replay | 0.84 | 0.99 | 1.18 | 0.97, 1.66 |
