@@ -205,6 +205,11 @@ impl Node {
             true => self.judge_record(no, end, call),
             false => self.judge_value(no, end, call),
         };
+        if let Verdict::Doubtful(subject) | Verdict::Moved(_, subject) = &verdict
+            && self.waits.questions.get(&call).is_some_and(|question| question.is_above(subject))
+        {
+            self.waits.questions.remove(&call);
+        }
         match &verdict {
             Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
             Verdict::Lost => self.end_wait(call, Notice::Expired(call)),

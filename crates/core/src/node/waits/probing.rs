@@ -39,6 +39,11 @@ impl Question {
         Self { subject, due: None, gap: FIRST_GAP, answer: None, lacking: NodeSet::EMPTY, copied: None }
     }
 
+    /// Whether it asks about a higher version than `current`. Damage has then taken that one, and nobody may ever have it.
+    pub fn is_above(&self, current: &Subject) -> bool {
+        matches!((&self.subject, current), (Subject::Value { version: asked, .. }, Subject::Value { version, .. }) if asked > version)
+    }
+
     pub fn start_asking(&mut self) {
         self.due.get_or_insert(Time::ZERO);
     }
