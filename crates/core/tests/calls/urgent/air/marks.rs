@@ -184,3 +184,26 @@ fn a_token_that_has_read_a_boot_which_an_old_image_lacks_gets_a_gap() {
         assert_eq!(read_on(&mut team, 1, kind, &mut token), [None, Some("new".into())], "{expiry} s");
     }
 }
+
+/// An open bug: nothing says that the missing records will never come, so the one behind them waits for the stream's next.
+#[test]
+fn a_record_still_waits_behind_those_that_a_power_cut_has_taken() {
+    for broadcast in [false, true] {
+        let ((mut team, kind), mut token) = (team(2, broadcast, Policy::All, 600), Token::default());
+        team.restart_undated(0);
+        for seed in 0..400 {
+            team.write(0, kind, "", &noise(seed, 1000));
+            play(&mut team, 100, everybody);
+        }
+        team.restart(1);
+        play(&mut team, 1000, everybody);
+        team.write(0, kind, "", b"held");
+        play(&mut team, 490, everybody);
+        team.restart(0);
+        team.run(120);
+        assert!(!read_on(&mut team, 1, kind, &mut token).contains(&Some("held".into())), "{broadcast}");
+        team.write(0, kind, "", b"next");
+        team.run(3);
+        assert!(read_on(&mut team, 1, kind, &mut token).ends_with(&records(["held", "next"])), "{broadcast}");
+    }
+}
