@@ -65,9 +65,10 @@ fn removed_port(mapping: &str) -> Option<Range<u64>> {
 
 fn hold_up(thread: libc::pid_t) {
     extern "C" fn stand_still(_signal: libc::c_int) {
-        std::thread::sleep(STANDSTILL);
+        // SAFETY: It is given no descriptors. Unlike Rust's `sleep`, this is known to be allowed in a signal handler.
+        unsafe { libc::poll(std::ptr::null_mut(), 0, STANDSTILL.as_millis() as libc::c_int) };
     }
-    // SAFETY: The handler only sleeps, and nothing else in the process uses this signal.
+    // SAFETY: The handler only sleeps, which any thread must bear at any point. Nothing else in the process uses this signal.
     unsafe {
         libc::signal(libc::SIGRTMIN(), stand_still as *const () as libc::sighandler_t);
         libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, libc::SIGRTMIN());
