@@ -49,7 +49,7 @@ the old one too, and refused the old tags, so there it had no settings at all. O
 A one-shot publisher can send before the bridge has found it, and the repair by default starts after 70 ms. The bridge sets 1 ms. With a plain subscriber beside it, at a load of 25 to 35,
 neither lost any of 240 on Jazzy. On Kilted the bridge lost 6 of 600, and the plain one 16. Alone there it lost 0 of 720, and 1 of 600 with ten runs on four cores.
 Starved threads were the first guess, but a higher priority did not help. Captures showed that a publisher on Kilted answers a request for a repair only after 100 ms,
-when this one has ended. No subscriber can change that, so the script's programs stay for 0.5 s on Kilted.
+when this one has ended. No subscriber can change that, so the script's programs stayed for 0.5 s on Kilted. The [review](#review) put 0.1 s back, as an open bug.
 
 ## Repeats
 
@@ -105,3 +105,51 @@ Each ran once, at a load of 35 to 110 on 32 cores. The eight new cases all fail 
 - Knowing when a volatile subscriber has found the bridge. It gets half a second. Fast DDS repairs what a slower one misses, and Cyclone DDS may not.
 - On Cyclone DDS, the log line for a skipped message, as there are no sequence numbers.
 - Cyclone DDS in CI. Its runs by hand used the Apache-licensed builds of Humble and Jazzy within the wheel `isaacsim-ros2` 6.2.0.0, as no other package had `rmw_cyclonedds`.
+
+## Review
+
+A model that wrote none of the bridge checked it, so these verdicts are model-reviewed. It ran Jazzy and Kilted on Fast DDS, at a load of
+40 to 270 on 32 cores. It did not repeat the runs on Humble and on Cyclone DDS.
+
+### The replaced tests
+
+| Test | Verdict | What was done |
+| --- | --- | --- |
+| `bridge-loses-one-shot-messages --kilted` | Weaker: its timing was changed. | It has 0.1 s again, and is an open bug. The bridge lost 2 of 180, and a plain subscriber in its place 4 of 240. On Jazzy they lost 0 of 300 and 0 of 120. `--linger` keeps the 0.5 s. |
+| `bridge-rejoin-repeats-to-healthy-subscriber`, `-repeats-to-neighbour-in-process`, `-repeats-unacknowledged-batch` | Weaker, as "at least once" allows. Each names the exact repeat. | `--once` has the old verdict, as an open bug. |
+| `bridge-pause-loses-messages --long` | A fair comparison. | The bridge and the plain subscriber both lost exactly 20 to 621. |
+| `known8-second-subscriber-late` | A fair comparison. | |
+| Ten scripts whose frozen program uses UDP | As strict, since UDP was their path to the old bridge. But it is no longer the default path. | Two whose program is a bystander have the default transports again. `--shared-memory` gives them to the others, and 42 of 42 such runs passed. |
+| `bridge-everyday-use` | Weaker in two details. | Each stop must exit with 0 again, and a damaged padding shows. |
+| `bridge-restart-regresses-latest`, `-new-subscriber-makes-neighbour-skip` | Their bugs showed only on Cyclone DDS, which CI no longer plays. | Nothing. They need a run by hand before a release. |
+| The others | As strict, or stricter. | |
+
+The seven scripts that first showed the new faults were also run unchanged. All passed on Jazzy, and all but the one-shot script on Kilted.
+
+A subscriber that was frozen for 4 s went deaf to a plain publisher in 1 of 628 freezes, and to the bridge in 0 of 634. The guess that the bridge's
+short heartbeat would make that likelier was wrong. The chance is small but not nil, so the other eight scripts keep UDP, and
+`bridge-frozen-subscriber-goes-deaf` plays the default transports.
+
+### The signal
+
+It is sound. The handler only waits, which is no more than the scheduler may do to any thread, and the thread is one of this process. Two designs
+without it were tried, and both measure worse:
+
+| Design | 400 kB to a best-effort subscriber | 400 kB from a best-effort publisher | Address change | A robot with only shared memory |
+| --- | --- | --- | --- | --- |
+| **The signal** | 5 of 5 | 20 of 20 | Holds | Works |
+| UDP only | 1 of 5, three times | 14 of 20 | Holds | Not run |
+| Send as the robot does, but announce only a UDP address, with a larger socket | 5 of 5 | 20 of 20 | Holds | The bridge hears nothing |
+
+The last also got 16 of 20 best-effort messages of 1 MB, where shared memory got 10. But it lives in the profile, so a robot with a profile of its own would have no remedy.
+
+### Finds
+
+- **A record that was too long for a type of fixed size ended the bridge,** and did so again at each start. Fast DDS refuses to publish it, and any refusal was
+  fatal. It is now dropped and logged (`bridge-ends-on-overlong-message`). ROS gives one code for all refusals. A passing one would be dropped too, but none is known for a `KEEP_LAST` publisher.
+- **`set_var` ran beside other threads.** Loading `librcl` starts two of LTTng, and the profile's tags are known only after that. The bridge now starts anew with the variables set.
+- **A bridge with another `/dev/shm` than the programs carries nothing, in silence.** 0.5.0 worked there, over UDP. Two plain nodes fail alike, so the manual and the changelog give the remedy.
+  Another user is said to do the same, and was not run.
+
+Nothing was lost with backlogs of 3,000 messages of 8 kB while the subscriber or the bridge was frozen for 3 to 60 s. Nor was it in three runs of 3,000 messages
+from publisher to subscriber, under 49 kills and pauses of nodes, bridges and the publisher. Those repeated only after a SIGKILL of the bridge.

@@ -38,7 +38,7 @@ VARIANTS = [
     "bridge-leaves-cursor-lost --afterwards",
     "bridge-lets-busy-publisher-crowd-out-others --kilted",
     "bridge-loses-latches-behind-histories --deep",
-    "bridge-loses-one-shot-messages --kilted",
+    "bridge-loses-one-shot-messages --kilted --linger",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-mute-after-address-change --kilted",
     "bridge-pause-loses-messages --long",
@@ -79,7 +79,12 @@ VARIANTS = [
     "write-during-restart-misses-far-node --more",
 ]
 # Further ways to play a fixed script, which still show a bug.
-OPEN_VARIANTS = []
+OPEN_VARIANTS = [
+    "bridge-loses-one-shot-messages --kilted",
+    "bridge-rejoin-repeats-to-healthy-subscriber --once",
+    "bridge-repeats-to-neighbour-in-process --once",
+    "bridge-repeats-unacknowledged-batch --once",
+]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
 

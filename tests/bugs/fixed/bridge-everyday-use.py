@@ -5,7 +5,7 @@ import time
 
 import rille
 
-from connectors_lab import DDS, LEASE, End, need, robots, text_of, until, verdict
+from connectors_lab import DDS, LEASE, End, Robot, need, robots, text_of, until, verdict
 
 TOPICS = [
     {"name": "/position", "type": "pose", "message": "geometry_msgs/msg/Point"},
@@ -36,6 +36,11 @@ def gets(end: End, *texts: str) -> None:
 
 def passes(topic: str) -> None:
     expect(lambda: not list(client.subscribe("finding", cursor="ros2:" + topic, follow=False)))
+
+
+def stop(robot: Robot) -> None:
+    robot.stop_bridge()
+    expect(lambda: robot.bridge.returncode == 0)
 
 
 def send(topic: str, *texts: str) -> None:
@@ -78,8 +83,7 @@ expect(lambda: float(seen[-1].split()[2]) > restarted)
 
 print("what arrives while the bridge is stopped is published once, and a foreign payload never")
 passes("/science/notes")
-lander.stop_bridge()
-expect(lambda: lander.bridge.returncode == 0)
+stop(lander)
 rille.Client(rover.node.dir).write("finding", "/science/notes", b"not CDR!")
 notes.write("meanwhile")
 expect(lambda: len(lander.stored("finding", "/science/notes")) == len(sent) + 2)
@@ -120,7 +124,7 @@ def late_subscriber_gets(*expected: str) -> None:
 
 
 print("each transient-local publisher of a `latest` topic keeps its message")
-rover.stop_bridge()
+stop(rover)
 publishers = {part: there.publisher("/tf_static", latched=True) for part in ["arm", "camera", "lidar"]}
 for part, publisher in publishers.items():
     publisher.write(part)
@@ -130,7 +134,7 @@ late_subscriber_gets(*publishers)
 print("those that leave are forgotten, also while the bridge is stopped, and leave no keys in use")
 publishers.pop(in_use()["/tf_static"][1]).close()
 late_subscriber_gets(*publishers)
-rover.stop_bridge()
+stop(rover)
 before = in_use()
 publishers.popitem()[1].close()
 rover.start_bridge()
@@ -144,7 +148,7 @@ publishers.popitem()[1].close()
 expect(lambda: {key: text for key, (_, text) in in_use().items()} == {"/tf_static": "mast"})
 
 print("a backlog waits for a late subscriber, and holds up no other topic")
-lander.stop_bridge()
+stop(lander)
 backlog = [f"entry-{index}" for index in range(50)]
 send("/log", *backlog), send("/science/notes", "after-the-backlog")
 lander.start_bridge()
@@ -160,14 +164,14 @@ gets(log := here.subscriber("/n1/log"), "between")
 
 print("a topic that nobody subscribes to does not keep the node from pruning")
 log.close()
-lander.stop_bridge()
+stop(lander)
 send("/log", "unwanted")
 expect(lambda: lander.stored("finding", "/log")[-1] == "unwanted")
 lander.start_bridge("--patience", "1s")
 passes("/log")
 
 print("programs that were silent for longer than their lease are heard again, and hear again")
-lander.stop_bridge(), lander.start_bridge()
+stop(lander), lander.start_bridge()
 chatter, heard = (
     rover.program(udp=True).publisher("/chatter"),
     lander.program(udp=True).subscriber("/n1/chatter"),

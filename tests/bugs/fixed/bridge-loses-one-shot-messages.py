@@ -2,8 +2,8 @@
 
 Expected: the node has all sixty. With --control twenty programs each stay for 4 s. This is a race.
 
-A publisher on Kilted takes 0.1 s to answer a request for a repair, so any subscriber there loses a message now and then. --plain counts
-those of a plain one beside the bridge. With --kilted the programs therefore stay for 0.5 s, unless --brief is given.
+With --kilted a message is lost now and then, which the known issues list. So it is with --plain, where a plain ROS subscriber takes the
+place of the bridge. With --linger the programs stay for 0.5 s.
 """
 
 import subprocess
@@ -13,16 +13,14 @@ import time
 from connectors_lab import CONTROL, robots, until, verdict
 
 PLAIN = "--plain" in sys.argv
-COUNT, LINGER = (
-    (20, 4) if CONTROL else (60, 0.5 if "--kilted" in sys.argv and "--brief" not in sys.argv else 0.1)
-)
+COUNT, LINGER = (20, 4) if CONTROL else (60, 0.5 if "--linger" in sys.argv else 0.1)
 ONCE = f"""
 import rclpy, sys, time
 from std_msgs.msg import String
 rclpy.init()
 node = rclpy.create_node("once")
 publisher = node.create_publisher(String, "/command", 10)
-while publisher.get_subscription_count() < {1 + PLAIN}:
+while not publisher.get_subscription_count():
     time.sleep(0.1)
 publisher.publish(String(data=sys.argv[1]))
 time.sleep({LINGER})
@@ -34,16 +32,17 @@ WIFI = (
 )
 subprocess.run(WIFI, shell=True, check=True)
 robot, _ = robots(2, [{"name": "/command", "type": "finding"}])
-robot.start_bridge()
-plain = PLAIN and robot.program().subscriber("/command")
+if PLAIN:
+    got = robot.spin('node.create_subscription(String, "/command", lambda it: print(it.data), 100)')
+else:
+    robot.start_bridge()
 time.sleep(4)
 for number in range(COUNT):
     assert robot.python("-c", ONCE, str(number)).wait(60) == 0
-lost = lambda: sorted(set(range(COUNT)) - set(map(int, robot.stored("finding", "/command"))))
-if PLAIN:
-    time.sleep(1)
-    print(f"the plain subscriber lacks {COUNT - len(plain.got)}")
+lost = lambda: sorted(
+    set(range(COUNT)) - set(map(int, got if PLAIN else robot.stored("finding", "/command")))
+)
 verdict(
     until(lambda: not lost(), 5),
-    f"of {COUNT} messages the node lacks {lost()}; the bridge logged {robot.warnings()!r}",
+    f"of {COUNT} messages these are lost: {lost()}; the bridge logged {robot.warnings()!r}",
 )

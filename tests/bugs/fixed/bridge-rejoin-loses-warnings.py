@@ -24,7 +24,7 @@ lander = Robot(nodes[0], 1, [{"name": "/alarm", "type": "warning"}])
 env = {"XDG_STATE_HOME": str(lab.FOLDER / "state")}
 lander.start_bridge(env=env)
 alarms = lander.program().subscriber("/n1/alarm")
-other = lander.program(udp=True)
+other = lander.program()
 other.publisher("/unrelated")
 need(lambda: alarms.matched, "discovery")
 time.sleep(3)

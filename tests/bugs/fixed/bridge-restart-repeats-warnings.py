@@ -23,7 +23,7 @@ lander, rover = (
 state = ("--state", str(lab.FOLDER / "state"))
 lander.start_bridge(*state)
 alarms = lander.program().subscriber("/n1/alarm")
-other = lander.program(udp=True)
+other = lander.program()
 other.publisher("/unrelated")
 need(lambda: alarms.matched, "discovery")
 time.sleep(2)

@@ -1,7 +1,7 @@
 """A ROS program on rclpy, which `connectors_lab.py` drives through its standard input and output.
 
 Commands: pub|sub ID TOPIC MESSAGE RELIABLE LATCHED DEPTH, write ID PADDING TEXT, flush ID, close ID, quit.
-Events: got ID MONOTONIC_SECONDS LENGTH TEXT, matched ID COUNT, wrote ID TEXT, flushed ID.
+Events: got ID MONOTONIC_SECONDS LENGTH TEXT, matched ID COUNT, wrote ID TEXT, flushed ID. A damaged padding shows in TEXT.
 """
 
 import contextlib
@@ -45,7 +45,7 @@ def take_until(due: float, subscribers: dict[str, Subscription]) -> None:
             is_ready = wait_set.is_ready("subscription", places[name])
             while is_ready and (taken := end.handle.take_message(end.msg_type, False)):
                 text = str(taken[0].data)
-                say("got", name, time.monotonic(), len(text), text[:60].rstrip("_"))
+                say("got", name, time.monotonic(), len(text), text.rstrip("_")[:60])
 
 
 def partners(end: Publisher | Subscription) -> int:
