@@ -6,6 +6,7 @@ With --control nothing happens after the deletion.
 """
 
 import sys
+import time
 
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
@@ -24,6 +25,7 @@ assert lander.node.call("delete", "map.coarse", key).returncode == 0
 need(lambda: not has(lander, key) and not has(rover, key), "the deletion arrives")
 if not CONTROL and MOVE:
     other.close()
+    time.sleep(3)  # The topic has no message any more, and must still be there.
 elif not CONTROL:
     rover.stop_bridge(), rover.start_bridge()
 late = lander.program().subscriber("/n1/map", latched=True)
