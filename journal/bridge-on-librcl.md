@@ -148,6 +148,11 @@ The last also got 16 of 20 best-effort messages of 1 MB, where shared memory got
 - **A record that was too long for a type of fixed size ended the bridge,** and did so again at each start. Fast DDS refuses to publish it, and any refusal was
   fatal. It is now dropped and logged (`bridge-ends-on-overlong-message`). ROS gives one code for all refusals. A passing one would be dropped too, but none is known for a `KEEP_LAST` publisher.
 - **`set_var` ran beside other threads.** Loading `librcl` starts two of LTTng, and the profile's tags are known only after that. The bridge now starts anew with the variables set.
+- **A latched topic left the graph with its last message.** That made `bridge-restart-revives-deleted-value --move` a race, which a slow program lost. The topic now keeps a publisher.
+- **On a busy disk `bridge-lets-busy-publisher-crowd-out-others` failed,** with 887 of 5,961 at 200 Hz and 451 of 600 at 20 Hz. The publishers kept their pace, so processors were not short.
+  The bridge waits for each write of a `latest` key, and so for an fsync. With fsyncs of 60 ms the three publishers got 33, 392 and 30 through. A `write_stream` with 32 under way
+  was built and gave 333, 148 and 2: a teammate still got one value for each fsync, and now mostly the busiest publisher's. So it was dropped. The script keeps its limits and has
+  its nodes on a tmpfs, and `--slow-disk` is an open bug. The remedy would be a key for each publisher, or a node that sends each value of a commit.
 - **A bridge with another `/dev/shm` than the programs carries nothing, in silence.** 0.5.0 worked there, over UDP. Two plain nodes fail alike, so the manual and the changelog give the remedy.
   Another user is said to do the same, and was not run.
 

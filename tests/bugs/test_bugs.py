@@ -80,6 +80,7 @@ VARIANTS = [
 ]
 # Further ways to play a fixed script, which still show a bug.
 OPEN_VARIANTS = [
+    "bridge-lets-busy-publisher-crowd-out-others --slow-disk",
     "bridge-loses-one-shot-messages --kilted",
     "bridge-rejoin-repeats-to-healthy-subscriber --once",
     "bridge-repeats-to-neighbour-in-process --once",

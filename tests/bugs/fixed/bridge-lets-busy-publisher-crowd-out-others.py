@@ -1,20 +1,29 @@
 """O1: three programs publish on /tf, at 200, 20 and 1 Hz. Its time-sensitive type may take 100 messages a second.
 
 Expected: a teammate gets most of the two slow ones' messages, as they ask for a fifth of that, and the rate is still used.
-With --topics each has a topic of its own, of the same type. With --control the first publishes at 50 Hz.
+With --topics each has a topic of its own, of the same type. With --slow-disk the node's fsync takes 60 ms, which the known issues list.
+With --control the first publishes at 50 Hz.
 """
 
+import subprocess
 import sys
 import threading
 import time
 
 import rille
 
+import lab
 from connectors_lab import CONTROL, need, now, robots, text_of, verdict
 
+# A key moves on once for each fsync, which other tests on the host's disk would slow down.
+subprocess.run(["mount", "-t", "tmpfs", "none", lab.FOLDER], check=True)
 RATES = {"wheels": 50 if CONTROL else 200, "map": 20, "mast": 1}
 topics = {frame: f"/{frame}" if "--topics" in sys.argv else "/tf" for frame in RATES}
 robot, teammate = robots(2, [{"name": topic, "type": "pose"} for topic in set(topics.values())])
+if "--slow-disk" in sys.argv:
+    robot.node.process.terminate(), robot.node.process.wait()
+    slowed = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_exit=60000"]
+    robot.node.start("strace", "-f", "--seccomp-bpf", "-o", "/dev/null", *slowed)
 robot.start_bridge()
 got = []
 
@@ -44,5 +53,5 @@ for frame, rate in RATES.items():
     told.append(f"{counts[frame]} of {len(sent[frame])} at {rate} Hz, with a gap of {gap:.1f} s")
 verdict(
     all(counts[frame] >= 0.7 * len(sent[frame]) for frame in ("map", "mast")) and counts["wheels"] > 30 * 30,
-    "the teammate got " + "; ".join(told),
+    "the teammate got " + "; ".join(told) + f"; the bridge logged {robot.warnings()!r}",
 )

@@ -45,7 +45,8 @@ def take_until(due: float, subscribers: dict[str, Subscription]) -> None:
             is_ready = wait_set.is_ready("subscription", places[name])
             while is_ready and (taken := end.handle.take_message(end.msg_type, False)):
                 text = str(taken[0].data)
-                say("got", name, time.monotonic(), len(text), text.rstrip("_")[:60])
+                head = text.rstrip("_")[:60] if text.endswith("_") else text[:60].rstrip("_")
+                say("got", name, time.monotonic(), len(text), head)
 
 
 def partners(end: Publisher | Subscription) -> int:
