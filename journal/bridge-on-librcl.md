@@ -158,3 +158,6 @@ The last also got 16 of 20 best-effort messages of 1 MB, where shared memory got
 
 Nothing was lost with backlogs of 3,000 messages of 8 kB while the subscriber or the bridge was frozen for 3 to 60 s. Nor was it in three runs of 3,000 messages
 from publisher to subscriber, under 49 kills and pauses of nodes, bridges and the publisher. Those repeated only after a SIGKILL of the bridge.
+
+Odometry at 100 Hz was measured again, with release builds side by side at a load of 60, three times each. The sending bridge took 6.55 to 6.75% of a core against
+0.5.0's 5.8 to 6.25, and the receiving one 4.65 to 4.75 against 3.8 to 4.25. By the medians that is 1.10 and 1.16 times as much.
