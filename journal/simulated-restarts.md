@@ -50,3 +50,27 @@ makes that change by hand, and the checker objects there on 0.5.0. It shows only
 - **Comparing all contact cases after 45 s** objected in three more seeds on 0.5.0, and still did after the fix. Where that was traced, a backlog was still crossing at 100 kbps.
   Only the skipped write, which leaves no such backlog, is held to 45 s. The others keep their two minutes.
 - **The skipped deletion with three nodes** never happened. A writer sends a deletion that it has replaced until a teammate has the successor, so it takes a fourth node.
+
+## New seeds on the way to 0.6.0
+Each range was played once, on the newest core of the time, so the totals span several builds. "Wrong" is any violation but lateness.
+
+| focus | first range, at 17ed739b | wrong, late | last range | wrong, late | all new seeds | wrong, late |
+| --- | --- | --- | --- | --- | --- | --- |
+| default | 60000001..60000300 | 1, 3 | 61013001..61013300, at fc000ed1 | 0, 7 | 3,000 | 3, 47 |
+| `disks` | 60000001..60002000 | 0, 2 | 61012001..61012600, at a7234792 | 0, 1 | 6,800 | 3, 15 |
+| `contacts` | 60000001..60001000 | 0, 0 | 61012001..61012500, at a7234792 | 1, 0 | 4,500 | 1, 0 |
+| `room` | 60000001..60000200 | 0, 0 | 61012001..61012200, at fc000ed1 | 0, 0 | 2,000 | 0, 0 |
+| `restarts` | 1..1000, before its fixes and not in the total | 68, 0 | 62000001..62000300, at b8dd29a1 | 0, 1 | 1,500 | 2, 6 |
+
+That is short of 10,000 default seeds and 5,000 of each other focus, on one build and with nothing wrong. The busy machine played about 100 default seeds a minute.
+The `disks` ranges until a7234792 had no restarts yet. Four more ranges from 62000001 were cut off by a time limit, and have no result.
+
+| seed | what | outcome |
+| --- | --- | --- |
+| default 60000060 | A wait seemed wrong on a slow disk. | The checker's mistake, above. |
+| default 61003101, 61011283 | A write is refused with air to spare. | Open. It has the symptom of `refused-with-air-to-spare`, and was not traced. |
+| `disks` 61004367 | A token without marks got no gap after damage. | Fixed by 9232b4bd. |
+| `disks` 61011438, 61011456 | A wait never ended. It kept asking about a successor that had since been lost. | Fixed: the question is dropped once the current value is lower. Both are in `regressions`. |
+| `contacts` 61012044 | A newcomer's record waits 98 s at a neighbour. | Open, not traced: `newcomer-waits-beside-backlog`. |
+| `restarts` 61010197 | A record seemed skipped. | The checker had forgotten a gap for a write without a receipt. |
+| `restarts` 61011219 | A teammate does not pass on living records whose origin has lost power. | Open, not traced: `living-copy-is-not-relayed`. |
