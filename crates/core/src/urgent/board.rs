@@ -65,6 +65,8 @@ fn refund(bytes: &mut BTreeMap<(TypeId, NodeId), usize>, post: &Post) {
 struct KeySlot {
     version: u64,
     post: Option<u64>,
+    /// A time by which that version had been written.
+    written_by: Time,
     /// Until when a value lives that an earlier boot's floor has kept out.
     refused_until: Time,
     keep_until: Time,
@@ -98,7 +100,7 @@ impl Board {
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
         self.slots.insert(
             (kind, key, origin),
-            KeySlot { version, post: None, refused_until: Time::ZERO, keep_until },
+            KeySlot { version, post: None, written_by: self.born, refused_until: Time::ZERO, keep_until },
         );
     }
 
@@ -117,13 +119,14 @@ impl Board {
         self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
     }
 
-    /// Whether an earlier boot has shown a value that beats this one, and that may still live.
+    /// Whether a value that beats this one has been shown, and may still live. A restart may have taken it, or a loose date
+    /// may have made it expire early.
     pub fn was_beaten(&self, now: Time, Record { id, key, version, .. }: &Record, expiry: Duration) -> bool {
         let of = |origin| (id.kind, key.clone(), NodeId(origin));
         let beats = |((.., origin), slot): (&(_, _, NodeId), &KeySlot)| {
-            slot.post.is_none() && (slot.version, *origin) > (*version, id.origin)
+            now < slot.written_by + expiry && (slot.version, *origin) > (*version, id.origin)
         };
-        now < self.born + expiry && self.slots.range(of(0)..=of(u8::MAX)).any(beats)
+        self.slots.range(of(0)..=of(u8::MAX)).any(beats)
     }
 
     /// Notes a value that is not shown for its floor's sake, unless this boot has had a better one.
@@ -171,7 +174,8 @@ impl Board {
 
     /// Makes the next post its key's value, unless a newer version is known.
     fn take_slot(&mut self, now: Time, record: &Record, policy: Policy, expiry: Duration) -> bool {
-        let vacant = KeySlot { version: 0, post: None, refused_until: Time::ZERO, keep_until: now };
+        let vacant =
+            KeySlot { version: 0, post: None, written_by: now, refused_until: Time::ZERO, keep_until: now };
         let keep_until = now + expiry * 2 + LINGER;
         let fresh = KeySlot { version: record.version, post: Some(self.next), keep_until, ..vacant };
         let slot = self.slots.entry((record.id.kind, record.key.clone(), record.id.origin)).or_insert(vacant);

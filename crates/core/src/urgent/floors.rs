@@ -61,7 +61,7 @@ impl Urgent {
         self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 
-    /// Whether the best value here of its key may have lost to another origin's before the restart.
+    /// Whether the best value here of its key may have lost to another origin's that is no longer here.
     pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
         let RecordId { kind, boot, .. } = record.id;
         self.board.was_beaten(now, record, self.limits(kind).expiry)

@@ -122,3 +122,26 @@ fn pruning_spares_the_records_that_may_yet_be_dated() {
     team.run(3);
     assert_eq!(team.history(1, kind), records(["steep"]));
 }
+
+#[test]
+fn a_value_that_expires_early_does_not_give_way_to_the_one_that_it_has_beaten() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 40);
+    team.group(&[]);
+    team.now += Duration::from_secs(20);
+    team.wall_ms = 1_000_000;
+    team.write(1, kind, "road", b"open");
+    // This boot meets nobody, so its value is dated as if the sleep had come after it.
+    team.restart(0);
+    team.wall_ms += 10_000;
+    team.write(0, kind, "road", b"blocked");
+    team.restart(0);
+    team.group(&[0, 1]);
+    team.run(3);
+    (0..2).for_each(|node| assert_eq!(team.get(node, kind, "road"), Some("blocked".into())));
+    for second in 0..45 {
+        team.run(1);
+        for node in 0..2 {
+            assert_ne!(team.get(node, kind, "road"), Some("open".into()), "node {node} after {second} s");
+        }
+    }
+}
