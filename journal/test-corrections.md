@@ -242,7 +242,7 @@ A survivor now does not count as a holder if it lost its disk after the retireme
 
 ## The changes of 0.6.0
 
-These verdicts are model-reviewed. A model that wrote none of the changes read the diffs of the tests, the checker, the swarm's draws and the audit since 0.5.0,
+These verdicts are model-reviewed. A model that wrote none of the changes read the diffs of the tests, the checker, the swarm's draws and the audit from 0.5.0 to d0dfff00,
 and compared the names of all Rust tests. It left out the bridge's, and did not replay the seeds that the authors cite. A star marks a change that its author had not listed.
 
 ### Laxer, and tightened
@@ -268,7 +268,9 @@ Nothing failed after any of these.
 | a2312a97 | The writers beside a small budget begin 2 s later, once they can have heard of it. | The first history still passes the budget, which `limits.md` says. It is still played, for the node's going on. |
 | 65a9a585 | Two restores that leave no sign are tested with `rille restored`, which passes for any restore. | They are now among those that need it. |
 | bade1b8a, 01a86de7 | Teams that went on by themselves now get the operator's word in their tests. | The guesses are gone on purpose, and the tests assert the wait too. But a *restored* majority waits as well, and no test met that with `chown -R`: see `chown-after-power-cut-stops-claims`. |
-| 7e3d3b2a | Five tests write on a clock without a name, so that a power cut still takes their record. | Their assertions are the same, and `dating.rs` has the dated histories. |
+| 7e3d3b2a | Five tests write on a clock without a name, so that a power cut still takes their record. | Their assertions are the same. But "no read goes back" then went untested for dated values, where it did not hold. A tester found that, and d0dfff00 has the fix and the test. |
+| c09a4572 | A subscriber may get a value one commit after a wait has vouched for it. | The old rule was wrong, as two traces show. The new one is broader than that: it allows the slowest fsync of any node, and a sleep or a disk's loss within it excuses the wait. It should read the node's store at the instant of the answer, as `comparison.rs` does. **Still to be tightened.** |
+| 63f33197* | `rille run` answers a node that says that most disks are lost. | Only in a scenario that wipes or rolls back a disk. It does not count them. |
 
 ### As strict, or stricter
 
@@ -284,3 +286,5 @@ Nothing failed after any of these.
 | b5d32f20 | The swarm's ranges are the same, in 16 parts. |
 | b4794410*, 6c797bab* | Two tests on real nodes still counted on pacing and on the old unit, and failed. Their successors have the same load, and assert the new behaviour. |
 | 4621558f* | A planted bug is played without the nodes' own invariants, so that the checker must be the one to catch it. |
+| fc000ed1 | A gap counts for a record that the checker learns of later, and only up to the gap's place. |
+| 5b9e887a | A third of the disk cases gain long-lived records and restarts, and keep their other draws. |
