@@ -1,0 +1,113 @@
+# The goals of 0.6.0, and what was measured
+
+0.6.0 is not finished. These figures are of commit df2ac4d4 unless a row says otherwise. The machine has 32 cores, and its load was
+30 to 140 except where it says idle. The entries that [the index](README.md) lists have each change by itself.
+
+## Losses and wrong answers
+
+| goal | measured | |
+| --- | --- | --- |
+| A record never changes, and lineage orders boots | The write during a restart arrives. Raising, lifting and traces are gone. | Met |
+| An old boot costs no air | 200 kB take 2.5 s after ten power cuts. They took about 43 s. | Met |
+| One comparison for bulk values | A skipped deletion arrives within 12 s at 100 kbps. `in_step` turns false up to 4 s after the neighbour's digest. | Not quite "never" |
+| An acknowledgement says what is held | It is a pair. A far wait after a restore takes 0.8 to 2.3 s for eight, against 17.5 s. | Met |
+| A living record survives a power cut | For types that live over 10 s, given one teammate that kept running. | Two remainders are open |
+| A clone is granted nothing | By hardware and path. The hardware was tried only on made-up trees. | Met |
+| `chown -R` is no restore | Only after a clean stop. After a power cut of most voters, claims now wait for an operator, where 0.5.0 went on. | Missed, and worse |
+| Versions keep to the clock | 1,024 in a millisecond. During an upgrade a new write beats a later old one. | Met, with a new fault |
+| Six stalls | Four are gone. The [turns](turns.md) for the other two are built and taken out again. | Missed |
+| `DRAIN` within a quarter | 0.86 to 1.16 of the real time in ten cases, and about 0.6 behind a hop that loses half. | Missed there |
+| Somebody else checks what is impossible | Four entries [do not stand](impossible.md), and stay open. | Done |
+| The checker objects to 0.5.0's core | On [each family](simulated-restarts.md), but for pure reordering. | |
+| The core is shorter | 37,392 lines against 34,491, with the new wire format and the inner types. | Missed |
+| `rille run kestrel-short` | 84.6 / 80.6, no violation, 0 of 42,823 late. One run. | Met |
+
+The swarm should have no violation but lateness in 10,000 default seeds and 5,000 of each other focus. [The first ranges](simulated-restarts.md) had nine wrong
+seeds in 17,800, over several builds. This is the last, from seed 62,000,001. None of its wrong seeds was traced.
+
+| focus | seeds | wrong | only late |
+| --- | --- | --- | --- |
+| default | 1,000 | 1: 62000656 is refused with air to spare | 17 |
+| `disks` | 1,500 | 1: in 62000605 a cursor gets an acknowledged place again | 6 |
+| `restarts` | 1,500 | 1: 62000761, the same | 7 |
+| `contacts` | 1,500 | 1: in 62000809 a record waits 100 s at a neighbour | 0 |
+| `room` | 1,500 | 0 | 0 |
+
+### The independent record
+
+A model that wrote none of the code ran teams of three to six real nodes, with a checker of its own, which caught all 14 records that it had spoiled.
+Its power cut is a kill with a new boot id. It did not try damage, newcomers, retirement or files.
+
+| commit | teams | writes | faults, and of disks | teams with objections |
+| --- | --- | --- | --- | --- |
+| 392c33bd | 23 | 122,976 | 748, 23 | 0 |
+| 767bb531 | 27 | 141,144 | 1,043, 35 | 4 |
+| d13e017b | 19 | 112,912 | 1,006, 28 | 6 |
+| a9ea8688 | 12 | 75,444 | 840, 16 | 6 |
+| df2ac4d4 | 28 | 182,982 | 1,337, 41 | 6 |
+
+The last six are the lead that restarts add up (four), a restored recipient behind a carrier, and a wait with no answer after 100 s. All are in the known
+issues. No run had an expired, repeated or reordered record, a double grant, or replicated data destroyed. On the last commit 0 of 6,610 warnings were late.
+The worst batch, on the first at a load above 110, had 1,901 of 4,658 late and 838 that never came. Some idle lines showed bytes owed for over 90 s, which was not traced.
+
+### What the fixes cost
+
+`rille sim`, means of seeds 101 to 105, on a9ea8688. No delivery was late on either side, of 1.9 million each.
+
+| picture / delivered | 0.5.0 | now |
+| --- | --- | --- |
+| `kestrel-short` | 79.2 / 66.2 | 79.0 / 64.9 |
+| `patchy-short` | 86.2 / 76.5 | 86.1 / 75.9 |
+| `tube-short` | 69.8 / 41.8 | 69.5 / 41.4 |
+| `kestrel-wifi` | 79.0 / 65.4 | 78.8 / 65.0 |
+| `patchy-wifi` | 88.7 / 85.6 | 88.8 / 85.0 |
+| `tube-wifi` | 70.6 / 44.3 | 70.4 / 43.9 |
+| `unicast` | 57.2 / 13.6 | 56.5 / 13.0 |
+| `backlog` | 4,657 kbit/s | 4,657 kbit/s |
+
+An earlier build had 4 late of 543,323 in fifteen seeds of `patchy-short`, against 1, and 2 in `crowd` against none. The whole shifts were not played.
+
+`kestrel-short` with seed 101, three runs each in turn on an idle machine, all with thin LTO. Each version plays its own simulator.
+
+| | picture / delivered | seconds | the present commit beside it |
+| --- | --- | --- | --- |
+| 1122ea1 | 71.4 / 36.5 | 3.0, 3.3, 3.7 | 6.0, 8.1, 8.5 |
+| c0373c2d | 82.2 / 70.2 | 7.0, 7.0, 7.2 | 6.0, 8.1, 9.0 |
+| df2ac4d4 | 81.8 / 70.0 | | |
+
+The wider sets of nodes alone cost 9% more instructions with 8 nodes, and 26% with 32.
+
+## The ROS 2 bridge
+
+| goal | measured | |
+| --- | --- | --- |
+| Eight cases on Jazzy and Kilted | 8 and 7. On Kilted 2 of 180 one-shot messages are lost, and a plain node loses 4 of 240. | Missed by one |
+| Replacements as strict | [Reviewed](bridge-on-librcl.md). Two repeats and a slow disk are open. | Nearly |
+| A real ROS in CI, and Cyclone once | Jazzy and Kilted, pinned. Cyclone passed 104 of 106. | Met |
+| A 1.7 MB map within a second | 0.04 s at most | Met |
+| Odometry at 1.25 times the processor time | 1.10 in the sender, 1.16 in the receiver | Met |
+
+## Groundwork
+
+| goal | measured | |
+| --- | --- | --- |
+| The first build in 2 minutes | 57, 60 and 62 s, idle, on 01437b5f | Met |
+| CI in 15 minutes | 5 min 48 s in a fresh clone, and 7 min 52 s on an earlier commit beside other work. Two earlier runs at loads above 100 took 14 and 17 minutes, and failed. | Met |
+| One wire format with room, and no larger frames | Within a byte or two of 0.5.0's mean, either way | Met |
+| Inner types, no cycles, no shared names | `Runs`, `ValueTable` and `Room`, and a test. Probes do not use `Gossip`. | Mostly |
+| A manual of 45,000 words | 52,800. The page on performance is still that of 0.4.0 and 0.5.0. | Missed |
+| A core of 38,000 lines with every feature | 37,392, with no wants, roles or links yet | At risk |
+
+## Begun beside those
+
+| goal | measured | |
+| --- | --- | --- |
+| The faults of the main job | The scripts hold, but for `organised-cloud-larger-than-deflate`. The lone sender and the lost wake-up are untouched. | |
+| A 1 GB file through ten kills at each end, in 32 MB | Intact, and 13 MB. One run, on an early build. | Met |
+| A file at 90% of plain records | 94 to 100% | Met |
+| A small file passes a large one | Only with one hop and everybody awake | Missed |
+| A C call at 1.2 times Rust's | 1.01, 1.04 and 1.18, as medians | Met |
+| Poses resume within 200 ms in C | 49 and 66 ms | Met |
+| The radio model's new keys | Duplex, link rates, lines, grids and counts play. `dock` delivers 2.5%. Slower radios, roles and wants are refused. | In part |
+
+`scripts/package` was run once, without LTO, and the examples built against its tarball. Wants, commands, link rates, roles, the team's view and the speed of the main job have not begun.
