@@ -167,3 +167,13 @@ Odometry at 100 Hz was measured again, with release builds side by side at a loa
 It failed once in a whole CI run, at a load of 140: 451 of 600 messages at 20 Hz and 887 at 200 Hz. The likely cause is the busy disk, which was not
 shown for that run. A model that wrote neither the script nor the change has read it. The limits are the same. It no longer meets a real fsync, so it is
 less strict in that, and `--slow-disk` plays that case as an open bug. The bridge itself was not mended.
+
+### Two losses in a CI run
+
+Both scripts had passed in two earlier runs of this bridge, and failed in one of 6dc024ff.
+
+- `bridge-rejoin-loses-warnings --restart`: the subscriber lacked the 46 warnings of 3.07 s after a restart. That is Fast DDS's period of announcements, so the guess is
+  that it missed the first five, and found the bridge long after the half second that it is given. The bridge now announces itself forty times, 100 ms apart. The cause was
+  not traced and the failure was not reproduced, so this may not cure it. The script is unchanged, and the loss is listed. The real cure is proof that a subscriber has found the bridge.
+- `bridge-pause-loses-messages --long`: the bridge lost 20 to 621, and the plain subscriber only 198 to 621. So a plain node does not always do the same. It was an open bug in 0.5.0,
+  and is one again.

@@ -82,7 +82,7 @@ The wider sets of nodes alone cost 9% more instructions with 8 nodes, and 26% wi
 | goal | measured | |
 | --- | --- | --- |
 | Eight cases on Jazzy and Kilted | 8 and 7. On Kilted 2 of 180 one-shot messages are lost, and a plain node loses 4 of 240. | Missed by one |
-| Replacements as strict | [Reviewed](bridge-on-librcl.md). Two repeats and a slow disk are open. | Nearly |
+| Replacements as strict | [Reviewed](bridge-on-librcl.md). Two repeats, a slow disk, a long pause and a rare loss after a restart are open. | Missed |
 | A real ROS in CI, and Cyclone once | Jazzy and Kilted, pinned. Cyclone passed 104 of 106. | Met |
 | A 1.7 MB map within a second | 0.04 s at most | Met |
 | Odometry at 1.25 times the processor time | 1.10 in the sender, 1.16 in the receiver | Met |
@@ -92,7 +92,7 @@ The wider sets of nodes alone cost 9% more instructions with 8 nodes, and 26% wi
 | goal | measured | |
 | --- | --- | --- |
 | The first build in 2 minutes | 57, 60 and 62 s, idle, on 01437b5f | Met |
-| CI in 15 minutes | 5 min 48 s in a fresh clone, and 7 min 52 s on an earlier commit beside other work. Two earlier runs at loads above 100 took 14 and 17 minutes, and failed. | Met |
+| CI in 15 minutes | 5 min 48 s in a fresh clone, and 7 min 52 s on an earlier commit beside other work. Two earlier runs at loads above 100 took 14 and 17 minutes, and failed. So did a later one, on two of the bridge's scripts. | Met |
 | One wire format with room, and no larger frames | Within a byte or two of 0.5.0's mean, either way | Met |
 | Inner types, no cycles, no shared names | `Runs`, `ValueTable` and `Room`, and a test. Probes do not use `Gossip`. | Mostly |
 | A manual of 45,000 words | 52,800. The page on performance is still that of 0.4.0 and 0.5.0. | Missed |

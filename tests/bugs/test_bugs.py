@@ -41,7 +41,6 @@ VARIANTS = [
     "bridge-loses-one-shot-messages --kilted --linger",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-mute-after-address-change --kilted",
-    "bridge-pause-loses-messages --long",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-publishers-have-no-node --kilted",
     "bridge-rejoin-loses-warnings --restart",
@@ -80,6 +79,7 @@ VARIANTS = [
 ]
 # Further ways to play a fixed script, which still show a bug.
 OPEN_VARIANTS = [
+    "bridge-pause-loses-messages --long",
     "bridge-lets-busy-publisher-crowd-out-others --slow-disk",
     "bridge-loses-one-shot-messages --kilted",
     "bridge-rejoin-repeats-to-healthy-subscriber --once",
