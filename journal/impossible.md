@@ -46,3 +46,11 @@ or two whose uptimes overlap, could date the record too. That case is listed as 
 ## The choice
 
 What stands is in [the assumptions](../docs/reference/promises.md#assumptions), or on the page of its subject. Its scripts are in `tests/bugs/assumed`, and must go on showing what the manual says.
+
+## Claimed by the author of the fix
+
+Nobody else has checked these yet.
+
+| entry | one history | the other | what was tried against it |
+| --- | --- | --- | --- |
+| The gap after an unnoticed restore is at a place that the subscriber has passed | A token has read boots A and B, and has dropped A's dead mark. An image from A is put back, and its next record names A. | The token has read only B, and boot A followed that unseen. | The token and the record are the same, and a gap is due in both. In the second it must close A, or A's records could come after later ones. No record repeats, since all that a dead mark covers has expired. A mark for every boot would tell, and grow for good. A named cursor knows as much as its last acknowledged token. |

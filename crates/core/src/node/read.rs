@@ -341,7 +341,7 @@ impl Node {
         self.check_token(token)?;
         let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
         cursors::save(&mut self.store, name, &[], &token);
-        cursors::drop_dead(now, &mut self.store, name, (&self.urgent.board, &mut self.dead_marks));
+        cursors::drop_dead(now, &mut self.store, name, &token, (&self.urgent.board, &mut self.dead_marks));
         Ok(())
     }
 }

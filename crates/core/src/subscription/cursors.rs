@@ -157,12 +157,21 @@ fn implies(store: &Store, passed: MarkMeaning, other: MarkMeaning) -> bool {
 }
 
 /// Takes the dead marks of each time-sensitive stream out of a cursor, if it has one of the stream's last boot. That one stays,
-/// whatever order the acknowledgements have come in, or the boot's next record would follow a gap.
-pub fn drop_dead(now: Time, store: &mut Store, name: &str, (board, dead): (&Board, &mut DeadMarks)) {
+/// whatever order the acknowledgements have come in, or the boot's next record would follow a gap. So do those that the `acknowledged`
+/// token has, or the cursor would know less than that.
+pub fn drop_dead(
+    now: Time,
+    store: &mut Store,
+    name: &str,
+    acknowledged: &Token,
+    (board, dead): (&Board, &mut DeadMarks),
+) {
     let (mut stored, (_, token)) = (StoredCursor::load(store, name), load(store, name));
     let count = stored.marks.len();
     for head @ (kind, origin, _) in board.streams.heads().filter(|head| token.0.contains_key(head)) {
-        let (stream, boots) = ((store.type_numbers[kind.index()], origin), dead.others(now, &token, head));
+        let (stream, mut boots) =
+            ((store.type_numbers[kind.index()], origin), dead.others(now, &token, head));
+        boots.retain(|boot| !acknowledged.0.contains_key(&(kind, origin, *boot)));
         stored
             .marks
             .retain(|(number, origin, boot, ..)| (*number, *origin) != stream || !boots.contains(boot));

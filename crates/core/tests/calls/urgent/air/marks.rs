@@ -163,6 +163,25 @@ fn a_token_that_has_dropped_the_last_boot_of_an_old_image_gets_a_gap_and_no_repe
 }
 
 #[test]
+fn a_cursor_gets_no_place_that_its_last_acknowledgement_has_passed() {
+    let ((mut team, kind), mut token) = (team(2, true, Policy::All, 5), Token::default());
+    team.write(0, kind, "", b"first");
+    let image = team.disks[0].snapshot();
+    team.restart_process(0);
+    team.write(0, kind, "", b"second");
+    team.run(1);
+    assert_eq!(read_on(&mut team, 1, kind, &mut token), records(["first", "second"]));
+    team.run(6);
+    team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+    team.replace_disk(0, image);
+    let new = team.write(0, kind, "", b"new").id;
+    team.run(1);
+    let (subscription, _) = team.subscribe(1, kind, Start::Cursor("reader".into()));
+    let places: Vec<_> = team.drain(1, subscription).iter().map(|event| event.place).collect();
+    assert_eq!(places, [RecordId { seq: 0, ..new }, new]);
+}
+
+#[test]
 fn a_token_that_has_read_a_boot_which_an_old_image_lacks_gets_a_gap() {
     // The record that was read has expired by the end, or still lives.
     for expiry in [5, 600] {
