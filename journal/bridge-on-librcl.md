@@ -170,7 +170,7 @@ less strict in that, and `--slow-disk` plays that case as an open bug. The bridg
 
 ### Two losses in a CI run
 
-Both scripts had passed in two earlier runs of this bridge, and failed in one of 6dc024ff.
+Both scripts had passed in two earlier runs of this bridge, and failed in one of 6dc024ff. Both guesses below were wrong, as [bridge-last-losses.md](bridge-last-losses.md) shows.
 
 - `bridge-rejoin-loses-warnings --restart`: the subscriber lacked the 46 warnings of 3.07 s after a restart. That is Fast DDS's period of announcements, so the guess is
   that it missed the first five, and found the bridge long after the half second that it is given. The bridge now announces itself forty times, 100 ms apart. The cause was

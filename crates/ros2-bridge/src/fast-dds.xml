@@ -5,9 +5,6 @@
   <participant profile_name="rille" is_default_profile="true">
     <rtps><builtin><discovery_config>
       <leaseDuration><sec>50</sec></leaseDuration>
-      <!-- A volatile subscriber loses what is published until it has found the bridge. By default, one that misses
-           five announcements in the first half second gets the next after 3 s. -->
-      <initialAnnouncements><count>40</count><period><sec>0</sec><nanosec>100000000</nanosec></period></initialAnnouncements>
     </discovery_config></builtin></rtps>
   </participant>
   <!-- Each batch of a backlog waits this long for its acknowledgements. The default is 3 s. -->
