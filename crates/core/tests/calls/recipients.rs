@@ -261,6 +261,27 @@ fn a_carrier_that_sleeps_on_its_way_refills_an_emptied_recipient() {
 }
 
 #[test]
+fn a_carrier_refills_a_restored_recipient_from_a_writer_that_cuts_the_stream_into_other_runs() {
+    let mut team = addressed(None);
+    team.write(0, ALL, "", b"first");
+    team.run(3);
+    let backups = [0, 2].map(|node| team.disks[node].snapshot());
+    team.write(0, ALL, "", b"regained");
+    team.run(3);
+    for (node, backup) in [0, 2].into_iter().zip(backups) {
+        team.group(&[]);
+        team.replace_disk(node, backup);
+        team.write(0, ALL, "", b"later");
+        team.group(&[0, 1, 2]);
+        team.run(20);
+        team.cut = vec![(0, 2), (2, 0)];
+    }
+    let mut history = team.history(2, ALL);
+    history.sort();
+    assert_eq!(history, records(["first", "later", "later", "regained"]));
+}
+
+#[test]
 fn a_former_recipients_cursor_gets_what_the_node_has_kept_and_then_holds_nothing_up() {
     let mut team = addressed(BUDGET);
     let cursor = || Start::Cursor("viewer".into());

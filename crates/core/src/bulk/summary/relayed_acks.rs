@@ -6,8 +6,9 @@
 //! it ceases to. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
-//! lost its disk. There a neighbour that sees one fall counts a *setback*, and figures with fewer are ignored. Whoever
-//! tells one is told the count, which it may have lost with its own disk.
+//! lost its disk. There a neighbour that sees one fall counts a *setback*, which voids that keeper's figures for the whole
+//! stream wherever it is heard. Figures with fewer are ignored. Whoever tells one is told the count, which it may have lost
+//! with its own disk.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
@@ -158,7 +159,15 @@ impl Bulk {
             is_counted && (ack.to < run.ack(node).to || ack.to == 0 && cx.store.presumed(no, node).is_some());
         self.note_acked(cx, no, node, ack);
         if has_fallen {
-            cx.store.set_setbacks(no, node, cx.store.setbacks(no, node) + 1);
+            self.note_setbacks(cx, no, node, cx.store.setbacks(no, node) + 1);
+        }
+    }
+
+    /// Plans to tell a new count with each of the stream's figures, since whoever hears it drops the old ones.
+    fn note_setbacks(&mut self, cx: &mut Context, no: RunNo, node: NodeId, count: u64) {
+        cx.store.set_setbacks(no, node, count);
+        for no in stream_of(cx.store, no) {
+            self.hearsay.plan((no, node), cx.store.teammates());
         }
     }
 
@@ -192,7 +201,11 @@ impl Bulk {
             return self.hearsay.disputed.entry((no, node)).or_default().insert(from);
         }
         let has_fallen = setbacks > ours && cx.store.has_carriers(no);
-        let known = if has_fallen { Ack::default() } else { cx.store[no].ack(node) };
+        if has_fallen {
+            // The fall may reach runs that lie beyond the teller's figure, and so have no stretch.
+            stream_of(cx.store, no).into_iter().for_each(|no| self.note_acked(cx, no, node, Ack::default()));
+        }
+        let known = cx.store[no].ack(node);
         // A neighbour speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
         if !cx.links.neighbours.contains(node) || cx.store.has_carriers(no) {
             self.note_acked(
@@ -203,8 +216,7 @@ impl Bulk {
             );
         }
         if has_fallen {
-            cx.store.set_setbacks(no, node, setbacks);
-            self.hearsay.plan((no, node), cx.store.teammates());
+            self.note_setbacks(cx, no, node, setbacks);
         }
         // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
         let goes_on_alike = stretch.theirs.end == u64::MAX;
@@ -349,6 +361,11 @@ impl Bulk {
         }
         fits
     }
+}
+
+/// The runs of the stream that has this one.
+fn stream_of(store: &Store, no: RunNo) -> Vec<RunNo> {
+    store.stream(store[no].name.kind, store[no].name.origin).collect()
 }
 
 /// Whether there is anything to pass on.

@@ -10,10 +10,11 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
 use crate::store::{Run, Store, table};
-use crate::wire::Ack;
+use crate::wire::{Ack, RunName};
 
 /// The [`ACKED`](table::ACKED) entry: each node's `to`, its [setbacks](Store::setbacks), and the rest of its `Ack`.
-type Saved = (Vec<u64>, BTreeMap<NodeId, u64>, Vec<(u64, bool)>);
+type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>);
+pub(super) type Setbacks = BTreeMap<NodeId, u64>;
 
 impl Run {
     pub fn ack(&self, node: NodeId) -> Ack {
@@ -92,28 +93,45 @@ impl Store {
                 self.set_ack(no, node, Ack { from: ack.from.min(end), to: end, ..ack });
             }
         }
-        self.save_acked(no, self.saved_acks(no).1);
+        self.save_acked(no);
     }
 
     /// Acknowledgements are only a memory aid after a restart, so they are saved now and then.
     pub fn save_acks(&mut self) {
         for no in std::mem::take(&mut self.runs.unsaved_acks) {
-            self.save_acked(no, self.saved_acks(no).1);
+            self.save_acked(no);
             self.note_replicated(no);
         }
     }
 
-    /// How often a node's acknowledgement of a run with carriers has been seen to fall.
+    /// How often a node's acknowledgements have been seen to fall in the stream of a run with carriers. A count for each
+    /// run would mean something else on each disk, since nodes may cut a stream differently.
     pub fn setbacks(&self, no: RunNo, node: NodeId) -> u64 {
-        self.has_carriers(no).then(|| self.saved_acks(no).1.get(&node).copied()).flatten().unwrap_or(0)
+        self.setbacks_of(no)
+            .and_then(|all| all.get(&node).copied())
+            .filter(|_| self.has_carriers(no))
+            .unwrap_or(0)
     }
 
-    /// Saves that count soon, with the acknowledgement that it belongs to. No later figure would bring the fall back.
+    fn setbacks_of(&self, no: RunNo) -> Option<&Setbacks> {
+        self.runs.setbacks.get(&(self[no].name.kind, self[no].name.origin))
+    }
+
+    /// Saves that count soon, with the acknowledgements that it belongs to. No later figure would bring the fall back.
     pub fn set_setbacks(&mut self, no: RunNo, node: NodeId, count: u64) {
-        let mut setbacks = self.saved_acks(no).1;
-        setbacks.insert(node, count);
-        self.save_acked(no, setbacks);
+        let RunName { kind, origin, .. } = self[no].name;
+        self.runs.setbacks.entry((kind, origin)).or_default().insert(node, count);
+        self.stream(kind, origin).collect::<Vec<_>>().into_iter().for_each(|no| self.save_acked(no));
         self.runs.staged.push((no, 0..0));
+    }
+
+    /// Up to format 3 each run had counts of its own. The stream takes the highest.
+    pub(super) fn load_setbacks(&mut self, no: RunNo) {
+        let RunName { kind, origin, .. } = self[no].name;
+        for (node, count) in self.saved_acks(no).1 {
+            let known = self.runs.setbacks.entry((kind, origin)).or_default().entry(node).or_default();
+            *known = count.max(*known);
+        }
     }
 
     /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record.
@@ -131,9 +149,9 @@ impl Store {
         (table::take(&mut rest), table::take(&mut rest), table::take(&mut rest))
     }
 
-    fn save_acked(&mut self, no: RunNo, setbacks: BTreeMap<NodeId, u64>) {
+    fn save_acked(&mut self, no: RunNo) {
         let (ends, starts) = self[no].acks.iter().map(|ack| (ack.to, (ack.from, ack.is_rooted))).unzip();
-        let saved: Saved = (ends, setbacks, starts);
+        let saved: Saved = (ends, self.setbacks_of(no).cloned().unwrap_or_default(), starts);
         let entry = table::encode(&saved);
         self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
         self.repeat_run(no);

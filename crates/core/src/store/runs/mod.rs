@@ -54,6 +54,8 @@ pub struct Runs {
     unsaved_pages: pages::Unsaved,
     /// Runs whose acknowledgements have changed since they were saved.
     unsaved_acks: BTreeSet<RunNo>,
+    /// By stream.
+    setbacks: BTreeMap<(TypeId, NodeId), acks::Setbacks>,
     /// The boots that teammates are being asked about: each with the place, and the boot in which that began.
     sought: BTreeMap<RunName, (RecordId, BootId)>,
     spare_witness: seek::SpareWitness,
@@ -74,6 +76,7 @@ impl Runs {
             staged: Vec::new(),
             unsaved_pages: Default::default(),
             unsaved_acks: BTreeSet::new(),
+            setbacks: BTreeMap::new(),
             sought: BTreeMap::new(),
             spare_witness: Default::default(),
             pledges: Pledges::load(log),
