@@ -27,9 +27,14 @@ Each figure is the estimate over the real time, asked 20 s and 40 s into a simul
 | Three senders without broadcast | 1.14–1.16 |
 | Cases outside the tests, on five more seeds: 100 kbps, two relays, lines with loss or without broadcast | 0.86–1.08 |
 | A relay with a backlog of its own, timed until later arrivals have drained too | 0.48–0.95 |
-| Two hops, of which the second loses half of its frames | **0.56–0.61** |
+| Two hops, of which the second loses half of its frames | 0.56–0.61 at first, and now 0.85–0.93 |
+| Such a hop at three other places in lines of three and four, on three seeds | 0.84–1.20 |
 
-The last is a miss. While the first hop takes the air, the second has hardly been measured, and it later carries 0.35 of a clean link where its loss suggests 0.5.
+The lossy second hop was a miss at first. While the first hop takes the air, the second has hardly been measured, and it later carried 0.35 of a clean link where its loss suggests 0.5.
 Raising the cost of a loss to the power of 1.5 gave only 0.58 to 0.69, and was left out.
 
-It costs one more pass over the runs every two seconds, for each teammate in reach that is owed anything. No frame changes.
+The estimate was right, and the sender was wrong. It stopped as soon as its only listener's promised frame was overdue, and half of those frames are lost.
+Two nodes on such a link left 35% of the air idle. A sender now sits out as many losses in a row as happen once in 20 times, which changes nothing up to
+a loss of 22%. The pair's idle air fell to 6.5%, and its goodput rose from 260 to 399 kbit/s. The price is that bulk goes on for longer into an outage of a lossy link.
+
+It costs one more pass over the runs every two seconds, for each teammate in reach that is owed anything.

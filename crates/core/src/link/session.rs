@@ -19,6 +19,8 @@ const LEAST_PAUSE: Duration = ms(10);
 const MOST_ROUNDS: u32 = 100;
 /// A frame that is this much later than was promised is probably not just waiting for the channel.
 const OVERDUE: Duration = ms(30);
+/// A run of losses with this chance is no sign of an outage. It is about the share of the time that a sender then waits in vain.
+const COMMON_CHANCE: f64 = 0.05;
 /// More lost frames than this, in a silence of this length, are taken for an outage.
 const OUTAGE_FRAMES: u8 = 3;
 const OUTAGE_SILENCE: Duration = ms(700);
@@ -93,6 +95,12 @@ impl Session {
     /// Whether a frame that it promised has failed to come.
     pub fn is_overdue(&self, now: Time) -> bool {
         now > self.expected_by + OVERDUE
+    }
+
+    /// Whether more of its promised frames have failed to come than a link that loses the share `loss` often drops in a row.
+    pub fn has_fallen_silent(&self, now: Time, loss: f64) -> bool {
+        let usual_losses = (COMMON_CHANCE.log(loss.min(1.0 - COMMON_CHANCE)) as u32).saturating_sub(1);
+        self.is_overdue(now - (self.expected_by - self.heard_at) * usual_losses)
     }
 
     /// Ends a long pause between echoes.

@@ -157,7 +157,8 @@ impl Scheduler {
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, now: Time, links: &Links, outlet: &Outlet, debt: f64) -> Time {
-        let is_there = |node| !links.session(node).is_overdue(now - self.latency());
+        let is_there =
+            |node| !links.session(node).has_fallen_silent(now - self.latency(), links.losses.share(node));
         if (outlet.audience & links.neighbours).iter().any(is_there) {
             self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64())
         } else {

@@ -83,6 +83,17 @@ fn one_sender_three_hops_away() {
 }
 
 #[test]
+fn one_sender_behind_a_hop_that_loses_half_of_its_frames() {
+    for (nodes, hop) in [("abc", ["b", "c"]), ("abc", ["a", "b"]), ("abcd", ["b", "c"]), ("abcd", ["c", "d"])]
+    {
+        let groups = &[["a", "b"], ["b", "c"], ["c", "d"]][..nodes.len() - 1];
+        let line =
+            format!("topology = [{{ groups = {groups:?}, loss = [{{ between = {hop:?}, loss = 0.5 }}] }}]");
+        check(nodes, &line, &[tiles("a", 200)], &[0], nodes.len() as u8 - 1);
+    }
+}
+
+#[test]
 fn senders_along_a_line() {
     check("abcd", LINE, &[tiles("abc", 100)], &[0], 3);
 }
