@@ -28,6 +28,8 @@ pub const fn ms(millis: u64) -> Duration {
 pub struct Intervals {
     /// The rate that every link is taken to have at least.
     pub base_rate: Rate,
+    /// Whether one frame reaches every neighbour.
+    pub broadcast: bool,
     /// The largest UDP payload.
     pub frame_bytes: usize,
     /// What a reserve for a set of nodes needs more in a team of this size.
@@ -63,6 +65,7 @@ impl Intervals {
         let rate = Rate::of(&team.radio);
         let mut intervals = Self {
             base_rate: rate,
+            broadcast: team.radio.broadcast,
             frame_bytes: team.radio.mtu.min(rate.bytes_in(LONGEST_FRAME).max(250)) - PACKET_HEADER_BYTES,
             extra_set_bytes: extra_set_bytes(team.nodes.len()),
             stamp_micros: TICK_MICROS,

@@ -134,7 +134,7 @@ impl Node {
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
         cursors::drop_unwanted_disputes(&mut store);
         let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
-        let audiences: Vec<_> = scheduler.audiences().collect();
+        let audiences: Vec<_> = scheduler.medium.audiences().collect();
         let urgent = Urgent::new(&mut store, intervals.clone(), now, clock);
         let mut node = Self {
             sealer: Sealer::new(&key),

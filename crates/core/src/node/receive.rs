@@ -83,7 +83,7 @@ impl Node {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
                 tracing::trace!(from = from.0, stamp = envelope.stamp.0, "stranger");
-                self.scheduler.hear_stranger(now, &self.links, &heard);
+                self.scheduler.hear(now, &self.links, &heard, None);
                 if is_question
                     || items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none()))
                 {
@@ -101,7 +101,7 @@ impl Node {
         }
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
-        self.scheduler.hear(now, &self.links, &heard, wait);
+        self.scheduler.hear(now, &self.links, &heard, Some(wait));
         if first {
             self.urgent.new_session(from);
         }
@@ -125,15 +125,15 @@ impl Node {
                 _ => self.take_item(now, envelope, item),
             }
         }
-        let scheduler = &self.scheduler;
+        let medium = &self.scheduler.medium;
         let channel = Channel {
-            round: scheduler.round(),
-            latency: scheduler.latency(),
-            queue: scheduler.queue(now),
-            lasting_queue: scheduler.lasting_queue(now),
-            capacity: scheduler.capacity(),
-            is_idle: scheduler.is_idle(now),
-            is_bulk_in_the_way: scheduler.is_bulk_in_the_way(now),
+            round: medium.round(),
+            latency: medium.latency(),
+            queue: medium.queue(now),
+            lasting_queue: medium.lasting_queue(now),
+            capacity: medium.capacity(),
+            is_idle: medium.is_idle(now),
+            is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
         };
         self.urgent.take_feedback(&self.links, envelope, items, channel);
         self.follow_urgent_level(now, from, items);

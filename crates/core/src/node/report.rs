@@ -39,8 +39,8 @@ impl Node {
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
             largest_record: self.schema.team.disk_budget.map(|_| self.store.largest_record()),
-            channel_share: self.scheduler.share(),
-            queue_delay: self.scheduler.queue(now),
+            channel_share: self.scheduler.medium.share(),
+            queue_delay: self.scheduler.medium.queue(now),
             counters: self.counters(),
             type_bytes: self.type_bytes(),
         }
@@ -206,7 +206,7 @@ impl Node {
         let silent = now - self.links.born > SILENCE
             && unlisted.is_none()
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
-        let capacity = self.scheduler.capacity();
+        let capacity = self.scheduler.medium.capacity();
         let problems = [
             (capacity < SLOW_CAPACITY && !self.links.neighbours.is_empty()).then(|| {
                 format!(

@@ -171,14 +171,14 @@ impl Node {
         let to = waiting.audience.iter().next().filter(|_| !self.schema.team.radio.broadcast);
         let greeting = self.links.due(now, waiting.audience, self.greeting_gap(now));
         let answer = if urgent.is_asked {
-            self.scheduler.after(index, self.intervals.answer_gap)
+            self.scheduler.medium.after(index, self.intervals.answer_gap)
         } else {
             Time::NEVER
         };
         let (mut report, mut bulk) = (Time::NEVER, Time::NEVER);
         if !(waiting.audience & self.links.neighbours).is_empty() {
             let (summary, claims_summary) = self.bulk.due(index);
-            let summary = summary.max(self.scheduler.after(index, self.intervals.fast_beacon));
+            let summary = summary.max(self.scheduler.medium.after(index, self.intervals.fast_beacon));
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
             bulk = if waiting.overflow_frames() > 0 { Time::ZERO } else { waiting.quiet_until };
         }
@@ -216,7 +216,7 @@ impl Node {
         let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;
 
         let (last_bulk, writes_end) =
-            (self.scheduler.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
+            (self.scheduler.medium.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
         let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
@@ -227,14 +227,14 @@ impl Node {
         };
         let is_sent = grant.takes_bulk && due <= now;
         let left = if is_sent { size.saturating_sub(grant.bytes as u64) } else { size };
-        self.scheduler.set_backlog(grant.outlet, if due <= now { left } else { 0 });
+        self.scheduler.medium.set_backlog(grant.outlet, if due <= now { left } else { 0 });
         self.outbox.outlets[grant.outlet].quiet_until = due;
         is_sent.then_some(offers)
     }
 
     /// Holds back all that can wait, while an origin works through a backlog or saves a record from being late.
     pub(super) fn make_way(&mut self, now: Time) {
-        let until = self.scheduler.make_way(now);
+        let until = self.scheduler.medium.make_way(now);
         self.urgent.make_way(now, until);
     }
 
@@ -243,12 +243,12 @@ impl Node {
         // With nobody in range the air is free, and the first warning after the outage must get through.
         let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
         if !is_alone
-            && self.scheduler.is_guarded()
+            && self.scheduler.medium.is_guarded
             && self.urgent.is_active(now)
             && self.urgent.is_sparse(now, &self.links)
         {
             // A part that arrives is acknowledged in the next home slot all the same.
-            (self.scheduler.round() * 2).min(SPARSE_PACE).max(self.intervals.fast_beacon)
+            (self.scheduler.medium.round() * 2).min(SPARSE_PACE).max(self.intervals.fast_beacon)
         } else if is_alone || self.urgent.is_active(now) {
             self.intervals.fast_beacon
         } else if self.bulk.is_receiving(now) {
@@ -273,6 +273,6 @@ impl Node {
         } else {
             self.intervals.greeting_gap
         };
-        gap.max(self.scheduler.queue(now) * 3 / 2)
+        gap.max(self.scheduler.medium.queue(now) * 3 / 2)
     }
 }

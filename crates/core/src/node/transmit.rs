@@ -115,7 +115,7 @@ impl Node {
 
     /// Adds summaries, and `offers` or else claim messages. Returns whether summaries that are due did not fit.
     fn fill_bulk(&mut self, now: Time, grant: &Grant, offers: Option<Offers>, draft: &mut Draft) -> bool {
-        let (listeners, latency) = (grant.audience & self.links.neighbours, self.scheduler.latency());
+        let (listeners, latency) = (grant.audience & self.links.neighbours, self.scheduler.medium.latency());
         if listeners.is_empty() {
             return false;
         }
@@ -142,7 +142,7 @@ impl Node {
         }
         if draft.bytes.bulk > REPORT_BYTES as u64 {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
-            self.scheduler.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
+            self.scheduler.medium.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
         }
         let has_more_reports = self.bulk.due(grant.outlet).0 + self.intervals.fast_beacon <= now;
         if has_offers {

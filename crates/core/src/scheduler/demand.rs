@@ -6,7 +6,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::unicast::Awaited;
 use crate::rate::Rate;
-use crate::wire::{Item, Preamble};
+use crate::wire::{Bid, Item, Preamble};
 
 /// From when each kind of content wants a frame for one outlet.
 #[derive(Clone, Copy, Debug)]
@@ -127,6 +127,7 @@ pub struct Sent<'a> {
 }
 
 /// A frame that has arrived.
+#[derive(Clone, Copy)]
 pub struct Heard<'a> {
     pub from: NodeId,
     pub arrived: Time,
@@ -134,4 +135,14 @@ pub struct Heard<'a> {
     pub bytes: usize,
     pub preamble: Preamble,
     pub items: &'a [Item<'a>],
+}
+
+impl Heard<'_> {
+    pub(super) fn has_bulk(&self) -> bool {
+        self.items.iter().any(|item| matches!(item, Item::Mix(_)))
+    }
+
+    pub(super) fn bid(&self) -> Bid {
+        self.preamble.congestion.map(|congestion| congestion.bid).unwrap_or_default()
+    }
 }

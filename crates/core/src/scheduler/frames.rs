@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::slotted::clock::SlotClock;
-use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic};
+use super::latency::Latency;
+use super::{Access, Grant, Heard, Medium, Scheduler, Sent, Traffic};
 use crate::intervals::ms;
 use crate::link::Links;
-use crate::wire::{Clock, Congestion, Draft, Item, Preamble, Schedule};
+use crate::wire::{Congestion, Draft, Item, Preamble, Schedule};
 
-/// A node stays pressed for this long after time-sensitive parts did not fit its frame.
-const PRESSED_TIME: Duration = ms(1000);
 /// How often a neighbour is told the lag of its frames.
 const LAG_GAP: Duration = ms(1000);
+/// A receipt is repeated for this long, since the frame that first had it may be lost.
+const RECEIPT_TIME: Duration = ms(100);
 /// A neighbour whose promised frame is this late may be drowned out. One that is later has left.
 const DROWNED: Range<Duration> = ms(60)..ms(400);
 /// The arrival of a frame that has waited in the host for this long is too uncertain to show anything of the channel.
@@ -26,26 +26,72 @@ const DRAIN_MARGIN: f64 = 0.02;
 impl Scheduler {
     /// Starts the frame of a grant.
     pub fn draft(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic) -> Draft {
-        let bid = self.bid(now, links);
-        let (queue, (standing, node)) = self.delay.report();
-        let congestion =
-            (self.is_busy || self.broadcast && queue > self.queue_target()).then(|| Congestion {
-                bid,
-                load: self.pacer.wire_load(),
-                is_limited: self.pacer.is_limited(now),
-                slowness: self.slowdown.own_step(),
-                queue: (queue.max(self.unicast.own_wait(now) * self.tuning.standing) * 1000.0) as u8,
+        let Self { medium, access, .. } = self;
+        let (queue, (standing, node)) = medium.delay.report();
+        let own_wait = if let Access::Unicast(unicast) = access { unicast.own_wait(now) } else { 0.0 };
+        let congestion = (medium.is_busy || medium.intervals.broadcast && queue > medium.queue_target())
+            .then(|| Congestion {
+                bid: medium.bid(now, links),
+                load: medium.pacer.wire_load(),
+                is_limited: medium.pacer.is_limited(now),
+                slowness: medium.slowdown.own_step(),
+                queue: (queue.max(own_wait * medium.tuning.standing) * 1000.0) as u8,
             });
-        let (count, pace) = (self.outlets[grant.outlet].count, self.pace(traffic));
-        let mut draft =
-            Draft::new(Preamble { count, pace, hears: links.heard, congestion }, self.intervals.frame_bytes);
-        if let Some(millis) = self.pause_for(now, links, node, standing) {
+        let (count, pace) = (medium.outlets[grant.outlet].count, medium.pace(traffic));
+        let mut draft = Draft::new(
+            Preamble { count, pace, hears: links.heard, congestion },
+            medium.intervals.frame_bytes,
+        );
+        if let Some(millis) = medium.pause_for(now, links, node, standing) {
             draft.push(&Item::Schedule(Schedule::Pause { node, millis }));
         }
-        self.slots.note_bid(self.me, bid);
         draft
     }
 
+    /// Adds what this node has to say of slots, lags and receipts.
+    pub fn fill(&mut self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
+        if let Access::Slotted(slotted) = &mut self.access {
+            slotted.fill(now, &self.medium, links, grant, draft);
+        }
+        self.medium.fill_lag(now, links, grant.audience, draft);
+        self.medium.fill_receipt(now, links, grant, draft);
+    }
+
+    /// Notes that the frame of a grant has left.
+    pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
+        let (Self { medium, access, .. }, rate) = (self, links.rate(grant.audience));
+        let air = medium.airtime(rate, sent.frame.len());
+        let own_air = medium.airtime(rate, sent.frame.len() - sent.optional_bytes);
+        match access {
+            Access::Slotted(slotted) => slotted.sent(now, medium, grant, sent, air),
+            Access::Unicast(unicast) => unicast.sent(now, medium, links, grant, sent, (air, own_air)),
+        }
+        let pace = medium.pace(traffic);
+        let outlet = &mut medium.outlets[grant.outlet];
+        outlet.sent(now, sent.frame, pace);
+        outlet.own_air = own_air;
+        if sent.is_bulk {
+            outlet.last_bulk = now;
+        }
+        medium.pacer.spend(air, sent.is_bulk);
+    }
+
+    /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
+    /// may be a replay.
+    pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
+        let Self { medium, access, .. } = self;
+        wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
+        match access {
+            Access::Slotted(slotted) => slotted.hear(now, medium, links, heard, wait),
+            Access::Unicast(unicast) => unicast.hear(now, medium, links, heard, wait),
+        }
+        if wait.is_some() {
+            medium.take_requests(now, links, heard);
+        }
+    }
+}
+
+impl Medium {
     /// For how many milliseconds `node` should pause its bulk, given the seconds that its frames have lately waited.
     fn pause_for(&self, now: Time, links: &Links, node: NodeId, standing: f64) -> Option<u8> {
         // Frames that wait miss their slots, and destroy those of the nodes that their sender does not hear.
@@ -54,26 +100,15 @@ impl Scheduler {
             other != node && !session.hears.contains(node) && DROWNED.contains(&(now - session.expected_by))
         };
         let pause = match () {
-            () if self.is_guarded() && standing > SLOT_ERROR && links.heard.iter().any(is_drowned) => {
+            () if self.is_guarded && standing > SLOT_ERROR && links.heard.iter().any(is_drowned) => {
                 standing + DRAIN_MARGIN
             }
-            () if self.broadcast && standing > self.queue_target() * 2.0 => standing - self.queue_target(),
+            () if self.intervals.broadcast && standing > self.queue_target() * 2.0 => {
+                standing - self.queue_target()
+            }
             () => return None,
         };
         Some((pause * 1000.0) as u8)
-    }
-
-    /// Adds what this node has to say of slots, lags and receipts.
-    pub fn fill(&mut self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
-        let bid = self.bid(now, links);
-        if grant.is_home {
-            self.slots.fill(now, bid, self.is_brief(now), draft);
-        }
-        if grant.is_home || !grant.is_guarded {
-            self.has_bid = bid.backlog > 0;
-        }
-        self.fill_lag(now, links, grant.audience, draft);
-        self.fill_receipt(now, links, grant, draft);
     }
 
     /// Tells one neighbour the lag of its frames: a new one at once, and the others in turn.
@@ -85,89 +120,8 @@ impl Scheduler {
         };
         let mut due = (links.neighbours & audience).iter().filter(is_due);
         if let Some(node) = due.clone().find(|node| *node > last).or(due.next()) {
-            draft.push(&Item::Schedule(SlotClock::lag_report(node, links.least_lag(node))));
+            draft.push(&Item::Schedule(Latency::lag_report(node, links.least_lag(node))));
             self.lag_told = (now, node);
-        }
-    }
-
-    /// Notes that the frame of a grant has left.
-    pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
-        let rate = links.rate(grant.audience);
-        let (air, own_air) = (
-            self.airtime(rate, sent.frame.len()),
-            self.airtime(rate, sent.frame.len() - sent.optional_bytes),
-        );
-        let (pace, queue) = (self.pace(traffic), self.queue(now));
-        if self.broadcast {
-            // The radio serves the nodes in turn, so a frame may wait for another node's. The frames of one burst wait
-            // together, and the retransmission that follows must not wait for each again.
-            let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
-            self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
-            self.served_at = self.served_at.max(now) + air + queue.min(self.intervals.full_frame * 2) * waits;
-        } else {
-            self.sent_addressed(now, links, grant, sent, air);
-        }
-        let outlet = &mut self.outlets[grant.outlet];
-        outlet.sent(now, sent.frame, pace);
-        outlet.own_air = own_air;
-        if sent.is_bulk {
-            outlet.last_bulk = now;
-        }
-        self.pacer.spend(air, sent.is_bulk);
-        if sent.has_overflow && self.slots.has_hidden_rivals() {
-            self.pressed_until = now + PRESSED_TIME;
-        }
-    }
-
-    /// Notes a frame of a boot that has no session. It may be a replay.
-    pub fn hear_stranger(&mut self, now: Time, links: &Links, heard: &Heard) {
-        self.hear_addressed(now, links, heard, None);
-        self.own_queue.hear(
-            heard.from,
-            heard.arrived,
-            self.airtime(heard.rate, heard.bytes),
-            Duration::MAX,
-            0.0,
-        );
-        if let Some((_, lead)) = self.clock_in(heard) {
-            self.slots.hear_foreign(now, lead);
-        }
-    }
-
-    /// Notes a fresh frame, which took `wait` longer than its sender's quickest.
-    pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Duration) {
-        let Heard { from, bytes, items, .. } = *heard;
-        self.hear_congestion(now, heard, wait);
-        let (air, has_bulk) =
-            (self.airtime(heard.rate, bytes), items.iter().any(|item| matches!(item, Item::Mix(_))));
-        self.hear_addressed(now, links, heard, Some(wait));
-        let real_air = air.mul_f64((self.slowdown.factor() / self.slots.slowdown()).max(1.0));
-        self.own_queue.hear(from, heard.arrived, real_air, wait, links.losses.share(from));
-
-        let (clock, mut entries) = (self.clock_in(heard), &[][..]);
-        self.slots.note_air(
-            from,
-            Some(air).filter(|_| !has_bulk || bytes < self.intervals.frame_bytes / 4),
-            clock.is_some(),
-        );
-        for item in items {
-            match item {
-                Item::Schedule(Schedule::Table(table)) => entries = table,
-                &Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
-                    let is_settled = now > links.session(from).since + LAG_GAP / 2;
-                    self.slots.clock.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
-                }
-                &Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
-                    self.pacer.pauses.drain(now, ms(millis.into()));
-                }
-                _ => {}
-            }
-        }
-        if let Some((clock, lead)) = clock {
-            self.slots.hear_home(now, from, clock, lead, entries);
-            if lead < 0 && !links.neighbours.contains(from) {
-                self.slots.hear_foreign(now, lead + wait.as_micros() as i64);
-            }
         }
     }
 
@@ -177,24 +131,38 @@ impl Scheduler {
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
         if now - arrived < STALE_TIME {
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
-            let queued = wait - bytes_time * (self.slots.slowdown() - 1.0);
+            let queued = wait - bytes_time * (self.grid.stretch() - 1.0);
             self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
         }
         let excess = self.delay.queue(now).max(reported) - self.queue_target() * self.tuning.pause_at;
         self.pacer.pauses.drain(now, Duration::from_secs_f64((excess * self.tuning.pause_gain).max(0.0)));
-        self.slots.note_bid(from, congestion.map(|congestion| congestion.bid).unwrap_or_default());
         if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
             self.pacer.hear_load(now, load, is_limited);
             self.slowdown.hear_step(now, slowness);
         }
     }
 
-    /// The slot clock in a home frame, and how far it is ahead.
-    fn clock_in(&self, heard: &Heard) -> Option<(Clock, i64)> {
-        let clock = heard.items.iter().find_map(|item| match item {
-            Item::Schedule(Schedule::Clock(clock)) => Some(*clock),
-            _ => None,
-        })?;
-        Some((clock, self.slots.clock.lead(heard.arrived, clock.micros, heard.rate.packet_time(heard.bytes))))
+    fn fill_receipt(&self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
+        let since = self.outlets[grant.outlet].last_sent.min(Some(now - RECEIPT_TIME));
+        let node = grant.to.filter(|node| links.last_heard(*node) >= since);
+        if let Some(receipt) = node.and_then(|node| links.receipt(now, node)) {
+            draft.push(&Item::Schedule(Schedule::Receipt(receipt)));
+        }
+    }
+
+    /// Takes the lag and the pause that a fresh frame may have for this node.
+    fn take_requests(&mut self, now: Time, links: &Links, &Heard { from, items, .. }: &Heard) {
+        for item in items {
+            match *item {
+                Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
+                    let is_settled = now > links.session(from).since + LAG_GAP / 2;
+                    self.flight.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
+                }
+                Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
+                    self.pacer.pauses.drain(now, ms(millis.into()));
+                }
+                _ => {}
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Team, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 /// Each silence is shortened by up to this share, or nodes that once sent together would keep doing so.
 const JITTER: f32 = 0.15;
@@ -25,7 +25,7 @@ pub struct Outlet {
 }
 
 impl Outlet {
-    pub fn all(team: &Team, me: NodeId) -> Vec<Self> {
+    pub fn all(teammates: NodeSet, broadcast: bool) -> Vec<Self> {
         let outlet = |to, audience| Self {
             to,
             audience,
@@ -37,8 +37,7 @@ impl Outlet {
             own_air: Duration::ZERO,
             backlog: 0,
         };
-        let teammates = team.everyone() - NodeSet::of(me);
-        match team.radio.broadcast {
+        match broadcast {
             true => vec![outlet(None, teammates)],
             false => teammates.iter().map(|node| outlet(Some(node), NodeSet::of(node))).collect(),
         }

@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Radio, Team, Time};
+use rille_types::{BootId, NodeId, NodeSet, Radio, Team, Time};
 
 use super::delay::Delay;
+use super::latency::Latency;
 use super::slotted::clock::SlotClock;
 use super::slotted::election::Election;
 use super::slotted::grid::Grid;
 use super::slotted::plan::{Plan, Round};
 use super::slotted::table::{Entry, Table};
 use super::slowdown::Slowdown;
-use super::{Scheduler, Tuning, share};
+use super::{Demand, Scheduler, Traffic, Tuning, share};
 use crate::intervals::{Intervals, ms};
+use crate::link::Links;
+use crate::schema::Schema;
 use crate::wire::{Bid, Schedule};
 
 const TUNING: &Tuning = &Tuning::DEFAULT;
@@ -116,17 +119,18 @@ fn clocks_meet_without_pushing_each_other_ahead_whatever_the_latency() {
     for latency in [-11_000, 0, 800, 300_000] {
         let (flight, boots) = (Duration::from_micros((12_000 + latency) as u64), [0, 77_000_000]);
         let mut clocks = boots.map(|boot| SlotClock::new(Time(boot)));
-        for (clock, lead) in clocks.iter_mut().zip([77_000_000, -77_000_000]) {
-            let Schedule::Lag { ticks, .. } = SlotClock::lag_report(NodeId(0), latency - lead) else {
+        let mut flights = [Latency::default(), Latency::default()];
+        for (flight, lead) in flights.iter_mut().zip([77_000_000, -77_000_000]) {
+            let Schedule::Lag { ticks, .. } = Latency::lag_report(NodeId(0), latency - lead) else {
                 panic!()
             };
-            clock.take_lag(ticks, latency + lead, true, 0.0);
+            flight.take_lag(ticks, latency + lead, true, 0.0);
         }
         let mut now = Time(100_000_000);
         for sender in [0, 1].repeat(100) {
             let micros = clocks[sender].read(now);
             now += flight;
-            let lead = clocks[1 - sender].lead(now, micros, ms(12));
+            let lead = clocks[1 - sender].lead(now, micros, ms(12), &flights[1 - sender]);
             clocks[1 - sender].advance(lead);
         }
         assert_eq!(clocks[0].read(now), now.0 as i64);
@@ -173,9 +177,34 @@ fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
     let team = team(2, 1_000_000, 1500);
     let mut scheduler = Scheduler::new(&team, &Intervals::new(&team), *TUNING, NodeId(0), Time::ZERO);
     let is_free = |now: &Time| {
-        scheduler.make_way(*now);
-        scheduler.pacer.pauses.until() <= *now
+        scheduler.medium.make_way(*now);
+        scheduler.medium.pacer.pauses.until() <= *now
     };
     let free: Vec<_> = (1..=900).map(|step| Time::ZERO + ms(step * 10)).filter(is_free).collect();
     assert!(free.len() > 250 && free[0] > Time::ZERO + ms(1900), "{free:?}");
+}
+
+/// The node may be out of stamps for the next poll, and then sleeps until the scheduler's time.
+#[test]
+fn a_grant_leaves_the_scheduler_due() {
+    let (team, me, never) = (team(2, 1_000_000, 1500), NodeId(0), Time::NEVER);
+    let intervals = Intervals::new(&team);
+    let mut scheduler = Scheduler::new(&team, &intervals, *TUNING, me, Time::ZERO);
+    let links = Links::new(Schema::new(team.into()).into(), &intervals, me, BootId::from_u64(1), Time::ZERO);
+    let demand = Demand {
+        overflow: never,
+        record: Time::ZERO,
+        last_call: never,
+        repeat: never,
+        value: never,
+        report: never,
+        bulk: never,
+        is_asked: false,
+        is_surging: false,
+        is_bursting: false,
+        unacknowledged: None,
+    };
+    let (now, traffic) = (Time::ZERO + ms(5), Traffic { pace: ms(500), origins: 1, last_written: None });
+    assert!(scheduler.poll(now, &links, &[demand], &traffic).is_some());
+    assert!(scheduler.poll_at() <= now);
 }

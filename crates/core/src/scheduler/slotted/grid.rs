@@ -5,6 +5,7 @@
 //! good, and its rest is its *body*. Times here are microseconds of the slot clock.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rille_types::NodeId;
 
@@ -51,6 +52,20 @@ impl Grid {
         };
         let longest = (round + plain_cell).max((nodes as f64 * home as f64 / tuning.home_share) as i64);
         (1..nodes).map(shape).find(|grid| grid.round_micros() <= longest).unwrap_or(shape(nodes))
+    }
+
+    /// How many times longer than declared this grid takes bytes to be.
+    pub fn stretch(&self) -> f64 {
+        Self::slowdown(self.slowness)
+    }
+
+    /// The full frames that the channel carries until a change of a bid takes effect.
+    pub fn frames_committed(&self, intervals: &Intervals, tuning: &Tuning) -> f64 {
+        self.round().div_duration_f64(intervals.full_frame) * tuning.bid_rounds / self.stretch()
+    }
+
+    pub fn round(&self) -> Duration {
+        Duration::from_micros(self.round_micros() as u64)
     }
 
     pub fn round_micros(&self) -> i64 {

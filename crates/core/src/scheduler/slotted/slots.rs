@@ -36,7 +36,7 @@ pub struct Slots {
     team: NodeSet,
     intervals: Intervals,
     tuning: Tuning,
-    grid: Grid,
+    pub grid: Grid,
     pub clock: SlotClock,
     hidden: Hidden,
     table: Table,
@@ -85,10 +85,6 @@ impl Slots {
             is_guarded: true,
             has_hidden_rivals: false,
         }
-    }
-
-    pub fn round(&self) -> Duration {
-        Duration::from_micros(self.grid.round_micros() as u64)
     }
 
     /// Whether frames must end with their slots.
@@ -190,14 +186,8 @@ impl Slots {
         self.peers[node].spoke_at >= home - micros(self.tuning.guard)
     }
 
-    /// The full frames that the channel carries until a change of a bid takes effect.
-    pub fn frames_committed(&self) -> f64 {
-        self.round().div_duration_f64(self.intervals.full_frame) * self.tuning.bid_rounds / self.slowdown()
-    }
-
-    /// How many times longer than declared the grid takes bytes to be.
-    pub fn slowdown(&self) -> f64 {
-        Grid::slowdown(self.grid.slowness)
+    fn frames_committed(&self) -> f64 {
+        self.grid.frames_committed(&self.intervals, &self.tuning)
     }
 
     /// A node's newest bid, if it is in range or in the table.

@@ -7,13 +7,13 @@
 //! | --- | --- |
 //! | `timing` | When does a teammate get its next frame, and what is that for? |
 //! | `tries` | How often must a record be tried to arrive in time? |
-//! | `radio` | Has the radio sent this node's last frame? |
+//! | `queue` | Has the radio sent this node's last frame? |
 //! | `probes` | Is there air for a frame that may be in vain, given how many `writers` share it? |
 //! | `peer` | Has a teammate answered, and how much bulk may it be sent until it does? |
 
 mod peer;
 mod probes;
-mod radio;
+mod queue;
 mod timing;
 mod tries;
 mod writers;
@@ -25,17 +25,15 @@ use rille_types::{DEADLINE, NodeId, Time};
 use self::peer::Addressee;
 pub use self::probes::Awaited;
 use self::probes::PresenceProbes;
-use self::radio::RadioQueue;
+use self::queue::RadioQueue;
 use self::tries::AddressedTries;
 use self::writers::Writers;
-use super::{Grant, Heard, Reason, Scheduler, Sent, Traffic, Tuning};
+use super::{Grant, Heard, Medium, Reason, Sent, Traffic, Tuning};
 use crate::link::Links;
-use crate::wire::{Draft, Item, Schedule};
+use crate::wire::Item;
 
 /// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
 const VAIN_TRIES: f64 = 4.0;
-/// A receipt is repeated for this many seconds, since the frame that first had it may be lost.
-const RECEIPT_TIME: f64 = 0.1;
 /// A neighbour counts as new for about this many seconds.
 const MEETING_TIME: f64 = 0.7;
 /// The team's share for bulk and summaries while all neighbours are new. Records and greetings need the rest.
@@ -64,8 +62,6 @@ pub struct Unicast {
     heard_at: Time,
     /// When the last bulk or summary is paid for from the share of a meeting.
     meeting_paid_at: Time,
-    /// The mean wait for the channel, in seconds, that leaves time for all the tries of a record.
-    longest_wait: f64,
 }
 
 impl Unicast {
@@ -78,12 +74,7 @@ impl Unicast {
             frames_heard: 0,
             heard_at: now,
             meeting_paid_at: now,
-            longest_wait: 0.0,
         }
-    }
-
-    pub fn longest_wait(&self) -> f64 {
-        self.longest_wait
     }
 
     /// How long this node's frames have lately waited, in seconds.
@@ -104,69 +95,61 @@ impl Unicast {
     fn unknown_risk(&self) -> f64 {
         1.0 / (self.frames_heard as f64 + 2.0)
     }
-}
 
-impl Scheduler {
-    pub(super) fn advance_unicast(&mut self, now: Time, links: &Links, traffic: &Traffic) {
+    /// Follows the links and the time.
+    pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links, traffic: &Traffic) {
         // Bulk for a teammate that has left cannot be sent, so a bid for it would keep the air from the neighbours.
-        for outlet in self.outlets.iter_mut().filter(|outlet| (outlet.audience & links.neighbours).is_empty())
+        for outlet in
+            medium.outlets.iter_mut().filter(|outlet| (outlet.audience & links.neighbours).is_empty())
         {
             outlet.backlog = 0;
         }
-        self.unicast.writers.watch(now, self.me, traffic.last_written);
-        let (present, risk) =
-            (links.neighbours.len(), links.losses.radio_risk().max(self.unicast.unknown_risk()));
-        let copies = present as f64 + (self.outlets.len() - present) as f64 * ABSENT_WEIGHT;
-        self.unicast.longest_wait = WAITING_TIME / (copies * self.tries(risk).count())
-            - self.airtime(self.intervals.base_rate, 0).as_secs_f64() * OWN_FRAMES;
-    }
-
-    fn tries(&self, risk: f64) -> AddressedTries {
-        AddressedTries::new(risk, self.slots.clock.latency().unwrap_or_default())
+        self.writers.watch(now, medium.me, traffic.last_written);
+        let (present, risk) = (links.neighbours.len(), links.losses.radio_risk().max(self.unknown_risk()));
+        let copies = present as f64 + (medium.outlets.len() - present) as f64 * ABSENT_WEIGHT;
+        // The mean wait for the channel that leaves time for all the tries of a record.
+        let longest_wait = WAITING_TIME / (copies * medium.tries(risk).count())
+            - medium.airtime(medium.intervals.base_rate, 0).as_secs_f64() * OWN_FRAMES;
+        let Tuning { queue_target, unicast_target, least_unicast_target, .. } = medium.tuning;
+        medium.queue_frames = match medium.has_writers {
+            true => (longest_wait / medium.queue_unit()).min(unicast_target).max(least_unicast_target),
+            false => queue_target,
+        };
+        medium.advance(now, links, |node| {
+            links.neighbours.contains(node).then(|| self.peers[node.index()].bid)
+        });
     }
 
     /// Whether all links seem to be down: nobody has been heard since two neighbours, or all, promised a frame.
-    fn is_cut_off(&self, now: Time, links: &Links) -> bool {
+    fn is_cut_off(&self, now: Time, medium: &Medium, links: &Links) -> bool {
         let sessions = links.neighbours.iter().map(|node| links.session(node));
-        let overdue = sessions.filter(|session| session.is_overdue(now - self.latency()));
+        let overdue = sessions.filter(|session| session.is_overdue(now - medium.latency()));
         overdue.clone().count() == links.neighbours.len()
-            || overdue.filter(|session| session.expected_by > self.unicast.heard_at).count() >= 2
+            || overdue.filter(|session| session.expected_by > self.heard_at).count() >= 2
     }
 
     /// Whether nothing shows that this node's frames get anywhere. Its radio, or the channel, may then be full.
-    fn is_blind(&self, now: Time, links: &Links) -> bool {
-        self.unicast.radio.is_stalled(now, links.neighbours.len()) || self.is_cut_off(now, links)
+    fn is_blind(&self, now: Time, medium: &Medium, links: &Links) -> bool {
+        self.radio.is_stalled(now, links.neighbours.len()) || self.is_cut_off(now, medium, links)
     }
 
-    pub(super) fn fill_receipt(&self, now: Time, links: &Links, grant: &Grant, draft: &mut Draft) {
-        let since =
-            self.outlets[grant.outlet].last_sent.min(Some(now - Duration::from_secs_f64(RECEIPT_TIME)));
-        let node = grant.to.filter(|node| links.last_heard(*node) >= since);
-        if let Some(receipt) = node.and_then(|node| links.receipt(now, node)) {
-            draft.push(&Item::Schedule(Schedule::Receipt(receipt)));
-        }
-    }
-
-    /// Notes a frame that has left for one teammate, before its outlet does.
-    pub(super) fn sent_addressed(
+    /// Notes a frame that has left for one teammate, before its outlet does. `own_air` leaves out its bulk.
+    pub fn sent(
         &mut self,
         now: Time,
+        medium: &Medium,
         links: &Links,
         grant: &Grant,
         sent: &Sent,
-        air: Duration,
+        (air, own_air): (Duration, Duration),
     ) {
         let Some(to) = grant.to else { return };
-        let (queue, own_air) = (
-            self.queue(now),
-            self.airtime(links.rate(grant.audience), sent.frame.len() - sent.optional_bytes),
-        );
-        let is_blind = self.is_blind(now, links);
-        let answer_time = self.latency() + queue + self.intervals.answer_gap;
-        let Unicast { peers, radio, probes, writers, meeting_paid_at, .. } = &mut self.unicast;
+        let is_blind = self.is_blind(now, medium, links);
+        let answer_time = medium.latency() + medium.queue(now) + medium.intervals.answer_gap;
+        let Self { peers, radio, probes, writers, meeting_paid_at, .. } = self;
         let peer = &mut peers[to.index()];
         peer.unacknowledged = Duration::ZERO;
-        let is_reply = grant.is_doubtful && peer.take_call(links, &self.outlets[grant.outlet]);
+        let is_reply = grant.is_doubtful && peer.take_call(links, &medium.outlets[grant.outlet]);
         let is_probe = grant.is_doubtful && !is_reply;
         if is_probe {
             probes.pay(now, to, grant.awaited, air, writers.expected(), is_blind);
@@ -185,7 +168,7 @@ impl Scheduler {
             peer.send_bulk(
                 now,
                 air,
-                grant.reason == Reason::Bulk && sent.asks && grant.bytes < self.intervals.frame_bytes,
+                grant.reason == Reason::Bulk && sent.asks && grant.bytes < medium.intervals.frame_bytes,
             );
         }
         if sent.is_bulk || grant.reason == Reason::Report {
@@ -199,25 +182,22 @@ impl Scheduler {
     }
 
     /// Notes a frame. `wait`: how long it waited for the channel, if its sender has a session.
-    pub(super) fn hear_addressed(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
-        if self.broadcast {
-            return;
+    pub fn hear(&mut self, now: Time, medium: &Medium, links: &Links, heard: &Heard, wait: Option<Duration>) {
+        if now > self.heard_at + DEADLINE {
+            self.probes.forgive(now);
         }
-        if now > self.unicast.heard_at + DEADLINE {
-            self.unicast.probes.forgive(now);
-        }
-        self.unicast.heard_at = now;
+        self.heard_at = now;
         let Heard { from, arrived, bytes, items, .. } = *heard;
-        let (air, target) = (self.airtime(heard.rate, bytes), self.queue_target());
-        let Unicast { peers, radio, probes, writers, frames_heard, .. } = &mut self.unicast;
+        let (air, target) = (medium.airtime(heard.rate, bytes), medium.queue_target());
+        let Self { peers, radio, probes, writers, frames_heard, .. } = self;
         let peer = &mut peers[from.index()];
         probes.refund(from);
         if let Some((receipt, sent)) = links.receipt_in(now, items) {
             peer.take_receipt();
             let elsewhere = receipt.held().map(|held| held + air + wait.unwrap_or_default());
             let trip = elsewhere.map(|time| (arrived - sent).as_secs_f64() - time.as_secs_f64());
-            radio.take_receipt(now, from, sent, trip, self.delay.jitter() * JITTER_FACTOR);
-            probes.take_receipt(radio.wait(now).max(self.delay.queue(now)) > target * CROWDED);
+            radio.take_receipt(now, from, sent, trip, medium.delay.jitter() * JITTER_FACTOR);
+            probes.take_receipt(radio.wait(now).max(medium.delay.queue(now)) > target * CROWDED);
         }
         if wait.is_none() {
             return;
@@ -228,7 +208,13 @@ impl Scheduler {
             _ => None,
         });
         writers.watch(now, from, written.max());
-        let has_bulk = items.iter().any(|item| matches!(item, Item::Mix(_)));
-        peer.hear(if has_bulk { air } else { Duration::ZERO });
+        peer.bid = heard.bid();
+        peer.hear(if heard.has_bulk() { air } else { Duration::ZERO });
+    }
+}
+
+impl Medium {
+    fn tries(&self, risk: f64) -> AddressedTries {
+        AddressedTries::new(risk, self.flight.measured().unwrap_or_default())
     }
 }

@@ -7,12 +7,15 @@ use rille_types::Time;
 use super::VAIN_TRIES;
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
+use crate::wire::Bid;
 
 /// After this many replies without a receipt, the link is taken to work only one way.
 const MOST_REPLIES: u8 = 6;
 
 #[derive(Clone)]
 pub struct Addressee {
+    /// The bid in its last frame.
+    pub bid: Bid,
     /// When a frame last left for a new time-sensitive record, and its airtime without the bulk.
     pub last_record: Time,
     pub record_air: Duration,
@@ -36,6 +39,7 @@ pub struct Addressee {
 impl Default for Addressee {
     fn default() -> Self {
         Self {
+            bid: Bid::default(),
             last_record: Time::ZERO,
             record_air: Duration::ZERO,
             asked_at: Time::ZERO,

@@ -11,11 +11,10 @@ use rille_types::{DEADLINE, NodeId, Time};
 
 use super::peer::Addressee;
 use super::tries::AddressedTries;
-use super::{Awaited, VAIN_TRIES};
+use super::{Awaited, Unicast, VAIN_TRIES};
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
-use crate::scheduler::timing::{EARLY, Timer};
-use crate::scheduler::{Demand, Grant, Reason, Reports, Scheduler, Traffic};
+use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic};
 
 /// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
 const OVERLAP: f64 = 0.5;
@@ -53,7 +52,8 @@ const JAM_WITNESSES: usize = 3;
 
 /// What the next frame for one teammate is worked out from.
 struct AskingPeer<'a> {
-    scheduler: &'a Scheduler,
+    medium: &'a Medium,
+    unicast: &'a Unicast,
     now: Time,
     links: &'a Links,
     traffic: &'a Traffic,
@@ -69,27 +69,23 @@ struct AskingPeer<'a> {
     stalled_until: Time,
 }
 
-impl Scheduler {
-    fn askings<'a>(
-        &'a self,
-        now: Time,
-        links: &'a Links,
-        demands: &'a [Demand],
-        traffic: &'a Traffic,
-    ) -> impl Iterator<Item = AskingPeer<'a>> {
-        let stalls = self.unicast.peers.iter().map(|peer| peer.stalled_until(self.window(now, links)));
+impl Unicast {
+    fn askings<'a>(&'a self, asked: Asked<'a>) -> impl Iterator<Item = AskingPeer<'a>> {
+        let Asked { now, medium, links, demands, traffic } = asked;
+        let stalls = self.peers.iter().map(|peer| peer.stalled_until(medium.window(now, links)));
         let (is_blind, stalled_until) =
-            (self.is_blind(now, links), stalls.fold(self.unicast.meeting_paid_at, Time::max));
-        let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, links);
+            (self.is_blind(now, medium, links), stalls.fold(self.meeting_paid_at, Time::max));
+        let is_cut_off = !links.neighbours.is_empty() && self.is_cut_off(now, medium, links);
         let missing = links.neighbours.iter().filter(|node| {
-            self.unicast.peers[node.index()].is_missing_frames() && !links.session(*node).is_overdue(now)
+            self.peers[node.index()].is_missing_frames() && !links.session(*node).is_overdue(now)
         });
         let is_jammed = missing.count() >= JAM_WITNESSES.max(links.neighbours.len() / 2 + 1);
-        self.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
-            let (node, scheduler) = (outlet.to?, self);
-            let peer = &self.unicast.peers[node.index()];
+        medium.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
+            let node = outlet.to?;
+            let peer = &self.peers[node.index()];
             Some(AskingPeer {
-                scheduler,
+                medium,
+                unicast: self,
                 now,
                 links,
                 traffic,
@@ -106,29 +102,14 @@ impl Scheduler {
         })
     }
 
-    pub(in crate::scheduler) fn next_addressed(
-        &self,
-        now: Time,
-        links: &Links,
-        demands: &[Demand],
-        traffic: &Traffic,
-    ) -> Option<Timer> {
-        self.askings(now, links, demands, traffic)
-            .map(|asking| asking.timer())
-            .min()
-            .filter(|timer| timer.at < Time::NEVER)
+    pub(in crate::scheduler) fn next_frame(&self, asked: Asked) -> Option<Timer> {
+        self.askings(asked).map(|asking| asking.timer()).min()
     }
 
     /// The frame of a timer that has run out.
-    pub(in crate::scheduler) fn grant_addressed(
-        &self,
-        now: Time,
-        links: &Links,
-        Timer { outlet, reason, .. }: Timer,
-        demands: &[Demand],
-        traffic: &Traffic,
-    ) -> Grant {
-        let all: Vec<_> = self.askings(now, links, demands, traffic).collect();
+    pub(in crate::scheduler) fn grant(&self, asked: Asked, timer: Timer) -> Grant {
+        let (Asked { now, medium, links, demands, .. }, Timer { outlet, reason, .. }) = (asked, timer);
+        let all: Vec<_> = self.askings(asked).collect();
         let (asking, demand) = (&all[outlet], &demands[outlet]);
         let (is_doubtful, awaited, has_record) =
             (asking.is_doubtful(), asking.awaited(), demand.record.min(demand.value) <= now);
@@ -152,30 +133,42 @@ impl Scheduler {
         // Bulk in this frame would hold up the other teammates' copies.
         let is_last = || all.iter().all(|other| other.index == outlet || !other.has_copy_due());
         Grant {
-            outlet,
-            to: Some(asking.node),
-            audience: asking.outlet.audience,
-            reason,
             bytes: if is_check {
-                CHECK_BYTES.min(self.intervals.frame_bytes - 1)
+                CHECK_BYTES.min(medium.intervals.frame_bytes - 1)
             } else {
-                self.intervals.frame_bytes
+                medium.intervals.frame_bytes
             },
-            is_guarded: false,
-            is_home: false,
+
             // Each teammate needs its own, and a meeting's would make records late.
-            reports: if now < self.pacer.pauses.until() { Reports::None } else { Reports::InSlot },
+            reports: if now < medium.pacer.pauses.until() { Reports::None } else { Reports::InSlot },
             takes_bulk: reason == Reason::Bulk
                 || asking.is_fresh() && asking.bulk_at(EARLY) <= now && is_last(),
             is_doubtful,
             awaited,
-            needs_way: self.is_busy && self.needs_way(now, &all),
+            needs_way: medium.is_busy && self.needs_way(now, &all),
             asks,
             insists: is_doubtful || is_retry,
             has_record,
+            ..medium.grant(timer)
         }
     }
 
+    /// Whether other nodes' frames hold up this node's records for too long.
+    fn needs_way(&self, now: Time, all: &[AskingPeer]) -> bool {
+        let awaited = || all.iter().filter_map(|asking| Some((asking, asking.demand.unacknowledged?)));
+        let tries = awaited()
+            .map(|(asking, records)| if asking.is_doubtful() { VAIN_TRIES } else { records.unsent_frames });
+        let wait = tries.sum::<f64>() * self.radio.contention(now);
+        wait > WAY_WAIT + BUSY_WAY_WAIT * self.writers.own_duty()
+            || awaited().any(|(asking, records)| {
+                asking.links.last_heard(asking.node) > Some(records.born)
+                    && asking.peer.is_missing_frames()
+                    && now > records.born + seconds(STUCK_TIME)
+            })
+    }
+}
+
+impl Medium {
     /// Whether bulk need not allow for teammates that leave, since none has lately or no record would wait behind it.
     fn is_steady(&self, now: Time, links: &Links) -> bool {
         now > links.met_at + seconds(UNSTEADY_TIME) || !self.has_writers
@@ -185,26 +178,12 @@ impl Scheduler {
     fn window(&self, now: Time, links: &Links) -> f64 {
         self.tuning.window / if self.is_steady(now, links) { 1.0 } else { 2.0 }
     }
-
-    /// Whether other nodes' frames hold up this node's records for too long.
-    fn needs_way(&self, now: Time, all: &[AskingPeer]) -> bool {
-        let awaited = || all.iter().filter_map(|asking| Some((asking, asking.demand.unacknowledged?)));
-        let tries = awaited()
-            .map(|(asking, records)| if asking.is_doubtful() { VAIN_TRIES } else { records.unsent_frames });
-        let wait = tries.sum::<f64>() * self.unicast.radio.contention(now);
-        wait > WAY_WAIT + BUSY_WAY_WAIT * self.unicast.writers.own_duty()
-            || awaited().any(|(asking, records)| {
-                asking.links.last_heard(asking.node) > Some(records.born)
-                    && asking.peer.is_missing_frames()
-                    && now > records.born + seconds(STUCK_TIME)
-            })
-    }
 }
 
 impl AskingPeer<'_> {
     fn timer(&self) -> Timer {
-        let radio = &self.scheduler.unicast.radio;
-        let is_confirmed = self.scheduler.queue(self.now) > seconds(PATIENCE) / 2;
+        let radio = &self.unicast.radio;
+        let is_confirmed = self.medium.queue(self.now) > seconds(PATIENCE) / 2;
         let in_turn = |(at, reason): (Time, Reason)| {
             let overlap = if matches!(reason, Reason::Overflow | Reason::LastCall) { 1.0 } else { OVERLAP };
             // The radio's queue is only predicted, and these must not be late for a mistake in that.
@@ -238,22 +217,22 @@ impl AskingPeer<'_> {
     }
 
     fn is_doubtful(&self) -> bool {
-        let Self { scheduler, now, links, node, .. } = *self;
+        let Self { medium, now, links, node, .. } = *self;
         // The echo that opens a session shows that the link works both ways.
         let is_new = links.heard.contains(node) && now < links.session(node).opened_at + DEADLINE;
         !links.neighbours.contains(node) && !is_new
             || self.is_cut_off
             || now >= self.peer.silent_at
-            || links.session(node).is_overdue(now - scheduler.latency())
+            || links.session(node).is_overdue(now - medium.latency())
     }
 
     /// From when each kind of content wants a frame for a teammate that is not doubtful.
     fn wants(&self) -> [(Time, Reason); 9] {
-        let Self { scheduler, now, outlet, peer, demand, .. } = *self;
-        let (intervals, backed_off) = (&scheduler.intervals, self.backed_off());
+        let Self { medium, now, outlet, peer, demand, .. } = *self;
+        let (intervals, backed_off) = (&medium.intervals, self.backed_off());
         let answer = if demand.is_asked { outlet.after(intervals.answer_gap) } else { Time::NEVER };
-        let paused = scheduler.pacer.pauses.until().max(scheduler.unicast.meeting_paid_at);
-        let report = match peer.unacknowledged.as_secs_f64() >= scheduler.tuning.window / 2.0 {
+        let paused = medium.pacer.pauses.until().max(self.unicast.meeting_paid_at);
+        let report = match peer.unacknowledged.as_secs_f64() >= medium.tuning.window / 2.0 {
             // The teammate's window needs a frame to stay open.
             true => now,
             false => demand.report.max(outlet.after(intervals.claims_gap)).max(backed_off).max(paused),
@@ -277,12 +256,11 @@ impl AskingPeer<'_> {
 
     /// New records share a frame for as long as the losses allow, unless frames are cheap.
     fn record_at(&self) -> Time {
-        let Self { scheduler, peer, demand, .. } = *self;
-        let round =
-            peer.record_air.mul_f64(scheduler.unicast.writers.expected() * scheduler.outlets.len() as f64);
+        let Self { medium, peer, demand, .. } = *self;
+        let round = peer.record_air.mul_f64(self.unicast.writers.expected() * medium.outlets.len() as f64);
         let gap = round
-            .div_f64(scheduler.tuning.value_share)
-            .min(scheduler.tries(self.links.losses.risk(self.node)).gap());
+            .div_f64(medium.tuning.value_share)
+            .min(medium.tries(self.links.losses.risk(self.node)).gap());
         demand.record.min(demand.value).max(peer.last_record + gap)
     }
 
@@ -317,8 +295,8 @@ impl AskingPeer<'_> {
     }
 
     fn probe_at(&self) -> Time {
-        let Self { scheduler, links, outlet, .. } = *self;
-        let (unicast, tuning, awaited) = (&scheduler.unicast, &scheduler.tuning, self.awaited());
+        let Self { medium, links, outlet, .. } = *self;
+        let (unicast, tuning, awaited) = (self.unicast, &medium.tuning, self.awaited());
         let tries = self.tries();
         // Links tend to return together, so a meeting counts like a frame of this teammate's.
         let is_likely = self.is_near() || outlet.last_sent.is_some_and(|sent| sent < links.met_at);
@@ -328,7 +306,7 @@ impl AskingPeer<'_> {
             Awaited::No => seconds(tuning.idle_probe_gap),
             _ => {
                 // More tries than the known losses call for are made while they cost next to nothing.
-                let absent = (scheduler.outlets.len() - links.neighbours.len()).max(1) as f64;
+                let absent = (medium.outlets.len() - links.neighbours.len()).max(1) as f64;
                 let probers = unicast.writers.expected() * unicast.writers.own_duty().max(LEAST_DUTY);
                 let cheap = outlet.own_air.mul_f64(VAIN_TRIES * absent * probers / tuning.spare_share);
                 tries
@@ -344,11 +322,11 @@ impl AskingPeer<'_> {
 
     /// No answer could come sooner, unless one frame that was held up has been taken for a queue.
     fn least_gap(&self) -> Duration {
-        (self.scheduler.queue(self.now) * 2).min(DEADLINE / 4)
+        (self.medium.queue(self.now) * 2).min(DEADLINE / 4)
     }
 
     fn tries(&self) -> AddressedTries {
-        self.scheduler.tries(self.links.losses.risk(self.node).max(self.scheduler.unicast.unknown_risk()))
+        self.medium.tries(self.links.losses.risk(self.node).max(self.unicast.unknown_risk()))
     }
 
     fn awaited(&self) -> Awaited {
@@ -383,15 +361,15 @@ impl AskingPeer<'_> {
 
     /// Whether the teammate is so likely to be there that a full frame is worth the risk.
     fn is_fresh(&self) -> bool {
-        self.scheduler.is_steady(self.now, self.links)
-            || self.is_heard_within(seconds(FRESH_TIME) + self.scheduler.latency())
+        self.medium.is_steady(self.now, self.links)
+            || self.is_heard_within(seconds(FRESH_TIME) + self.medium.latency())
     }
 
     /// When bulk may leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, debt: f64) -> Time {
-        let Scheduler { pacer, intervals, .. } = self.scheduler;
+        let Medium { pacer, intervals, .. } = self.medium;
         match self.links.neighbours.contains(self.node)
-            && self.peer.has_window(self.scheduler.window(self.now, self.links))
+            && self.peer.has_window(self.medium.window(self.now, self.links))
         {
             true => pacer.ready_at(debt * intervals.full_frame.as_secs_f64()).max(self.stalled_until),
             false => Time::NEVER,
@@ -401,8 +379,8 @@ impl AskingPeer<'_> {
     /// When a frame without a record may follow the last. All nodes have such frames, and together they could jam the
     /// channel for good.
     fn backed_off(&self) -> Time {
-        let Self { scheduler, now, outlet, traffic, .. } = *self;
-        outlet.after(scheduler.backoff(now, outlet, traffic))
+        let Self { medium, now, outlet, traffic, .. } = *self;
+        outlet.after(medium.backoff(now, outlet, traffic))
     }
 }
 

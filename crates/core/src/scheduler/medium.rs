@@ -1,0 +1,275 @@
+//! What every kind of access knows of its radio: the outlets, the airtime of frames, the queue, and the share for bulk.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
+
+use super::delay::Delay;
+use super::latency::Latency;
+use super::outlet::Outlet;
+use super::pacer::{Conditions, Pacer};
+use super::share::{self, Worth};
+use super::slotted::grid::Grid;
+use super::slowdown::Slowdown;
+use super::unicast::Awaited;
+use super::{Grant, Reports, Timer, Traffic, Tuning};
+use crate::intervals::{Intervals, ms};
+use crate::link::Links;
+use crate::rate::{FRAME_OVERHEAD, Rate};
+use crate::wire::Bid;
+
+/// P6's limit does not follow the frames' length, so the queue's target counts in frames within these seconds.
+const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
+/// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
+const WAY_MARGIN: Duration = ms(80);
+
+pub struct Medium {
+    pub(super) me: NodeId,
+    teammates: NodeSet,
+    pub(super) intervals: Intervals,
+    pub(super) tuning: Tuning,
+    pub(super) outlets: Vec<Outlet>,
+    pub(super) pacer: Pacer,
+    pub(super) delay: Delay,
+    pub(super) slowdown: Slowdown,
+    pub(super) flight: Latency,
+    worth: Worth,
+    /// The slots' present grid. A radio without slots counts in the rounds of its first.
+    pub(super) grid: Grid,
+    /// Whether frames must end with their slots.
+    pub is_guarded: bool,
+    /// The queue that the access aims at, in [units](Self::queue_unit).
+    pub(super) queue_frames: f64,
+    /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
+    pub(super) pressed_until: Time,
+    /// Whether this node or one that it knows of has bulk to send.
+    pub(super) is_busy: bool,
+    is_alone: bool,
+    /// Whether any node is known to write time-sensitive records.
+    pub(super) has_writers: bool,
+    /// When a lag was last reported, and to whom.
+    pub(super) lag_told: (Time, NodeId),
+}
+
+impl Medium {
+    pub(super) fn new(team: &Team, intervals: &Intervals, tuning: Tuning, me: NodeId, now: Time) -> Self {
+        let teammates = team.everyone() - NodeSet::of(me);
+        Self {
+            me,
+            teammates,
+            intervals: intervals.clone(),
+            tuning,
+            outlets: Outlet::all(teammates, intervals.broadcast),
+            pacer: Pacer::new(tuning, now),
+            delay: Delay::new(tuning, now),
+            slowdown: Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes)),
+            flight: Latency::default(),
+            worth: Worth::new(intervals.broadcast, &tuning),
+            grid: Grid::new(intervals, team.nodes.len(), 0, &tuning),
+            is_guarded: intervals.broadcast,
+            queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
+            pressed_until: Time::ZERO,
+            is_busy: false,
+            is_alone: true,
+            has_writers: false,
+            lag_told: (Time::ZERO, me),
+        }
+    }
+
+    /// For each outlet, the nodes that its frames are for.
+    pub fn audiences(&self) -> impl Iterator<Item = NodeSet> {
+        self.outlets.iter().map(|outlet| outlet.audience)
+    }
+
+    /// Follows the links and the time. `bid_of` gives a teammate's bid, if that is known.
+    pub(super) fn advance(&mut self, now: Time, links: &Links, bid_of: impl Fn(NodeId) -> Option<Bid>) {
+        let latency = self.latency().as_secs_f64();
+        if std::mem::replace(&mut self.is_alone, links.neighbours.is_empty()) {
+            // When links return, everybody has greetings and warnings to send at once.
+            self.pacer.pauses.forgive();
+            self.pacer.pauses.pause(now, self.intervals.greeting_gap + self.latency());
+        }
+        self.pacer.pauses.note_poll(now);
+        let (mut bids, mut known) = (PerNode::filled(Bid::default()), NodeSet::of(self.me));
+        for (node, bid) in self.teammates.iter().filter_map(|node| Some((node, bid_of(node)?))) {
+            bids[node] = bid;
+            known.insert(node);
+        }
+        let has_backlog = self.bid(now, links).backlog > 0;
+        self.is_busy = has_backlog || bids.values().any(|bid| bid.backlog > 0);
+        bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
+        let frames = if self.intervals.broadcast { self.tuning.burst } else { 0.3 };
+        let starved = self.pacer.advance(
+            now,
+            &Conditions {
+                share: share::share(
+                    self.me,
+                    known,
+                    &bids,
+                    self.grid.frames_committed(&self.intervals, &self.tuning),
+                    &self.tuning,
+                ),
+                known: known.len(),
+                team_size: self.teammates.len() + 1,
+                has_slots: self.intervals.broadcast,
+                has_reuse: self.is_guarded,
+                queue: self.delay.queue(now) / self.queue_target(),
+                burst: self.intervals.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
+                has_backlog: has_backlog && !self.is_alone,
+                latency,
+            },
+        );
+        self.delay.note_starved(starved, self.pacer.is_least());
+    }
+
+    /// A plain, full frame for a timer that has run out.
+    pub(super) fn grant(&self, Timer { outlet, reason, .. }: Timer) -> Grant {
+        Grant {
+            outlet,
+            to: self.outlets[outlet].to,
+            audience: self.outlets[outlet].audience,
+            reason,
+            bytes: self.intervals.frame_bytes,
+            is_guarded: false,
+            is_home: false,
+            reports: Reports::InSlot,
+            takes_bulk: false,
+            is_doubtful: false,
+            awaited: Awaited::No,
+            needs_way: false,
+            asks: false,
+            insists: false,
+            has_record: false,
+        }
+    }
+
+    /// The longest that an outlet stays silent. With home slots that is a whole number of rounds.
+    pub(super) fn pace(&self, traffic: &Traffic) -> Duration {
+        let rounds = traffic.pace.div_duration_f64(self.round()).round().max(1.0);
+        if self.intervals.broadcast { self.round().mul_f64(rounds) } else { traffic.pace }
+    }
+
+    /// The least gap before a frame without a new record. All nodes have such frames, and together they could jam the
+    /// channel for good.
+    pub(super) fn backoff(&self, now: Time, outlet: &Outlet, traffic: &Traffic) -> Duration {
+        let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(self.tuning.repeat_share);
+        (self.queue(now).min(self.team_air(outlet)) * 3).max(fair)
+    }
+
+    /// The airtime of a frame like this outlet's from every outlet of every node.
+    pub(super) fn team_air(&self, outlet: &Outlet) -> Duration {
+        outlet.own_air * ((self.teammates.len() + 1) * self.outlets.len()) as u32
+    }
+
+    /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.
+    pub(super) fn is_brief(&self, now: Time) -> bool {
+        now < self.pacer.pauses.until() && self.round().as_secs_f64() > self.tuning.round * 1.1
+    }
+
+    pub(super) fn queue_unit(&self) -> f64 {
+        self.intervals.full_frame.as_secs_f64().clamp(QUEUE_UNIT[0], QUEUE_UNIT[1])
+    }
+
+    pub(super) fn queue_target(&self) -> f64 {
+        self.queue_frames * self.queue_unit()
+    }
+
+    pub(super) fn bid(&self, now: Time, links: &Links) -> Bid {
+        let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
+        let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
+        match now < self.pressed_until {
+            true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
+            false => Bid { worth: self.worth.of(links), backlog },
+        }
+    }
+
+    /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
+    pub(super) fn airtime(&self, rate: Rate, bytes: usize) -> Duration {
+        let measured = self.flight.measured().map(|latency| latency.mul_f64(self.tuning.overhead));
+        let overhead = measured.map_or(FRAME_OVERHEAD, |measured| measured.min(FRAME_OVERHEAD));
+        overhead + rate.packet_time(bytes).mul_f64(self.grid.stretch())
+    }
+
+    /// The largest UDP payload that takes no more than `air`.
+    pub(super) fn bytes_in(&self, rate: Rate, air: Duration) -> usize {
+        let time = air.saturating_sub(self.airtime(rate, 0)).div_f64(self.grid.stretch());
+        rate.bytes_in(time).min(self.intervals.frame_bytes)
+    }
+
+    /// Notes the bytes of bulk that wait for an outlet.
+    pub fn set_backlog(&mut self, outlet: usize, bytes: u64) {
+        self.outlets[outlet].backlog = bytes;
+    }
+
+    /// Whether this node has bulk to send.
+    pub fn has_backlog(&self) -> bool {
+        self.outlets.iter().any(|outlet| outlet.backlog > 0)
+    }
+
+    /// Notes what a byte of the last frame was worth.
+    pub fn note_value(&mut self, value: f32, links: &Links) {
+        self.worth.note(value.into(), links, &self.tuning);
+    }
+
+    /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
+    pub fn make_way(&mut self, now: Time) -> Time {
+        let time = self.intervals.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;
+        self.pacer.pauses.pause(now, time);
+        self.pacer.pauses.until().clamp(now, now + time)
+    }
+
+    /// Whether bulk can hold up or destroy a pressing frame. Among neighbours it costs that no more than the short queue.
+    pub fn is_bulk_in_the_way(&self, now: Time) -> bool {
+        !self.intervals.broadcast
+            || self.is_guarded && self.is_busy
+            || self.delay.queue(now) > self.queue_target()
+    }
+
+    /// Whether no bulk waits, and frames do not either.
+    pub fn is_idle(&self, now: Time) -> bool {
+        !self.is_busy && self.delay.queue(now) < self.queue_target() / 4.0
+    }
+
+    /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
+    pub fn latency(&self) -> Duration {
+        self.delay.long_wait()
+            + self.flight.measured().unwrap_or_default() * 2
+            + self.intervals.full_frame
+            + ms(1)
+    }
+
+    /// The time from one of this node's home slots to its next.
+    pub fn round(&self) -> Duration {
+        self.grid.round()
+    }
+
+    /// How long frames wait in the radios.
+    pub fn queue(&self, now: Time) -> Duration {
+        Duration::from_secs_f64(self.delay.queue(now))
+    }
+
+    /// As much of that as many frames have waited.
+    pub fn lasting_queue(&self, now: Time) -> Duration {
+        Duration::from_secs_f64(self.delay.lasting_queue(now))
+    }
+
+    /// The share of the nominal channel that this node's bulk may take.
+    pub fn share(&self) -> f64 {
+        self.pacer.rate().min(1.0)
+    }
+
+    /// The channel's real rate, as a share of the declared one, as far as large frames have lately shown it.
+    pub fn capacity(&self) -> f64 {
+        self.slowdown.factor().recip()
+    }
+
+    /// When an outlet will have been silent for `silence`.
+    pub fn after(&self, outlet: usize, silence: Duration) -> Time {
+        self.outlets[outlet].after(silence)
+    }
+
+    /// When an outlet last sent bulk.
+    pub fn last_bulk(&self, outlet: usize) -> Time {
+        self.outlets[outlet].last_bulk
+    }
+}
