@@ -7,6 +7,7 @@ from pathlib import Path
 
 _RESTORES = ("copied-restore", "in-place-restore", "moved-restore", "announced-restore", "silent-restore")
 FAULTS = ("wipe", "remade", "set-aside", "damage", *_RESTORES)
+_BLANK = b"\0\xc6"  # What a segment holds beyond its commits.
 _BLOCK_BYTES = 4096
 
 
@@ -63,7 +64,7 @@ class Disk:
 
     def damage(self) -> None:
         """Ruins a block of some segment, at a place that is not just room set aside."""
-        segments = {segment: len(segment.read_bytes().rstrip(b"\0")) for segment in self.segments()}
+        segments = {segment: len(segment.read_bytes().rstrip(_BLANK)) for segment in self.segments()}
         [segment] = random.choices(list(segments), list(segments.values()))
         start = random.randrange(0, segments[segment], _BLOCK_BYTES)
         with segment.open("r+b") as file:

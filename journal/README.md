@@ -10,6 +10,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | --- | --- | --- |
 | [byte-runs](byte-runs.md) | What is replicated? | Ranges of one sequence of bytes for each origin and type. |
 | [log](log.md) | How is that stored? | Checksummed segments with a small table. |
+| [filler](filler.md) | What tells zeroed commits from a torn write? | A pattern ahead of the log's end, and a second sync beyond it. |
 | [boots](boots.md) | What does a restart add? | A row, and not a run. |
 | [long-missions](long-missions.md) | What grows in a year? | Its runs at rest were replaced by [boots](boots.md). |
 | [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |

@@ -5,7 +5,7 @@
 //! each sign is one that no crash leaves, and no single fault.
 
 use crate::bad_blocks::{BadBlocks, OnError};
-use crate::format::{Salt, SegmentName};
+use crate::format::{Salt, SegmentName, is_blank};
 use crate::store::Segment;
 use crate::{Disk, OpenError};
 
@@ -43,7 +43,7 @@ pub fn check_sealed(disk: &dyn Disk, segment: &Segment) -> Result<(), OpenError>
         let (file, mut bytes) = (disk.open(&segment.name.file()).ok()?, [0; 64]);
         let last = u64::from(segment.size.checked_sub(1)?);
         BadBlocks::default().read(&*file, last, &mut bytes, OnError::Fail).ok()?;
-        Some(bytes.iter().rposition(|byte| *byte != 0) != Some(0))
+        Some(bytes.iter().rposition(|byte| !is_blank(*byte)) != Some(0))
     };
     match !segment.damaged && ends_elsewhere() == Some(true) {
         true => Err(OpenError::Mixed(segment.name.file(), "the checkpoint".into())),

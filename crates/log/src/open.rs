@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{
-    self, CHECKPOINTS, Entry, FIRST_FRAME, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
+    self, CHECKPOINTS, Entry, FIRST_FRAME, Frame, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
     keep_newest, proof_of_sync,
 };
 use crate::mixture::{self, Ending};
@@ -17,8 +17,8 @@ use crate::staged::Staged;
 use crate::store::{Catalog, Files, Store, Tail};
 use crate::table::Table;
 use crate::write::{
-    Checkpoint, CheckpointCopy, Proofs, Reserve, TailFile, Writer, proven_end, start_proof_file,
-    wait_for_proof_file,
+    Checkpoint, CheckpointCopy, Proofs, Proven, ROOM_FOR_SEAL, Reserve, TailFile, Writer, is_proof_zeroed,
+    proven, start_proof_file, wait_for_proof_file,
 };
 use crate::{Disk, Log, OpenError, spare, witness};
 
@@ -45,18 +45,19 @@ impl Log {
         checkpoint.mend(&*disk);
         log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
         // After damage, the proof that is there may be all that shows it.
-        start_proof_file(&*disk, log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged)).ok();
-        let tail = tail_exists.then(|| log.cut_tail()).transpose()?;
+        let end = log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged);
+        let may_claim_filler = start_proof_file(&*disk, end).is_err();
+        let tail = tail_exists.then(|| log.cut_tail(may_claim_filler)).transpose()?;
         log.seal_soon |= tail.as_ref().is_some_and(|tail| tail.file.copies_on_write());
-        let (reserve, zeros_ahead, free) =
-            (Reserve::open(&*disk), log.limits.zeros_ahead(), disk.free_space()?);
+        let (reserve, filler_ahead, free) =
+            (Reserve::open(&*disk), log.limits.filler_ahead(), disk.free_space()?);
         log.take_back(Writer {
             disk,
             tail,
             checkpoint,
             reserve,
             proofs: Proofs::default(),
-            zeros_ahead,
+            filler_ahead,
             free,
             seal: None,
             stepped: false,
@@ -110,7 +111,7 @@ impl Log {
             log.store.files.adopt(name, bad_blocks);
         }
         let tail_exists = last.is_some_and(|(name, _)| name == log.store.tail.name);
-        log.note_skipped(!tail_exists && proven_end(&**disk, log.store.tail.name.salt).is_some());
+        log.note_skipped(!tail_exists && proven(&**disk, log.store.tail.name.salt).is_some());
         log.table.take_staged(|entry| checkpoint.record(entry));
 
         let names = log.store.catalog.iter().map(|segment| segment.name);
@@ -179,9 +180,11 @@ impl Log {
         is_last: bool,
     ) -> Result<Option<Ending>, OpenError> {
         let header_intact = format::header_is_intact(&name.file(), bytes)?;
-        let synced = proven_end(&*self.disk, name.salt).unwrap_or(0);
         let scan = if is_last {
-            scan_tail(name.salt, bytes, synced, bad_blocks)
+            // A disk that has zeroed the proof gets no benefit of the doubt for zeros in the tail.
+            let filled = if is_proof_zeroed(&*self.disk) { bytes.len() as u32 } else { 0 };
+            let proven = proven(&*self.disk, name.salt).unwrap_or(Proven { end: 0, filled });
+            scan_tail(name.salt, bytes, proven, bad_blocks)
         } else {
             Scan::closed(name.salt, bytes)
         };
@@ -269,9 +272,13 @@ impl Log {
     }
 
     /// Frames of a torn commit must be gone for good before others are written in their place.
-    fn cut_tail(&self) -> io::Result<TailFile> {
+    ///
+    /// The file keeps its length if the proof's file `may_claim_filler` still, or if the disk might not give the room again.
+    fn cut_tail(&self, may_claim_filler: bool) -> io::Result<TailFile> {
         let Tail { name, end, .. } = self.store.tail;
-        let tail = TailFile::cut(self.disk.open(&name.file())?, end.into(), self.disk.free_space()?)?;
+        let file = self.disk.open(&name.file())?;
+        let keeps_room = self.disk.free_space()? < ROOM_FOR_SEAL && file.size()? <= file.capacity()?;
+        let tail = TailFile::cut(file, end.into(), may_claim_filler || keeps_room)?;
         tail.file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
         tail.file.sync()?;
         Ok(tail)
@@ -304,7 +311,7 @@ fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, 
 /// Puts right a bit that has flipped in a last commit whose proofs a power cut has taken, or it would pass for torn.
 fn mend_last_commit(disk: &dyn Disk, name: SegmentName, bytes: &mut [u8]) -> io::Result<()> {
     let Some((position, bit)) = Scan::flipped_bit_at_end(name.salt, bytes) else { return Ok(()) };
-    if proven_end(disk, name.salt).is_some_and(|end| position < end as usize) {
+    if proven(disk, name.salt).is_some_and(|proven| position < proven.end as usize) {
         return Ok(());
     }
     bytes[position] ^= bit;
@@ -314,12 +321,18 @@ fn mend_last_commit(disk: &dyn Disk, name: SegmentName, bytes: &mut [u8]) -> io:
 
 /// Blocks that cannot be read may have held synced commits, and so may bytes that no tear explains. Neither is taken for a
 /// torn write, and the next commit goes behind them.
-fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], synced: u32, bad_blocks: &BadBlocks) -> Scan<'a> {
-    let scan = Scan::synced_until(salt, bytes, synced);
+fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], proven: Proven, bad_blocks: &BadBlocks) -> Scan<'a> {
+    let scan = Scan::synced_until(salt, bytes, proven.end);
     let written = scan.end + scan.torn_bytes;
+    // A seal cuts the filler off.
+    let mut last_entries = scan.frames.last().into_iter().flat_map(|frame| Entry::decode_all(frame.body));
+    let is_sealed = last_entries.any(|entry| matches!(entry, Entry::Next(_)));
+    let filled = if is_sealed { 0 } else { proven.filled };
     match u32::try_from(bad_blocks.end()) {
         Ok(end) if end > scan.end && !scan.ends_in_proof => Scan::synced_until(salt, bytes, end.max(written)),
-        _ if format::is_ruined(salt, bytes, scan.end) => Scan::synced_until(salt, bytes, written),
+        _ if format::is_ruined(salt, bytes, scan.end, filled) => {
+            Scan::synced_until(salt, bytes, written.max(scan.end + Frame::size_with(0)))
+        }
         _ => scan,
     }
 }

@@ -49,7 +49,8 @@ impl Limits {
         self.segment as usize / 32
     }
 
-    pub fn zeros_ahead(&self) -> u64 {
+    /// How much filler is laid ahead of small commits.
+    pub fn filler_ahead(&self) -> u64 {
         self.segment / 32
     }
 }

@@ -1,6 +1,6 @@
 # Damage to the last commits passed for a torn write
 
-Narrowed. What is left takes a power cut and zeros over the last second of the log, before the next start.
+Fixed. This entry narrowed it to a power cut and zeros over the last second of the log, and [filler](../../filler.md) removed that.
 
 ## Who found it
 
@@ -54,6 +54,6 @@ One file of one block. Each commit opens it twice, reads 32 bytes and writes 16.
 
 `damage_that_takes_the_last_commits_with_their_proof_is_noticed`, `damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the_proofs` and
 `a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs` in `crates/log/tests/log/damage.rs`.
-`tests/bugs/fixed/proof-of-commit-left-to-write-back.py` watches the syncs. `tests/bugs/open/known-3-damage-after-power-cut.py` shows what is left. It zeroed from the middle of a frame, which is now mostly noticed, and now zeroes whole commits.
+`tests/bugs/fixed/proof-of-commit-left-to-write-back.py` watches the syncs. `tests/bugs/fixed/known-3-damage-after-power-cut.py` showed what was left. It zeroed from the middle of a frame, which is now mostly noticed, and now zeroes whole commits.
 
 A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).

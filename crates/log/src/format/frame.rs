@@ -7,6 +7,8 @@ use super::Span;
 /// The size at which a frame is cut. It is what a small read costs, and what a flipped bit takes with it.
 pub const FRAME_BYTES: usize = 4096;
 pub const HEADER_BYTES: usize = 16;
+/// The size of a header's first word, which depends only on the salt and the position.
+pub const MARK_BYTES: usize = 4;
 const ENDS_COMMIT: u32 = 1 << 31;
 
 /// A file's secret. A frame is valid only under its salt and at its position, so neither a copy of the log

@@ -21,6 +21,9 @@ pub const VERSION: u32 = 1;
 pub const FIRST_FRAME: u32 = 16;
 /// The unit in which disks give out room, and lose data.
 pub const BLOCK: u64 = 4096;
+/// What the tail holds ahead of its commits. Any byte would do that is several bits from what failing disks return, which is
+/// all zeros or all ones.
+pub const FILLER: u8 = 0xc6;
 const MAGIC: &[u8; 8] = b"RILLELOG";
 
 pub const CHECKPOINTS: [&str; 2] = ["checkpoint-a", "checkpoint-b"];
@@ -79,6 +82,11 @@ pub fn header_is_intact(file: &str, bytes: &[u8]) -> Result<bool, OpenError> {
         Some(version) => Err(OpenError::Version { file: file.to_owned(), version }),
         None => Ok(false),
     }
+}
+
+/// Whether a byte may be room that was set aside, and never written by a commit.
+pub fn is_blank(byte: u8) -> bool {
+    byte == 0 || byte == FILLER
 }
 
 /// The room that a file of this size takes.

@@ -1,6 +1,6 @@
 //! Reading a whole file of commits, and telling a torn tail from damage.
 
-use super::{FIRST_FRAME, FRAME_BYTES, Frame, Salt, Span};
+use super::{FIRST_FRAME, FRAME_BYTES, Frame, Salt, Span, is_blank};
 
 /// What a file holds.
 #[derive(Default)]
@@ -20,8 +20,7 @@ pub struct Scan<'a> {
 impl<'a> Scan<'a> {
     /// Scans a file that is known to have been synced whole, so that nothing in it is merely torn.
     pub fn closed(salt: Salt, bytes: &'a [u8]) -> Self {
-        // Zeros at the end are room that was set aside.
-        let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last as u32 + 1);
+        let written = bytes.iter().rposition(|&byte| !is_blank(byte)).map_or(0, |last| last as u32 + 1);
         let mut scan = Self { end: FIRST_FRAME, ..Self::default() };
         while scan.end < written {
             let position = scan.end;
@@ -85,7 +84,7 @@ impl<'a> Scan<'a> {
             return None;
         }
         let mut frame = bytes[start..bytes.len().min(start + FRAME_BYTES)].to_vec();
-        // The flip may have made a zero of the last byte that was not one.
+        // The flip may have made a blank of the last byte that was not one.
         let mut bits =
             (0..frame.len().min(hole.len() + 32)).flat_map(|byte| (0..8).map(move |bit| (byte, 1 << bit)));
         let mends = |&(byte, bit): &(usize, u8)| {

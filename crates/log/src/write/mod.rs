@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
-pub use proof::{Proofs, proven_end, start_proof_file, wait_for_proof_file};
+pub use proof::{Proofs, Proven, is_proof_zeroed, proven, start_proof_file, wait_for_proof_file};
 pub use reserve::{Reserve, is_lack_of_room};
 pub use seal::Seal;
 pub use tail::{ROOM_FOR_SEAL, TailFile};
@@ -20,8 +20,8 @@ use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SYNCED, SegmentName};
 use crate::witness::Stamp;
 use crate::{Disk, DiskFile, spare};
 
-/// Commits below this size are written over zeros, because an fsync that must also record a new file size
-/// writes two or three times the blocks. Larger ones are appended, which saves writing their room twice.
+/// Commits below this size have filler laid ahead of them. One that goes beyond the filler must record a new file size and
+/// sync its proof, which is about this many bytes more. For larger ones that is less than writing their room twice.
 const SMALL_COMMIT: usize = 16 << 10;
 
 pub struct Writer {
@@ -31,12 +31,12 @@ pub struct Writer {
     pub checkpoint: Checkpoint,
     pub reserve: Reserve,
     pub proofs: Proofs,
-    /// How many zeros to lay ahead of small commits.
-    pub zeros_ahead: u64,
+    /// How much filler to lay ahead of small commits.
+    pub filler_ahead: u64,
     /// The disk's free space when it was last looked at.
     pub free: u64,
     pub seal: Option<Seal>,
-    /// Whether the last commit took a step of the seal.
+    /// Whether the last commit took a step of the seal, or synced its proof in place of one.
     pub stepped: bool,
     /// The files to remove once the next commit has noted their [successor](crate::Witness).
     pub old_witnesses: Vec<String>,
@@ -99,9 +99,10 @@ impl Writer {
         let creates_tail = self.tail.is_none() && !plan.bytes.is_empty();
         let may_step = plan.bytes.is_empty() || !self.stepped && !creates_tail && plan.seal.is_none();
         self.reserve.shrink_to(plan.reserve);
-        if !plan.bytes.is_empty() {
-            self.commit(plan)?;
-        }
+        let has_synced_proof = !plan.bytes.is_empty() && self.commit(plan)?;
+        // So does syncing the proof, but for large commits, which may all do that.
+        let has_stepped = has_synced_proof && plan.bytes.len() < SMALL_COMMIT;
+        let may_step = may_step && !has_stepped;
 
         // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
         // next seal or the next open, and a disk that is broken for good fails the next commit.
@@ -117,7 +118,7 @@ impl Writer {
             self.seal = Some(seal);
         }
         let (was_sealing, mut indexed) = (self.is_sealing(), Vec::new());
-        self.stepped = was_sealing && (may_step || creates_tail);
+        self.stepped = has_stepped || was_sealing && (may_step || creates_tail);
         if may_step {
             self.advance_seal(plan, &mut indexed);
         }
@@ -144,7 +145,8 @@ impl Writer {
         self.free = self.disk.free_space().unwrap_or(self.free);
     }
 
-    fn commit(&mut self, plan: &Plan) -> io::Result<()> {
+    /// Returns whether it has synced the proof too.
+    fn commit(&mut self, plan: &Plan) -> io::Result<bool> {
         self.proofs.check(&*self.disk, self.tail.as_ref().map(|tail| &*tail.file))?;
         let written = loop {
             match self.write(plan) {
@@ -156,20 +158,31 @@ impl Writer {
                 outcome => break outcome,
             }
         };
-        let Some(TailFile { file, .. }) = &self.tail else { return written };
+        let Some(tail) = &mut self.tail else { return written.map(|()| false) };
+        let end = plan.position + plan.bytes.len() as u32;
         // An fsync is never tried again: Linux may have dropped the pages, and would then report success.
-        if let Err(error) = written.and_then(|()| file.sync()) {
+        if let Err(error) = written.and_then(|()| tail.file.sync()) {
             // Opening reads the medium and not the cache, so it would be right even if this failed too.
-            file.truncate(plan.position.into()).and_then(|()| file.sync()).ok();
+            let may_claim_filler = plan.position > FIRST_FRAME
+                && start_proof_file(&*self.disk, Some((plan.segment.salt, plan.position))).is_err();
+            let cut = TailFile::cut(tail.file.clone(), plan.position.into(), may_claim_filler);
+            cut.and_then(|tail| tail.file.sync()).ok();
             return Err(error);
         }
-        let end = plan.position + plan.bytes.len() as u32;
-        self.proofs.write(&*self.disk, plan.seal.is_none().then_some(&**file), plan.segment.salt, end);
-        if let Some(stamp) = &self.stamp {
-            stamp.set(&*self.disk, (plan.segment.number, end)).ok();
+        let (disk, goes_on) = (&*self.disk, plan.seal.is_none());
+        let proven = Proven { end, filled: tail.size as u32 };
+        self.proofs.write(disk, goes_on.then_some(&*tail.file), plan.segment.salt, proven);
+        // New filler is laid before a commit needs it, so its proof can wait for one that follows no other step.
+        let syncs_proof =
+            u64::from(end) > tail.proven_size || tail.size > tail.proven_size && goes_on && !self.stepped;
+        if syncs_proof && self.proofs.sync(disk) {
+            tail.proven_size = tail.size;
         }
-        self.disk.sync_soon(SYNCED, self.stamp.as_ref().map(|stamp| &*stamp.file));
-        Ok(())
+        if let Some(stamp) = &self.stamp {
+            stamp.set(disk, (plan.segment.number, end)).ok();
+        }
+        disk.sync_soon(SYNCED, self.stamp.as_ref().map(|stamp| &*stamp.file));
+        Ok(syncs_proof)
     }
 
     /// Makes the reserve's file the tail's, for a disk that has no inode left. Returns whether it did.
@@ -184,23 +197,22 @@ impl Writer {
     }
 
     fn write(&mut self, plan: &Plan) -> io::Result<()> {
-        let zeros_ahead = self.zeros_ahead;
+        let ahead = if plan.bytes.len() < SMALL_COMMIT { self.filler_ahead } else { 0 };
         let tail = match &mut self.tail {
             Some(tail) => tail,
             None => self.create_tail(plan.segment, plan.ahead)?,
         };
         tail.file.write_at(plan.position.into(), &plan.bytes)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
-        if end > tail.size {
-            tail.size = end;
-            if plan.bytes.len() < SMALL_COMMIT && plan.seal.is_none() {
-                tail.lay_zeros(zeros_ahead);
-            }
+        tail.size = tail.size.max(end);
+        if tail.size <= end + ahead / 2 && plan.seal.is_none() {
+            tail.fill_to(end + ahead);
         }
         Ok(())
     }
 
     /// Takes the room `ahead` at once. If others have filled the disk since the seal, the reserve's file is the tail.
+    /// Its name is then durable, and its header is not yet.
     fn create_tail(&mut self, name: SegmentName, ahead: u64) -> io::Result<&mut TailFile> {
         let (disk, name) = (&*self.disk, &name.file());
         let mut file = disk.create(name)?;
@@ -218,7 +230,7 @@ impl Writer {
             }
             Err(_) => 0,
         };
-        let file = fill_file(disk, name, file, &format::header())?;
+        file.write_at(0, &format::header()).inspect_err(|_| drop(disk.remove(name)))?;
         disk.sync_names()?;
         Ok(self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity)))
     }
@@ -232,15 +244,7 @@ impl Writer {
 
 /// Makes a file with durable contents, or none.
 fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn DiskFile>> {
-    fill_file(disk, name, disk.create(name)?, bytes)
-}
-
-fn fill_file(
-    disk: &dyn Disk,
-    name: &str,
-    file: Arc<dyn DiskFile>,
-    bytes: &[u8],
-) -> io::Result<Arc<dyn DiskFile>> {
+    let file = disk.create(name)?;
     let written = file.write_at(0, bytes).and_then(|()| file.sync());
     written.map(|()| file).inspect_err(|_| drop(disk.remove(name)))
 }

@@ -1,18 +1,33 @@
 //! The proof that a commit was synced: behind it in the tail, and once more in a file of its own.
 //!
 //! Without the first, damage to the last commit would look like a torn write. Without the second, so would damage that
-//! takes the proof along. No commit waits for either, so a power cut may leave one that is a second old, and still true.
+//! takes the proof along. A power cut may leave older ones, so the second also says how far the tail is filled.
+//!
+//! Invariant: when a commit is reported, the proof's file durably says either that it is synced, or that it was written over
+//! durable filler. So zeros in it are never what a tear has left.
 //!
 //! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices.
 
 use std::io;
 
 use crate::bad_blocks::{BadBlocks, OnError};
-use crate::format::{Frame, SYNCED, Salt, proof_of_sync};
+use crate::format::{FILLER, Frame, FrameWriter, SYNCED, Salt, proof_of_sync};
 use crate::{Disk, DiskFile};
 
 /// No commit of a node ends beyond this, so a proof that does is forged.
 const LONGEST_SEGMENT: u32 = 1 << 29;
+
+/// The size of the proof's file: a frame's header, and the filled length. A start writes only the header, as 0.5.0 did.
+const PROOF_BYTES: usize = 20;
+
+/// What the proof's file says of a segment.
+#[derive(Clone, Copy, Default)]
+pub struct Proven {
+    /// How far it is synced.
+    pub end: u32,
+    /// How far it durably holds commits or filler.
+    pub filled: u32,
+}
 
 /// What was last written to each place, if that succeeded.
 #[derive(Default)]
@@ -22,11 +37,21 @@ pub struct Proofs {
 }
 
 impl Proofs {
-    /// Notes that a segment is synced up to `end`. Its file is given unless it is sealed.
-    pub fn write(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>, salt: Salt, end: u32) {
+    /// Notes that a segment is synced and filled so far. Its file is given unless it is sealed.
+    pub fn write(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>, salt: Salt, proven: Proven) {
+        let Proven { end, filled } = proven;
         let proof = proof_of_sync(salt, end);
         self.in_tail = tail.and_then(|file| file.write_at(end.into(), &proof).ok()).map(|()| (end, proof));
-        self.in_file = disk.open(SYNCED).and_then(|file| file.write_at(0, &proof)).is_ok().then_some(proof);
+        let mut frame = FrameWriter::new(salt, end, Vec::with_capacity(PROOF_BYTES));
+        frame.buffer().extend(filled.to_le_bytes());
+        let frame = frame.finish();
+        let written = disk.open(SYNCED).and_then(|file| file.write_at(0, &frame));
+        self.in_file = written.ok().and(frame.first_chunk().copied());
+    }
+
+    /// Makes the last proof in the file durable. Returns whether it did.
+    pub fn sync(&self, disk: &dyn Disk) -> bool {
+        self.in_file.is_some() && disk.open(SYNCED).and_then(|file| file.sync()).is_ok()
     }
 
     /// Fails if something else has written over either.
@@ -56,7 +81,9 @@ pub fn start_proof_file(disk: &dyn Disk, end: Option<(Salt, u32)>) -> io::Result
     match disk.open(SYNCED) {
         Ok(file) => proof.map_or(Ok(()), |proof| file.write_at(0, &proof).and_then(|()| file.sync())),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        Err(_) => super::write_file(disk, SYNCED, &proof.unwrap_or_default()).and_then(|_| disk.sync_names()),
+        Err(_) => {
+            super::write_file(disk, SYNCED, &proof.unwrap_or([FILLER; 16])).and_then(|_| disk.sync_names())
+        }
     }
 }
 
@@ -70,10 +97,21 @@ pub fn wait_for_proof_file(disk: &dyn Disk) -> io::Result<()> {
     Ok(())
 }
 
-/// How far the proof's file says that the segment with this salt is synced.
-pub fn proven_end(disk: &dyn Disk, salt: Salt) -> Option<u32> {
-    let mut proof = [0; 16];
-    disk.open(SYNCED).and_then(|file| file.read_at(0, &mut proof)).ok()?;
-    let end = u32::from_le_bytes(*proof[8..].first_chunk()?);
-    Frame::parse(salt, end, &proof).map(|_| end).filter(|end| *end < LONGEST_SEGMENT)
+/// What the proof's file says, if that is of the segment with this salt.
+pub fn proven(disk: &dyn Disk, salt: Salt) -> Option<Proven> {
+    let proof = read_proof_file(disk).ok()?;
+    let end = u32::from_le_bytes(*proof.get(8..)?.first_chunk()?);
+    let frame = Frame::parse(salt, end, &proof).filter(|_| end < LONGEST_SEGMENT)?;
+    Some(Proven { end, filled: frame.body.first_chunk().map_or(0, |word| u32::from_le_bytes(*word)) })
+}
+
+/// Whether the disk returns zeros for the proof's file, which no power cut alone leaves there.
+pub fn is_proof_zeroed(disk: &dyn Disk) -> bool {
+    read_proof_file(disk).is_ok_and(|proof| proof == [0; PROOF_BYTES])
+}
+
+fn read_proof_file(disk: &dyn Disk) -> io::Result<Vec<u8>> {
+    let file = disk.open(SYNCED)?;
+    let mut proof = vec![0; file.size()?.min(PROOF_BYTES as u64) as usize];
+    file.read_at(0, &mut proof).map(|()| proof)
 }

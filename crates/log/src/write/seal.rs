@@ -49,7 +49,13 @@ impl Writer {
                 let named = match self.tail {
                     // A commit needed it sooner. The indexes' names have yet to be synced.
                     Some(_) => disk.sync_names(),
-                    None => self.create_tail(seal.next, plan.ahead).map(drop),
+                    None => self
+                        .create_tail(seal.next, plan.ahead)
+                        .and_then(|tail| tail.file.sync())
+                        .inspect_err(|_| {
+                            self.tail = None;
+                            disk.remove(&seal.next.file()).ok();
+                        }),
                 };
                 named
                     .inspect_err(|error| self.checkpoint.skip(disk, &seal.snapshot, error))

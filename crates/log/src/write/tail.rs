@@ -7,29 +7,31 @@ use std::io;
 use std::sync::Arc;
 
 use crate::DiskFile;
-use crate::format::{self, BLOCK};
+use crate::format::{self, BLOCK, FILLER};
 
 /// A disk with less free space than this may not take a new segment.
 pub const ROOM_FOR_SEAL: u64 = 256 << 10;
 
 pub struct TailFile {
     pub file: Arc<dyn DiskFile>,
-    /// Its length, with the zeros that this boot has laid.
+    /// Its length, with the filler that this boot has laid.
     pub size: u64,
+    /// The length that the [proof's file](super::proof) durably says it has.
+    pub proven_size: u64,
     /// The length that it has room for.
     capacity: u64,
 }
 
 impl TailFile {
     pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
-        Self { file, size, capacity }
+        Self { file, size, proven_size: 0, capacity }
     }
 
-    /// Removes all behind `end`. Cutting the file would give up its room, so on a full disk that is overwritten instead.
-    pub fn cut(file: Arc<dyn DiskFile>, end: u64, free: u64) -> io::Result<Self> {
+    /// Removes all behind `end`. If the file `keeps_length`, that is overwritten instead.
+    pub fn cut(file: Arc<dyn DiskFile>, end: u64, keeps_length: bool) -> io::Result<Self> {
         let (size, capacity) = (file.size()?, file.capacity()?);
-        let erase = || file.write_at(end, &vec![0; (size - end) as usize]);
-        if free < ROOM_FOR_SEAL && (end..=capacity).contains(&size) && erase().is_ok() {
+        let erase = || file.write_at(end, &vec![FILLER; (size - end) as usize]);
+        if keeps_length && end <= size && erase().is_ok() {
             return Ok(Self::new(file, end, capacity));
         }
         file.truncate(end)?;
@@ -55,14 +57,13 @@ impl TailFile {
 
     /// Goes block by block: one large write makes Linux cache large folios, each of which it then counts as
     /// written whole at every commit. Stops early on a full disk.
-    pub fn lay_zeros(&mut self, bytes: u64) {
-        let goal = format::in_blocks(self.size + bytes);
-        while self.size < goal {
-            let zeros = &[0; BLOCK as usize][(self.size % BLOCK) as usize..];
-            if self.file.write_at(self.size, zeros).is_err() {
+    pub fn fill_to(&mut self, length: u64) {
+        while self.size < format::in_blocks(length) {
+            let filler = &[FILLER; BLOCK as usize][(self.size % BLOCK) as usize..];
+            if self.file.write_at(self.size, filler).is_err() {
                 break;
             }
-            self.size += zeros.len() as u64;
+            self.size += filler.len() as u64;
         }
     }
 }

@@ -45,6 +45,13 @@ pub fn aged(seed: u64) -> (SimDisk, Model) {
 }
 
 const TILE: u64 = 1300;
+/// What the tail holds ahead of its commits.
+const FILLER: u8 = 0xc6;
+
+/// Where the durable commits of a segment end.
+pub fn durable_end(disk: &SimDisk, tail: &str) -> u64 {
+    contents(&disk.snapshot(), tail).iter().rposition(|byte| *byte != FILLER).unwrap() as u64 + 1
+}
 
 /// Tiles in one run, ten to a commit, with a table entry for each commit.
 pub fn tiles(commits: u64, budget: Option<u64>) -> (SimDisk, Vec<u8>) {
@@ -343,7 +350,7 @@ fn a_passing_read_error_does_not_hide_the_proof_that_shows_damage() {
 fn a_flipped_bit_in_the_last_commit_costs_nothing_if_a_power_cut_has_taken_its_proofs() {
     let (base, bytes) = tiles(2, None);
     let tail = files(&base, ".log").remove(0);
-    let end = contents(&base.snapshot(), &tail).iter().rposition(|byte| *byte != 0).unwrap() as u64;
+    let end = durable_end(&base, &tail) - 1;
     for position in (0..20).map(|step| end - step * step * 33) {
         let disk = base.snapshot();
         disk.flip_bits(&tail, position, 4).unwrap();
@@ -364,7 +371,7 @@ fn damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the
         log.commit(0).unwrap();
     }
     let tail = files(&base, ".log").remove(0);
-    let end = contents(&base.snapshot(), &tail).iter().rposition(|byte| *byte != 0).unwrap() as u64;
+    let end = durable_end(&base, &tail) - 1;
     let erased = (4096..end)
         .step_by(4096)
         .map(|block| (block, vec![0xff; (end - block).next_multiple_of(4096) as usize]));
@@ -378,5 +385,48 @@ fn damage_that_no_tear_could_leave_is_noticed_although_a_power_cut_has_taken_the
         assert!(log.opened_damaged() && refill(&mut log, &bytes) > 0, "{position} of {end}");
         finish_upkeep(&mut log);
         assert_eq!(refill(&mut open(&disk, None), &bytes), 0);
+    }
+}
+
+#[test]
+fn a_last_commit_that_is_zeroed_or_cut_off_is_noticed_although_a_power_cut_has_taken_the_proofs() {
+    let (base, random) = (SimDisk::new(0), &mut random(0));
+    let mut log = open(&base, None);
+    let (mut offset, mut start) = (0, 16);
+    // Small commits start at every place in a sector. Large ones lie on filler, or go beyond it.
+    for size in [40_000].into_iter().chain([41; 600]).chain([3000, 20_000, 300_000, 50, 9000, 50]) {
+        let mut bytes = vec![0; size];
+        random.fill_bytes(&mut bytes);
+        log.insert(0, offset, &bytes);
+        log.put(b"last", b"!");
+        log.commit(0).unwrap();
+        offset += size as u64;
+        let tail = files(&base, ".log").remove(0);
+        let (end, length) = (durable_end(&base, &tail), base.open(&tail).unwrap().size().unwrap());
+        let last_sector = (end - 1) / 512 * 512;
+        let zero = |disk: &SimDisk, from, to| overwrite(disk, &tail, from, &vec![0; (to - from) as usize]);
+        let cut = |disk: &SimDisk, at| disk.open(&tail).unwrap().truncate(at).unwrap();
+        let ruins: [&dyn Fn(&SimDisk); 6] = [
+            &|disk| zero(disk, start, length),
+            &|disk| zero(disk, start, end),
+            &|disk| zero(disk, last_sector, last_sector + 512),
+            &|disk| cut(disk, start),
+            &|disk| cut(disk, end - 1),
+            &|disk| {
+                zero(disk, start, length);
+                overwrite(disk, "synced", 0, &vec![0; contents(disk, "synced").len()]);
+            },
+        ];
+        assert!(!open(&base.snapshot(), None).opened_damaged());
+        for (number, ruin) in ruins.iter().enumerate() {
+            let disk = base.snapshot();
+            ruin(&disk);
+            assert!(!is_clean(&disk), "ruin {number} of {start}..{end}");
+            for _ in 0..2 {
+                assert!(open(&disk, None).opened_damaged(), "ruin {number} of {start}..{end}");
+                disk.crash(start);
+            }
+        }
+        start = end;
     }
 }

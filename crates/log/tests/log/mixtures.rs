@@ -7,7 +7,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_log::{Disk, Log, OpenError, SimDisk, Witness, void_witnesses};
 
 use crate::crashes::work;
-use crate::damage::{contents, files, overwrite};
+use crate::damage::{contents, durable_end, files, overwrite};
 use crate::model::{Model, SMALL_BUDGET, open, random};
 
 /// One boot, which a power cut ends at any operation. Returns its witness.
@@ -106,7 +106,7 @@ fn a_damaged_seal_after_a_crashed_start_is_no_mixture() {
             files(&disk.snapshot(), "").iter().filter(|file| file.starts_with("witness")).count() == 2;
         let disk = if is_pending && seed % 5 > 0 { disk.snapshot() } else { before };
         let [.., sealed, _] = &files(&disk, ".log")[..] else { continue };
-        let last = contents(&disk, sealed).iter().rposition(|byte| *byte != 0).unwrap() as u64;
+        let last = durable_end(&disk, sealed) - 1;
         match seed % 3 {
             0 => disk.flip_bits(sealed, last, 0x55).unwrap(),
             1 => overwrite(&disk, sealed, last.saturating_sub(4095), &[0; 4096]),

@@ -278,7 +278,7 @@ impl SimDisk {
         Ok(())
     }
 
-    /// Flips one bit of a stored byte that `seed` picks among those that are not zero, since zeros are mostly
+    /// Flips one bit of a stored byte that `seed` picks among those that are not blank, since those are mostly
     /// room set aside. Returns the file and the position, or `None` if it found nothing to damage.
     pub fn damage(&self, seed: u64) -> Option<(String, u64)> {
         let state = lock(&self.state);
@@ -291,7 +291,7 @@ impl SimDisk {
             })?;
             let (mut file, mut byte) = (lock(file), [0]);
             file.medium.read(position, &mut byte);
-            (byte != [0]).then(|| {
+            (!crate::format::is_blank(byte[0])).then(|| {
                 file.flip(position, 1 << random.random_range(0..8));
                 (name.clone(), position)
             })
