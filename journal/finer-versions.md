@@ -11,7 +11,7 @@ time-sensitive key drove it over 10 s ahead in 20 s.
 
 ## The choice
 
-A version is the epoch × 2^53, plus the milliseconds × 1,024, plus a counter. Those three nodes now end under 5 ms ahead. A batch that writes one key 32,768 times
+A version is 2^52, plus the epoch × 2^53, plus the milliseconds × 1,024, plus a counter. Those three nodes now end under 5 ms ahead. A batch that writes one key 32,768 times
 is answered at its commit, not after 33 s, and leads by 32 ms.
 
 | option | why not |
@@ -27,4 +27,24 @@ is answered at its commit, not after 33 s, and leads by 32 ms.
 - A bulk `latest` record has 2 more bytes on the disk and on the air. So has a time-sensitive one whose node follows a faster clock than its own, or writes twice in a millisecond.
 - After any disk fault, versions pass 2^53. Before, that took 1,024 faults.
 - A key that is written over a million times a second still runs ahead, and nothing holds it back any more.
-- Old versions all seem to be of epoch 0. Only the rewriting of a fresh value (`store/values/hold/fresh`) can be misled by that, if two more faults from before the upgrade are still unsettled.
+
+## Rolling upgrades
+
+"An old version is below every new one, which is all that is needed" was wrong. A model tester upgraded one robot, wrote a key there, and wrote it three seconds later on a robot
+that still ran 0.5.0. The earlier write won everywhere. Only the last of these options was built.
+
+| option | why not |
+| --- | --- |
+| Keep coarse versions until every member has been heard on the new format | Nodes learn that at different times, so the same loss comes at the switch. Busy keys run ahead until then, and for good if one robot is dead. |
+| Compare old and new versions on one scale, in the node | Clients compare the numbers too. A library drops a value that is below a deletion which it has seen. |
+| Convert each old version when it is read | The least code. But a program that has stored a version would take an older value of another origin, under its new number, for the winner. |
+| The origin writes its value again | Until that robot is upgraded, and for good if it dies, the earlier write wins among those who have both. |
+| **Whoever has both copies the old value, under today's version of its time** | Chosen. All nodes make the same copy, and values without a rival stay as they are. |
+
+A write is stamped above the refined version of all that its writer has seen, so a copy beats no reply. The earlier record waits one commit for the copy, so no reader sees it win meanwhile.
+That is one commit for each such key.
+
+This must tell the two scales apart, and a robot whose clock says 2000 gave versions that looked like old ones of epoch 110. So today's start at 2^52. That takes no byte more on the disk, and the
+air leaves the bit out. A team that had used 511 epochs under 0.5.0 has versions above that, and nothing is copied there.
+
+A time-sensitive value outlives an upgrade only on its origin, which sends it again as a survivor. So that is simply sent under the refined version, and old marks and floors are refined to match.

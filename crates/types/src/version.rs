@@ -4,3 +4,12 @@
 pub const VERSIONS_PER_MS: u64 = 1 << 10;
 /// The versions in one epoch. Half of them are Unix time, up to the year 2109, and the rest leave room to count.
 pub const VERSIONS_PER_EPOCH: u64 = VERSIONS_PER_MS << 43;
+/// Where the first epoch begins. Lower versions are *coarse*: releases up to 0.5.0 gave them, with one for each millisecond.
+pub const FIRST_VERSION: u64 = 1 << 52;
+
+/// The version that stands for a Unix time in an epoch.
+pub fn version_at(epoch: u64, wall_ms: u64) -> u64 {
+    FIRST_VERSION
+        + epoch * VERSIONS_PER_EPOCH
+        + wall_ms.saturating_mul(VERSIONS_PER_MS).min(VERSIONS_PER_EPOCH / 2)
+}

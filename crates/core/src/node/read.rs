@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS};
+use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
@@ -70,8 +70,8 @@ impl Node {
             }
             bytes += record.payload.len() as u64;
             let outranks = |floor: &Floor| match read.each_origin {
-                true => floor.origin == record.id.origin && floor.version > record.version,
-                false => (floor.version, floor.origin) > (record.version, record.id.origin),
+                true => floor.origin == record.id.origin && refined(floor.version) > record.version,
+                false => (refined(floor.version), floor.origin) > (record.version, record.id.origin),
             };
             if floors.get(&*record.key).is_some_and(|floors| floors.iter().copied().any(outranks)) {
                 continue;
@@ -261,14 +261,28 @@ impl Node {
         self.follow_store(now);
         stamps::renew(&self.store, &mut token, &kinds);
         stamps::note_doubt(&self.store, &mut token, is_vouched);
+        let (marks, floors) = self.refine_urgent(token.clone(), floors);
         let posts = (&self.urgent.board, &mut self.dead_marks);
-        let mut subscription = Subscription::new(now, &self.store, posts, &kinds, &token, floors);
+        let mut subscription = Subscription::new(now, &self.store, posts, &kinds, &marks, floors);
         if starts_now {
             subscription.skip_posts();
         }
         let id = SubscriptionId(self.next_call().0);
         self.subscriptions.insert(id, subscription);
         Ok((id, token))
+    }
+
+    /// Gives a subscriber's time-sensitive values from before an upgrade the versions under which they have survived it.
+    fn refine_urgent(&self, mut token: Token, mut floors: Vec<Floor>) -> (Token, Vec<Floor>) {
+        let marks =
+            token.0.iter_mut().filter(|(key, mark)| !MarkMeaning::of(&self.schema, key, mark).is_stamp());
+        let marks = marks.map(|((kind, ..), mark)| (*kind, &mut mark.version));
+        for (kind, version) in marks.chain(floors.iter_mut().map(|floor| (floor.kind, &mut floor.version))) {
+            if self.schema.is_urgent_latest(kind) {
+                *version = refined(*version);
+            }
+        }
+        (token, floors)
     }
 
     /// Has teammates asked about a mark whose boot is not known here, or that shows a longer past of this node.

@@ -186,7 +186,10 @@ impl Store {
             let mut place = note.start;
             while place < end {
                 place = match reader.next(self, note.run, place) {
-                    Step::Record { content, end } => {
+                    Step::Record { mut content, end } => {
+                        if is_latest {
+                            content.version = super::refined(content.version);
+                        }
                         let seq = if is_latest { content.version } else { id.seq };
                         found
                             .extend(content.into_record(RecordId { seq, ..id }).map(|record| (record, note)));

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_types::{Policy, Time, TypeDef, VERSIONS_PER_MS};
+use rille_types::{FIRST_VERSION, Policy, Time, TypeDef, VERSIONS_PER_MS};
 
 use super::{EarlierBoots, MOST_BOOTS, coding};
 use crate::codec::{Put, Take};
@@ -67,7 +67,9 @@ impl Coder {
             plain.put_varint(record.id.seq);
         }
         // Most versions have no counter. It comes last, where it shifts no payload against the base of its delta.
-        let (millis, counter) = (record.version / VERSIONS_PER_MS, (record.version % VERSIONS_PER_MS) as u16);
+        // Nearly all have the bit of the first version, which would take a byte.
+        let (millis, counter) =
+            ((record.version ^ FIRST_VERSION) / VERSIONS_PER_MS, (record.version % VERSIONS_PER_MS) as u16);
         plain.put_varint(millis * 2 + u64::from(counter > 0));
         // A byte of its own would shift the payload against the base of its delta.
         let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
@@ -107,7 +109,7 @@ impl Whole {
         let (boot, age_millis) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
         let seq = if is_latest { None } else { Some(input.varint()?) };
         let (time, word) = (input.varint().filter(|time| time >> 54 == 0)?, input.varint()?);
-        let mut version = time / 2 * VERSIONS_PER_MS;
+        let mut version = (time / 2 * VERSIONS_PER_MS) ^ FIRST_VERSION;
         if time % 2 == 1 {
             let (rest, counter) = input.0.split_last_chunk()?;
             (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Urgent;
 use crate::intervals::Class;
-use crate::store::{Section, Stage, Store};
+use crate::store::{Section, Stage, Store, refined};
 use crate::{Record, RecordId};
 
 /// A type's flag: until when values may have been shown without floors.
@@ -100,7 +100,7 @@ impl Urgent {
         self.flags.clock = clock;
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
-                && let Some(floor) = store.load(Section::UrgentFloors, entry)
+                && let Some(floor) = store.load(Section::UrgentFloors, entry).map(refined)
                 && let Some(kind) = store.kind_of(u16::from_be_bytes([*high, *low]))
             {
                 let (key, keep_until) =

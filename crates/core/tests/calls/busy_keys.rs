@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use rille_core::{CallId, Keys, Notice, Refusal, Start, Token, Write};
-use rille_types::{Policy, Time, TypeId, VERSIONS_PER_MS};
+use rille_types::{FIRST_VERSION, Policy, Time, TypeId, VERSIONS_PER_MS, version_at};
 
 use crate::team::*;
 
 const START_MS: u64 = 1_000_000;
 /// A version that is a quarter of an hour ahead.
-const FAR_AHEAD: u64 = START_MS * 2 * VERSIONS_PER_MS;
+const FAR_AHEAD: u64 = FIRST_VERSION + START_MS * 2 * VERSIONS_PER_MS;
 
 /// Two nodes that have met, and are apart.
 fn apart() -> Script {
@@ -91,7 +91,7 @@ fn lead_of_shared_key(is_urgent: bool, sizes: [usize; 3]) -> Duration {
         }
         step(&mut team);
     }
-    Duration::from_millis((top / VERSIONS_PER_MS).saturating_sub(team.wall_ms))
+    Duration::from_millis(top.saturating_sub(version_at(0, team.wall_ms)) / VERSIONS_PER_MS)
 }
 
 #[test]
@@ -256,7 +256,7 @@ fn a_wrong_floor_stays_with_its_key_through_crashes_of_its_writer_and_a_listener
         (0..5000).for_each(|_| step(&mut team));
         assert!(team.write(first, brief, "other", b"new").version > FAR_AHEAD + 1, "{first}");
         assert!(
-            team.write(first, brief, "order", b"go").version / VERSIONS_PER_MS <= team.wall_ms,
+            team.write(first, brief, "order", b"go").version < version_at(0, team.wall_ms + 1),
             "{first}"
         );
     }

@@ -80,7 +80,7 @@ fn a_team_without_faults_keeps_the_versions_of_its_receipts() {
         put(&mut team, 0, 0, "alone");
         team.restart(0);
         let receipt = put(&mut team, 0, 0, "value");
-        assert_eq!(receipt.version, team.wall_ms * rille_types::VERSIONS_PER_MS);
+        assert_eq!(receipt.version, rille_types::version_at(0, team.wall_ms));
         // Each step of the first meeting is cut short in turn.
         for steps in 0..150 {
             team.in_range[0] = true;
@@ -711,10 +711,10 @@ fn no_floor_changes_a_version() {
         assert!(answer.is_err() || answer.is_ok_and(|values| values.records.is_empty()));
         team.run(3);
         for (node, kind) in [(0, LATEST), (1, LATEST), (0, pose), (1, pose)] {
-            assert!(team.write(node, kind, "key", b"value").version < 100 * rille_types::VERSIONS_PER_MS);
+            assert!(team.write(node, kind, "key", b"value").version < rille_types::version_at(0, 100));
         }
     }
-    assert!(assert_ends_with(&mut team, "value") < 100 * rille_types::VERSIONS_PER_MS);
+    assert!(assert_ends_with(&mut team, "value") < rille_types::version_at(0, 100));
 }
 
 #[test]
@@ -725,7 +725,7 @@ fn a_write_after_the_highest_version_affects_no_other_key_and_no_emptied_disk() 
     let highest = assert_ends_with(&mut team, "high");
     assert_eq!(
         [0, 1].map(|node| team.write(node, LATEST, &node.to_string(), b"").version),
-        [rille_types::VERSIONS_PER_MS; 2]
+        [rille_types::version_at(0, 1); 2]
     );
     strike(&mut team, Fault::Emptied, &backup);
     team.nodes[0].write(team.now, 1, write(highest)).unwrap();

@@ -86,10 +86,7 @@ fn a_held_write_gets_the_epoch_that_began_without_it() {
     team.run(10);
     for node in 0..3 {
         let value = team.read(node, LATEST, Keys::One("key".into())).records.remove(0);
-        assert_eq!(
-            (&value.payload[..], value.version),
-            (&b"later"[..], rille_types::VERSIONS_PER_EPOCH + 1000 * rille_types::VERSIONS_PER_MS)
-        );
+        assert_eq!((&value.payload[..], value.version), (&b"later"[..], rille_types::version_at(1, 1000)));
     }
 }
 

@@ -9,6 +9,7 @@ mod budget;
 mod busy_keys;
 mod claim_room;
 mod claims;
+mod coarse_versions;
 mod damage;
 mod deletion;
 mod deltas;

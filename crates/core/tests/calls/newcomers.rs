@@ -59,7 +59,7 @@ fn the_later_write_wins_although_its_node_has_not_seen_the_newcomer_start() {
     grow(&mut team);
     team.in_range = vec![true, true, false, true];
     team.run(5);
-    assert_eq!(put(&mut team, 0, 2000, "earlier"), 2000 * rille_types::VERSIONS_PER_MS);
+    assert_eq!(put(&mut team, 0, 2000, "earlier"), rille_types::version_at(0, 2000));
     put(&mut team, 2, 3000, "later");
     assert_ends_with(&mut team, "later");
 }

@@ -164,7 +164,8 @@ fn a_foreign_version_changes_no_time_sensitive_record() {
         let (bystander, _) = team.subscribe(2, kind, Start::Now);
         let mut receipts = vec![team.write(0, kind, "before", b"before")];
         team.run(1);
-        let foreign = Token([((kind, NodeId(0), FOREIGN), Mark { seq: 7, version: 1 << 50 })].into());
+        let version = rille_types::version_at(0, 1 << 40);
+        let foreign = Token([((kind, NodeId(0), FOREIGN), Mark { seq: 7, version })].into());
         let (stranger, _) = team.subscribe(node, kind, Start::Token(foreign));
         for key in ["a", "b"] {
             team.run(1);
@@ -176,7 +177,7 @@ fn a_foreign_version_changes_no_time_sensitive_record() {
             records.map(|Record { id, key, version, .. }| Receipt { id, key, version }).collect::<Vec<_>>()
         });
         assert_eq!(seen, receipts);
-        assert!(receipts[2].version < 1 << 50);
+        assert!(receipts[2].version < version);
         // Its own subscriber gets every new `all` record, and no value below the version that it has presented.
         assert!(
             if policy == Policy::All { shown.ends_with(&receipts[1..]) } else { shown.is_empty() },
@@ -229,20 +230,18 @@ fn local_records_move_no_version_of_a_shared_type() {
     let local = team.add_urgent_type(Policy::None, Duration::from_secs(2));
     let order = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
     team.wall_ms = 1_000_000;
+    let ahead = rille_types::version_at(0, 1 << 30);
     for kind in [NONE, local] {
         let write = |after| Write { kind, key: "imu".into(), payload: "sample".into(), after };
-        let call = team.nodes[0].write(team.now, team.wall_ms, [0, 0, 1 << 40, 0].map(write).into()).unwrap();
+        let call = team.nodes[0].write(team.now, team.wall_ms, [0, 0, ahead, 0].map(write).into()).unwrap();
         let receipts = team.receipts(0, call);
-        assert!(receipts.is_sorted_by(|a, b| a.version < b.version) && receipts[2].version > 1 << 40);
+        assert!(receipts.is_sorted_by(|a, b| a.version < b.version) && receipts[2].version > ahead);
     }
-    assert_eq!(
-        team.write(0, NONE, "other key", b"sample").version,
-        team.wall_ms * rille_types::VERSIONS_PER_MS
-    );
-    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
+    assert_eq!(team.write(0, NONE, "other key", b"sample").version, rille_types::version_at(0, team.wall_ms));
+    assert_eq!(team.write(0, order, "rover", b"go").version, rille_types::version_at(0, team.wall_ms));
     team.wall_ms += 10_000;
     team.restart(0);
-    assert_eq!(team.write(0, order, "rover", b"go").version, team.wall_ms * rille_types::VERSIONS_PER_MS);
+    assert_eq!(team.write(0, order, "rover", b"go").version, rille_types::version_at(0, team.wall_ms));
     team.write(0, NONE, "imu", b"last");
     assert_eq!(team.get(0, NONE, "imu"), Some(b"last".into()));
 }

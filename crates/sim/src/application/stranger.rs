@@ -5,7 +5,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rille_check::Observation;
 use rille_core::{Floor, Keys, MAX_VERSION, Mark, Read, Start, Subscribe, SubscriptionId, Token};
-use rille_types::{BootId, NodeId, Policy, VERSIONS_PER_MS};
+use rille_types::{BootId, NodeId, Policy, version_at};
 
 use super::Context;
 use super::memory::Memory;
@@ -25,7 +25,7 @@ impl Stranger {
             for kind in cx.team.type_ids() {
                 // Some versions are years ahead of the clocks.
                 let (seq, ms) = (rng.random_range(1..1_000_000), rng.random_range(0..1u64 << 41));
-                let mark = Mark { seq, version: ms * VERSIONS_PER_MS };
+                let mark = Mark { seq, version: version_at(0, ms) };
                 token.0.insert((kind, origin, BootId::from_u64(rng.random())), mark);
             }
         } else {

@@ -13,7 +13,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use self::probing::{Question, value_subject};
 use super::Node;
-use crate::store::{Current, Presence, Store, epoch_of};
+use crate::store::{Current, Presence, Store, epoch_of, refined};
 use crate::wire::{Ack, RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
@@ -280,8 +280,9 @@ impl Node {
         let Some(is_whole) = store.is_whole(no, end).filter(|_| is_known) else { return Verdict::Open };
         let written = store.locate(*id).unwrap_or((no, end));
         let own = store.current(kind, key, origin).filter(|value| value.version >= *version);
-        let deletes =
-            |tombstone: &Current| tombstone.version >= version.saturating_add(u64::from(own.is_some()));
+        let deletes = |tombstone: &Current| {
+            refined(tombstone.version) >= refined(*version).saturating_add(u64::from(own.is_some()))
+        };
         let tombstone = store.tombstone(kind, key).filter(deletes);
         // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
         let is_copied = own.is_some_and(|value| epoch_of(value.version) > epoch_of(*version));
@@ -298,7 +299,7 @@ impl Node {
         // A receipt does not say whether it is a deletion's, for which a later value cannot stand in.
         let is_lost = store.given_up(written.0).cuts(written.1) == Some(true);
         if is_lost
-            && own.is_some_and(|value| value.version > *version)
+            && own.is_some_and(|value| refined(value.version) > refined(*version))
             && store.tombstone(kind, key).is_none_or(|tombstone| tombstone.version < *version)
         {
             return Verdict::Lost;

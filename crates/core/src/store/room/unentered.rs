@@ -75,6 +75,11 @@ impl Store {
             .chain(self.put_off_runs())
     }
 
+    /// Has a run's next value tried again after each commit and tick.
+    pub(in crate::store) fn wait_for_room(&mut self, no: RunNo) {
+        self.room.unentered.waiting.insert(no);
+    }
+
     /// Notes that a run has no whole record left to enter.
     pub(in crate::store) fn stop_waiting_for_room(&mut self, no: RunNo) {
         self.room.unentered.waiting.remove(&no);

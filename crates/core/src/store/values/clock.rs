@@ -16,6 +16,7 @@ use rille_types::TypeId;
 use rustc_hash::FxHashMap;
 
 use super::ceiling::HEADROOM;
+use super::coarse::refined;
 use super::digest::key_hash;
 
 /// With more leads than this in one type, the clock passes them all.
@@ -49,7 +50,7 @@ pub struct Stamp {
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
-        let near_top = near_top.unwrap_or(top).max(ceiling);
+        let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
         Self { top: top.max(near_top), near_top, reading: near_top + 1, leads: BTreeMap::new() }
     }
 

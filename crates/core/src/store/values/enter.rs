@@ -6,9 +6,10 @@
 use std::cmp::Ordering;
 
 use rille_log::RunNo;
-use rille_types::BootId;
+use rille_types::{BootId, FIRST_VERSION};
 
 use super::EntryBudget;
+use super::coarse::is_misranked;
 use super::tombstone::{deleted_key, plain_key};
 use crate::intervals::Class;
 use crate::store::Store;
@@ -38,11 +39,10 @@ impl Store {
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
                 Step::Record { content, .. } if self.defers_lost_past(no, content.version) => break,
                 Step::Record { content, end } => {
-                    self.enter(
-                        &content,
-                        Current { version: content.version, run: no, start, end },
-                        &mut again,
-                    );
+                    let new = Current { version: content.version, run: no, start, end };
+                    if !self.try_enter(&content, new, &mut again) {
+                        break;
+                    }
                     end
                 }
                 Step::Gap { end } => {
@@ -82,14 +82,33 @@ impl Store {
         self.would_delete_held(no, key) && own() <= Some(*version)
     }
 
-    fn enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) {
+    /// Returns false if the record must wait.
+    fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
-        // One search of the table finds both.
-        let (mut old, mut tombstone) = (None, None);
+        // One search of the table finds all three.
+        let (mut old, mut tombstone, mut lowest) = (None, None, new.version);
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
+            lowest = lowest.min(value.version);
         }
+        let must_wait =
+            lowest < FIRST_VERSION && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
+        if !must_wait {
+            self.enter(content, new, (old, tombstone), again);
+        }
+        !must_wait
+    }
+
+    /// `old` is the table's entry of the record's key and origin.
+    fn enter(
+        &mut self,
+        content: &Content,
+        new: Current,
+        (old, tombstone): (Option<Current>, Option<Current>),
+        again: &mut Vec<Content>,
+    ) {
+        let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if self.is_of_this_boot(new.run, new.end) {
             self.versions.entered(kind, key, new.version);
@@ -149,6 +168,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[loser.run].name;
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
+            || is_misranked(loser, winner)
             || !self.has_overtaken(winner, (loser.run, loser.end))
             || self.versions.is_pending(kind, key)
         {
@@ -192,15 +212,20 @@ impl Store {
         if !fits(self, (content.key.len() + content.payload.bytes.len()) as u64) {
             return None;
         }
-        // Under this boot's own name, a copy of an own value would pass for a new write.
-        let boot = BootId(self.boot.0.map(|byte| !byte));
-        let no = self.meet(RunName { boot, ..self[value.run].name }, Ancestry::Proxy);
-        let start = self[no].end;
-        self.append(no, &content);
-        let copy = Current { version: value.version, run: no, start, end: self[no].end };
+        let copy = self.append_to_proxy(value.run, &content);
         if !has_room {
             self.lend(copy.place());
         }
         Some(copy)
+    }
+
+    /// Appends a record to this boot's proxy run in the stream of run `of`.
+    pub(super) fn append_to_proxy(&mut self, of: RunNo, content: &Content) -> Current {
+        // Under this boot's own name, a copy of an own value would pass for a new write.
+        let boot = BootId(self.boot.0.map(|byte| !byte));
+        let no = self.meet(RunName { boot, ..self[of].name }, Ancestry::Proxy);
+        let start = self[no].end;
+        self.append(no, content);
+        Current { version: content.version, run: no, start, end: self[no].end }
     }
 }

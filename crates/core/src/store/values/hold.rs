@@ -18,6 +18,7 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use super::coarse::refined;
 use super::tombstone::{deleted_key, tombstone_key};
 use super::versions::moved_to_epoch;
 use crate::MAX_VERSION;
@@ -308,6 +309,7 @@ impl Store {
     /// deletion comes in a batch with that. Ends the hold once none is left.
     pub fn values_to_copy(&mut self) -> Vec<Vec<(Current, u64)>> {
         let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
+        let start = refined(start);
         let is_due = |value: &Current| {
             value.version < start && value.start >= self.held_from(value.run) && self.is_intact(*value)
         };

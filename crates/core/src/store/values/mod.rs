@@ -6,6 +6,7 @@
 
 pub(super) mod ceiling;
 pub mod clock;
+pub(super) mod coarse;
 mod contested;
 pub(super) mod current;
 mod damage;
@@ -22,6 +23,7 @@ use std::collections::BTreeSet;
 
 use rille_log::RunNo;
 
+use self::coarse::RefinedCopies;
 use self::contested::Contested;
 use self::damage::Damage;
 use self::digest::Digests;
@@ -34,6 +36,7 @@ pub struct ValueTable {
     put_off: BTreeSet<RunNo>,
     contested: Contested,
     damage: Damage,
+    refined: RefinedCopies,
     overtaken: u64,
 }
 
@@ -44,6 +47,7 @@ impl ValueTable {
             put_off: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
+            refined: RefinedCopies::default(),
             overtaken: 0,
         }
     }

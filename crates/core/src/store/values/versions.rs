@@ -9,16 +9,17 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS};
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, version_at};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
+use super::coarse::refined;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
 use crate::wire::Standing;
 use crate::{Floor, MAX_VERSION};
 
-const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
+pub(super) const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
 
 impl Standing {
     pub fn join(self, other: Self) -> Self {
@@ -30,7 +31,7 @@ pub struct Versions {
     standing: Standing,
     /// The epoch in the last commit that was begun.
     saved_epoch: u64,
-    /// For each origin, the highest version heard from it.
+    /// For each origin, the highest version heard from it, [refined].
     tops: Vec<u64>,
     /// The teammates whose tops have risen since the last commit began.
     risen: NodeSet,
@@ -53,7 +54,7 @@ impl Versions {
         Self {
             standing,
             saved_epoch: standing.epoch,
-            tops,
+            tops: tops.into_iter().map(refined).collect(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
             shown: 0,
@@ -84,8 +85,7 @@ impl Versions {
 
     /// The version that stands for a Unix time in the present epoch.
     pub fn at(&self, wall_ms: u64) -> u64 {
-        self.standing.epoch * VERSIONS_PER_EPOCH
-            + wall_ms.saturating_mul(VERSIONS_PER_MS).min(VERSIONS_PER_EPOCH / 2)
+        version_at(self.standing.epoch.min(LAST_EPOCH), wall_ms)
     }
 
     pub fn top(&self, origin: NodeId) -> u64 {
@@ -103,7 +103,7 @@ impl Versions {
 
     /// Returns whether the version is above the origin's top.
     pub(super) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
-        let top = &mut self.tops[origin.index()];
+        let (top, version) = (&mut self.tops[origin.index()], refined(version));
         let has_risen = std::mem::replace(top, version.max(*top)) < version;
         if has_risen {
             self.risen.insert(origin);
@@ -152,12 +152,17 @@ impl Versions {
 }
 
 pub fn epoch_of(version: u64) -> u64 {
-    version / VERSIONS_PER_EPOCH
+    refined(version).saturating_sub(FIRST_VERSION) / VERSIONS_PER_EPOCH
 }
 
 /// The same time of the epoch that begins at `start`.
 pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
-    start + version % VERSIONS_PER_EPOCH
+    start + refined(version).saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
+}
+
+/// The version that a write must beat, if its client has seen `after`.
+fn floor_of(after: u64) -> u64 {
+    refined(after).min(MAX_VERSION)
 }
 
 impl Store {
@@ -165,8 +170,9 @@ impl Store {
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
-        let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending).max();
-        let version = self.versions.at(wall_ms).max(known.unwrap_or(0).max(after.min(MAX_VERSION)) + 1);
+        let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending);
+        let seen = known.map(refined).fold(floor_of(after), u64::max);
+        let version = self.versions.at(wall_ms).max(seen + 1);
         self.begin_write(kind, key, version);
         version
     }
@@ -174,7 +180,7 @@ impl Store {
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        let stamp = self.clock.stamp(kind, key, after.min(MAX_VERSION), self.versions.at(wall_ms));
+        let stamp = self.clock.stamp(kind, key, floor_of(after), self.versions.at(wall_ms));
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
@@ -188,7 +194,7 @@ impl Store {
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
     pub fn next_local_version(&mut self, after: u64, wall_ms: u64) -> u64 {
-        let last = self.versions.last_local.max(self.clock.top()).max(after.min(MAX_VERSION));
+        let last = self.versions.last_local.max(self.clock.top()).max(floor_of(after));
         self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
         self.versions.last_local
     }
@@ -197,7 +203,7 @@ impl Store {
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
         let given =
             if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
-        let is_shared = self.schema[kind].policy != Policy::None;
+        let (version, is_shared) = (refined(version), self.schema[kind].policy != Policy::None);
         if is_shared && origin == self.me && version > given.max(self.versions.shown) {
             self.versions.shown = version;
             self.note_lost_past();

@@ -7,9 +7,8 @@
 use rille_log::RunNo;
 use rille_types::TypeId;
 
-use crate::store::Store;
 use crate::store::table::{self, Current};
-use crate::store::values::versions::epoch_of;
+use crate::store::{Store, epoch_of, refined};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -57,7 +56,8 @@ impl Store {
     /// must wait for its end. A write that is made again before that would get a new epoch, and beat the replies to it.
     pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: u64) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
-        let shows_past = origin == self.me && version > self.versions.top(origin) && !self.is_current(no);
+        let shows_past =
+            origin == self.me && refined(version) > self.versions.top(origin) && !self.is_current(no);
         if shows_past && self.first_fresh_byte(kind).is_some() {
             self.versions.hear(origin, version);
             self.fall_behind();

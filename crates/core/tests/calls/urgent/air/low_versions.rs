@@ -453,7 +453,7 @@ fn no_teammate_is_shown_a_value_that_is_then_written_again() {
                 numbers.len() >= 20 && numbers.is_sorted_by(|a, b| a < b),
                 "{broadcast} {seed}: {numbers:?}"
             );
-            let past = 1_000_000 * rille_types::VERSIONS_PER_MS;
+            let past = rille_types::version_at(0, 1_000_000);
             assert!(events.iter().all(|it| it.record.as_ref().unwrap().version > past));
         }
     }

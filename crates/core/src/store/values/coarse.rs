@@ -1,0 +1,92 @@
+//! Lets the values that releases up to 0.5.0 wrote go on winning by their times (P4).
+//!
+//! Their versions are *coarse*, and below all of today's. In a team that is upgraded robot by robot, such a value can be the later
+//! of two. A record never changes, and clients compare the numbers. So whichever node finds the two side by side copies the old one,
+//! under today's version of its epoch and time. All nodes make the same copy.
+//!
+//! Invariant: a write's version is above the [refined] one of everything that its writer has seen, so no copy beats a reply.
+
+use std::collections::BTreeMap;
+
+use rille_log::RunNo;
+use rille_types::{FIRST_VERSION, VERSIONS_PER_MS};
+
+use super::tombstone::{deleted_key, plain_key};
+use super::versions::LAST_EPOCH;
+use crate::store::Store;
+use crate::store::record::Content;
+use crate::store::table::Current;
+
+/// Today's version of a coarse one's epoch and time. Any other stays as it is.
+pub fn refined(version: u64) -> u64 {
+    if (1..FIRST_VERSION).contains(&version) { FIRST_VERSION + version * VERSIONS_PER_MS } else { version }
+}
+
+/// Whether a value is below another only because its version is coarse.
+pub(super) fn is_misranked(value: Current, other: Current) -> bool {
+    value.version < FIRST_VERSION && (FIRST_VERSION..=refined(value.version)).contains(&other.version)
+}
+
+/// The copies that have yet to be entered, by the places of their originals.
+#[derive(Default)]
+pub(super) struct RefinedCopies(BTreeMap<(RunNo, u64), Current>);
+
+impl Store {
+    /// Copies the coarse entries of a key that would lose to an earlier one once `new` is entered. Returns whether `new` must wait,
+    /// so that no reader sees it win meanwhile.
+    pub(super) fn waits_for_refining(&mut self, key: &str, new: Current) -> bool {
+        let mut must_wait = false;
+        for value in self.wrongly_beaten(key, new) {
+            if self[value.run].name.origin == self.me && self.hold.is_some() {
+                // A held value must not leave, and the hold may give it another version.
+                must_wait |= value != new;
+            } else if let Some(copy) = self.refined_copy(value) {
+                // A start enters all that an earlier boot may have shown.
+                if value != new && self[copy.run].durable() < copy.end && self.first_stage.is_none() {
+                    self.values.put_off.insert(new.run);
+                    must_wait = true;
+                }
+            } else {
+                self.wait_for_room(new.run);
+                must_wait = true;
+            }
+        }
+        must_wait
+    }
+
+    /// Of a key's entries and `new`, those that are later than one with a higher version, and that nothing later supersedes.
+    fn wrongly_beaten(&self, key: &str, new: Current) -> Vec<Current> {
+        // The coarse versions of further epochs look like today's.
+        if self.versions.standing().epoch >= LAST_EPOCH {
+            return Vec::new();
+        }
+        let kind = self[new.run].name.kind;
+        let entries: Vec<_> = self.entries_of_key(kind, plain_key(key)).chain([(key, new)]).collect();
+        let is_due = |value: &Current| {
+            let (version, origin) = (refined(value.version), self[value.run].name.origin);
+            let supersedes = |&(key, other): &(&str, Current)| match self[other.run].name.origin == origin {
+                true => other.version == version || refined(other.version) > version,
+                false => deleted_key(key).is_some() && refined(other.version) > version,
+            };
+            entries.iter().any(|(_, other)| is_misranked(*value, *other)) && !entries.iter().any(supersedes)
+        };
+        entries.iter().map(|(_, value)| *value).filter(is_due).collect()
+    }
+
+    /// A copy of a value under its refined version, unless that takes room or bytes that are not here yet.
+    fn refined_copy(&mut self, value: Current) -> Option<Current> {
+        let mut copies = std::mem::take(&mut self.values.refined);
+        copies.0.retain(|_, copy| self.get(copy.run).is_some_and(|run| run.applied < copy.end));
+        self.values.refined = copies;
+        if let Some(copy) = self.values.refined.0.get(&(value.run, value.start)) {
+            return Some(*copy);
+        }
+        let content = Content { version: refined(value.version), ..self.fetch(value)? };
+        if self.disk_room() <= self.room_kept_from_copies() + content.payload.bytes.len() as u64 {
+            return None;
+        }
+        let copy = self.append_to_proxy(value.run, &content);
+        self.values.refined.0.insert((value.run, value.start), copy);
+        Some(copy)
+    }
+}
