@@ -48,3 +48,13 @@ This must tell the two scales apart, and a robot whose clock says 2000 gave vers
 air leaves the bit out. A team that had used 511 epochs under 0.5.0 has versions above that, and nothing is copied there.
 
 A time-sensitive value outlives an upgrade only on its origin, which sends it again as a survivor. So that is simply sent under the refined version, and old marks and floors are refined to match.
+
+## Restarts that added up
+
+A boot starts at its ceiling, 4 s ahead. Teammates took that for a faster clock, put their own ceilings 4 s above it, and started there. So ten restarts in turn led by over 20 s.
+
+A boot's first versions are now flagged as ahead, which moves no clock. That alone would leave the sum on a key that both write. So the headroom above a version that is ahead is
+4,096 versions, and not 4 s: such versions rise with the writes, and not with the time. After 4 s of uptime the lead becomes the clock, or a team whose wall clocks have gone back would keep a lead for every key.
+
+Telling the two kinds apart by their counters, without the flag, was not built: a node that follows a faster clock has counters too, and its listeners would commit for each pose.
+The cost is that after a teammate's restart, one more of its values can wait for a commit at a node that only listens.

@@ -65,9 +65,9 @@ impl ValueHold {
         let (stage, first_version) = match [store.first_stage(), store.hold_stage()] {
             _ if store.schema.urgent_latest().next().is_none() => (ValueStage::Ended, 0),
             _ if let Some(first_version) = saved => (ValueStage::Behind, first_version),
-            [Some(Stage::Behind), _] => (ValueStage::Behind, store.clock.reading()),
+            [Some(Stage::Behind), _] => (ValueStage::Behind, store.clock.lowest()),
             [Some(Stage::NewLog), _] | [_, Some(Stage::NewLog | Stage::Newcomer)] => (ValueStage::NewLog, 0),
-            _ => (ValueStage::Intact(store.clock.top()), store.clock.reading()),
+            _ => (ValueStage::Intact(store.clock.top()), store.clock.lowest()),
         };
         if stage == ValueStage::Behind {
             store.save(Section::UrgentHold, &[], &first_version);
@@ -114,7 +114,7 @@ impl Urgent {
         let (stage, first_version) = (self.hold.stage, self.hold.first_version);
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
         if greeting.top > top {
-            store.clock.raise(greeting.top);
+            store.clock.outrank(greeting.top);
         }
         // Later greetings start no epoch, or two robots that run one node would use them all up.
         if matches!(stage, ValueStage::Ending | ValueStage::Ended) {

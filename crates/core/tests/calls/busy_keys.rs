@@ -482,3 +482,32 @@ fn a_teammate_exports_an_earlier_boot_first_though_it_has_logged_that_last() {
     numbers.dedup();
     assert_eq!(numbers, [0, 1, 2]);
 }
+
+#[test]
+fn the_leads_of_restarts_in_turn_do_not_add_up() {
+    let mut team = Script::new(3, None);
+    team.wall_ms = START_MS;
+    let [pose, mark] = [2, 3600].map(|it| team.add_urgent_type(Policy::Latest, Duration::from_secs(it)));
+    team.run(3);
+    team.group(&[0, 1]);
+    for turn in 0..20 {
+        team.restart_process(turn % 2);
+        for kind in [pose, mark] {
+            team.write(turn % 2, kind, "shared", &[turn as u8]);
+        }
+        team.run(1);
+        team.wall_ms += 1000;
+        assert_eq!(team.get(1 - turn % 2, pose, "shared"), Some(vec![turn as u8]));
+    }
+    team.write(0, mark, "other", b"earlier");
+    team.run(4);
+    team.wall_ms += 4000;
+    for key in ["shared", "other"] {
+        team.write(2, mark, key, b"later");
+    }
+    team.group(&[0, 1, 2]);
+    team.run(5);
+    for key in ["shared", "other"] {
+        assert_eq!([0, 1, 2].map(|node| team.get(node, mark, key).unwrap()), [b"later"; 3], "{key}");
+    }
+}

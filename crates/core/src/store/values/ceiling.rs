@@ -7,6 +7,8 @@
 //!
 //! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's versions start there.
 
+use std::time::Duration;
+
 use rille_log::Log;
 use rille_types::{TypeId, VERSIONS_PER_MS};
 use rustc_hash::FxHashMap;
@@ -17,11 +19,21 @@ use crate::intervals::Class;
 use crate::schema::Schema;
 use crate::store::{Store, table};
 
-/// How far a commit puts the ceiling ahead, which is 4 s. A node that only listens commits this often,
-/// and a boot that follows sooner starts with versions that are up to this far ahead of the wall clock.
-pub(super) const HEADROOM: u64 = 4000 * VERSIONS_PER_MS;
-/// It moves in steps of this size, so that few commits write it. The last step is the time for a commit to raise it.
-const STEP: u64 = 1000 * VERSIONS_PER_MS;
+/// How far a commit puts the ceiling ahead of the clock. A node that only listens commits this often,
+/// and a boot that follows sooner starts with versions that are up to this far ahead.
+pub(super) const HEADROOM_TIME: Duration = Duration::from_secs(4);
+pub(super) const HEADROOM: u64 = HEADROOM_TIME.as_millis() as u64 * VERSIONS_PER_MS;
+/// The same above a version that is ahead, in versions. Those rise by one for each write, and not with the time. It stands for
+/// 4 ms, which is less than a restart takes, so the leads of restarts do not add up.
+pub(super) const LEAD_HEADROOM: u64 = 4 * VERSIONS_PER_MS;
+/// A ceiling has this many steps in its headroom, so that few commits write it. The last is the time for a commit to raise it.
+const STEPS: u64 = 4;
+
+/// The least ceiling that leaves time for a commit after `version`, and the one that such a commit sets.
+fn heights(version: u64, headroom: u64) -> (u64, u64) {
+    let step = headroom / STEPS;
+    (version.saturating_add(step), version.saturating_add(headroom) / step * step)
+}
 
 pub struct Ceiling {
     /// Whether the team has time-sensitive `latest` types.
@@ -29,8 +41,9 @@ pub struct Ceiling {
     durable: u64,
     /// What it is once the running commit has ended.
     committing: u64,
-    /// The highest version that has come in.
-    received: u64,
+    /// The highest [`heights`] of the versions that have come in.
+    least: u64,
+    wanted: u64,
     /// The ceilings of single keys, by their types and hashes.
     keys: FxHashMap<(TypeId, u64), KeyCeiling>,
     /// Those that have been raised since the last commit began, and those in the running commit, each with its height.
@@ -49,7 +62,7 @@ impl Ceiling {
         let is_needed = schema.urgent_latest().next().is_some();
         let durable = table::load(log, &[table::CEILING]).unwrap_or(0);
         let (keys, raised, raising) = Default::default();
-        Self { is_needed, durable, committing: durable, received: 0, keys, raised, raising }
+        Self { is_needed, durable, committing: durable, least: 0, wanted: 0, keys, raised, raising }
     }
 
     pub(in crate::store) fn durable(&self) -> u64 {
@@ -57,21 +70,22 @@ impl Ceiling {
     }
 
     /// Notes a version that has come in. Returns whether it may be shown at once. If not, it may after the next commit.
-    fn admit(&mut self, version: u64) -> bool {
-        self.received = self.received.max(version);
+    fn admit(&mut self, Stamp { version, is_ahead }: Stamp) -> bool {
+        let (least, wanted) = heights(version, if is_ahead { LEAD_HEADROOM } else { HEADROOM });
+        (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
         version <= self.durable
     }
 
     /// Whether a commit must start now, so that values need not wait for one.
     pub fn is_low(&self) -> bool {
-        self.received > self.committing.saturating_sub(STEP) || !self.raised.is_empty()
+        self.least > self.committing || !self.raised.is_empty()
     }
 
     /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
     /// other commits.
     pub(in crate::store) fn begin_commit(&mut self, log: &mut Log, now: u64) {
         self.raising = std::mem::take(&mut self.raised);
-        let wanted = self.received.max(now).saturating_add(HEADROOM) / STEP * STEP;
+        let wanted = self.wanted.max(heights(now, HEADROOM).1);
         if self.is_needed && wanted > self.committing {
             self.committing = wanted;
             table::save(log, &[table::CEILING], &wanted);
@@ -92,7 +106,7 @@ impl Store {
         self.clock.hear(kind, key, stamp);
         match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
             true => self.admit_lead(kind, key, stamp.version),
-            false => self.ceiling.admit(stamp.version),
+            false => self.ceiling.admit(stamp),
         }
     }
 
@@ -101,13 +115,14 @@ impl Store {
         let key = (kind, key_hash(key));
         // No pruning frees a ceiling, so a new one stays out of the room that poses and the transit rely on.
         if !self.ceiling.keys.contains_key(&key) && !self.has_room(Class::MissionCritical) {
-            self.clock.raise(version);
-            return self.ceiling.admit(version);
+            self.clock.outrank(version);
+            return self.ceiling.admit(Stamp { version, is_ahead: true });
         }
         let entry = self.key_ceiling_entry(key);
         let ceiling = self.ceiling.keys.entry(key).or_default();
-        if version > ceiling.staged.saturating_sub(STEP) {
-            ceiling.staged = version + HEADROOM;
+        let (least, wanted) = heights(version, LEAD_HEADROOM);
+        if least > ceiling.staged {
+            ceiling.staged = wanted;
             table::save(&mut self.log, &entry, &ceiling.staged);
             self.ceiling.raised.push((key, ceiling.staged));
         }
@@ -126,9 +141,9 @@ impl Store {
         }
     }
 
-    /// Forgets the leads that the clock has passed, with their ceilings.
-    pub fn sweep_leads(&mut self) {
-        self.clock.sweep();
+    /// Forgets the leads that the clock has passed, with their ceilings, `elapsed` after the last call.
+    pub fn sweep_leads(&mut self, elapsed: Duration) {
+        self.clock.sweep(elapsed);
         let Ceiling { keys, committing, .. } = &mut self.ceiling;
         let passed = keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= *committing);
         let mut passed: Vec<_> = passed.map(|(key, _)| key).collect();

@@ -6,16 +6,18 @@
 //! Invariants:
 //! - No two records of one type and boot have the same version, which is a value's identity.
 //! - A version is above all that its key has had here. The records of an `all` type count as one key.
-//! - That holds across restarts. A boot's clock starts above the leads that are near, and a key that is far ahead has a
+//! - That holds across restarts. A boot's versions start above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
+//! - No restart moves a clock. A boot's first versions count as ahead, until the ceiling's headroom has passed in real time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rangemap::RangeSet;
 use rille_types::TypeId;
 use rustc_hash::FxHashMap;
 
-use super::ceiling::HEADROOM;
+use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
 use super::coarse::refined;
 use super::digest::key_hash;
 
@@ -27,8 +29,10 @@ pub struct VersionClock {
     top: u64,
     /// The same without the leads that are far. Every commit saves it too, and the next boot starts above it.
     near_top: u64,
-    /// The lowest version that a record may get.
+    /// The lowest version that is not in the past.
     reading: u64,
+    /// The lead that every key has, and how long it is until the clock may pass that.
+    common_lead: (u64, Duration),
     leads: BTreeMap<TypeId, Leads>,
 }
 
@@ -51,7 +55,10 @@ impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
         let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
-        Self { top: top.max(near_top), near_top, reading: near_top + 1, leads: BTreeMap::new() }
+        let mut clock =
+            Self { top, near_top, reading: 1, common_lead: Default::default(), leads: BTreeMap::new() };
+        clock.outrank(near_top);
+        clock
     }
 
     pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
@@ -59,8 +66,8 @@ impl VersionClock {
     }
 
     /// The lowest version that a record may get.
-    pub fn reading(&self) -> u64 {
-        self.reading
+    pub fn lowest(&self) -> u64 {
+        self.reading.max(self.common_lead.0.saturating_add(1))
     }
 
     /// Whether the next boot's clock may start below a version that this one has given out or heard.
@@ -70,7 +77,7 @@ impl VersionClock {
 
     fn note(&mut self, version: u64) {
         self.top = self.top.max(version);
-        if version <= self.reading + HEADROOM {
+        if version <= (self.reading + HEADROOM).max(self.near_top + LEAD_HEADROOM) {
             self.near_top = self.near_top.max(version);
         }
     }
@@ -79,8 +86,17 @@ impl VersionClock {
         self.top
     }
 
-    /// Makes every later write outrank `version`.
-    pub fn raise(&mut self, version: u64) {
+    /// Makes every later write outrank `version`, which a restart may have put ahead of every clock.
+    pub fn outrank(&mut self, version: u64) {
+        if version >= self.lowest() {
+            self.reading = self.reading.max(version.saturating_sub(HEADROOM));
+            self.common_lead = (version, HEADROOM_TIME);
+        }
+        self.note(version);
+    }
+
+    /// Moves the clock past `version`.
+    fn raise(&mut self, version: u64) {
         self.reading = self.reading.max(version.saturating_add(1));
         self.note(version);
     }
@@ -102,20 +118,28 @@ impl VersionClock {
     /// Stamps a write whose client has seen `after`. `wall` is the wall clock as a version.
     pub(super) fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
         self.reading = self.reading.max(wall);
+        let lowest_of_all = self.lowest();
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);
-        let lowest = self.reading.max(after.max(lead) + 1);
+        let lowest = lowest_of_all.max(after.max(lead) + 1);
         let version = given.get(&lowest).map_or(lowest, |taken| taken.end);
         let stamp = Stamp { version, is_ahead: version > self.reading };
         if stamp.is_ahead {
             given.insert(version..version + 1);
         }
+        if lowest == lowest_of_all {
+            self.common_lead.0 = version;
+        }
         self.hear(kind, key, stamp);
         stamp
     }
 
-    /// Forgets the leads that it has passed.
-    pub(super) fn sweep(&mut self) {
+    /// Forgets the leads that it has passed, `elapsed` after the last call.
+    pub(super) fn sweep(&mut self, elapsed: Duration) {
+        match self.common_lead.1.checked_sub(elapsed) {
+            Some(left) => self.common_lead.1 = left,
+            None => self.raise(self.common_lead.0),
+        }
         if self.leads.values().any(|leads| leads.keys.len() + leads.given.len() > MOST_LEADS) {
             self.raise(self.top);
         }
@@ -135,7 +159,7 @@ mod tests {
     fn a_clock_that_reaches_a_lead_gives_none_of_its_versions_again() {
         let mut clock = VersionClock::start((0, None), 0);
         let mut stamp = |key, after, wall| {
-            clock.sweep();
+            clock.sweep(Duration::ZERO);
             clock.stamp(TypeId(0), key, after, wall).version
         };
         let versions =
@@ -144,12 +168,23 @@ mod tests {
     }
 
     #[test]
+    fn a_boot_s_lead_becomes_its_clock_once_that_much_time_has_passed() {
+        let ceiling = rille_types::version_at(0, 60_000);
+        let mut clock = VersionClock::start((0, None), ceiling);
+        for second in 1..=6 {
+            let Stamp { version, is_ahead } = clock.stamp(TypeId(0), &second.to_string(), 0, 0);
+            assert_eq!((version, is_ahead), (ceiling + second, second < 6));
+            clock.sweep(Duration::from_secs(1));
+        }
+    }
+
+    #[test]
     fn it_passes_the_leads_that_it_has_no_room_for() {
         let mut clock = VersionClock::start((0, None), 0);
         for number in 0..=MOST_LEADS {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }
-        clock.sweep();
+        clock.sweep(Duration::ZERO);
         assert!(clock.leads.is_empty() && clock.stamp(TypeId(0), "7", 0, 10).version > 1000);
     }
 }

@@ -276,7 +276,7 @@ impl Store {
             _ => return,
         }
         // No epoch is above a time-sensitive version that a client has made up.
-        self.clock.raise(answer.clock.min(MAX_VERSION));
+        self.clock.outrank(answer.clock.min(MAX_VERSION));
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
         if answer.knows_boot {
             // The earlier boots' writes have had their turn, and may have been replaced since.

@@ -24,7 +24,7 @@ for i in range(10):
     node.start()
     clients[node].wait_replicated(clients[node].write("pose", "k", b""), timeout=30)
 version = clients[a].write("mark", "k", b"earlier").version
-lead = version / (1_024_000 if version > 1e14 else 1000) - time.time()
+lead = (version - 2**52) / 1_024_000 - time.time()
 time.sleep(0.5)
 a.process.send_signal(19), b.process.send_signal(19)
 time.sleep(10)
