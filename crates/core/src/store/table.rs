@@ -18,7 +18,8 @@ pub const BEHIND: u8 = b'B';
 pub const STANDING: u8 = b'e';
 /// The [hold](super::values::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
-/// Alone: present once the disk has noticed a fault. Type number: the run and the end of the first byte written since.
+/// Alone: present once the disk has noticed a fault, with the nodes that have greeted it since.
+/// Type number: the run and the end of the first byte written since.
 pub const FRESH: u8 = b'f';
 /// Run number: where the held writes of a left-out type start, and the epoch's first version that they are to get.
 pub const SHELVED: u8 = b's';

@@ -131,7 +131,7 @@ impl Urgent {
             slot.2 == self.me && *version >= first_version && !was_shown
         });
         for (kind, key) in slots.map(|((kind, key, _), ..)| (kind, key.to_owned())).collect::<Vec<_>>() {
-            let version = store.restamp_urgent(kind, &key).version;
+            let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
             self.board.set_floor(kind, key, self.me, version, self.born + self.limits(kind).expiry * 2);
         }

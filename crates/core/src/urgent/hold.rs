@@ -9,7 +9,8 @@
 //! Invariants:
 //! - No teammate can take a held value. Until this boot has sent an echo none has a session with it, so the parts leave as
 //!   usual, which hastens the greetings.
-//! - A value that a teammate may have is final.
+//! - A value that a teammate may have is final, unless only retired nodes have greeted this disk. Its copy then passes only the lost
+//!   past, and no reply.
 //! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
 
 use std::collections::BTreeMap;
@@ -20,7 +21,7 @@ use super::Urgent;
 use super::feed::Feed;
 use crate::Record;
 use crate::link::Links;
-use crate::store::{Section, Stage, Store};
+use crate::store::{Section, Stage, Store, epoch_of};
 use crate::wire::Greeting;
 
 pub struct ValueHold {
@@ -28,6 +29,8 @@ pub struct ValueHold {
     /// The own values from this version on are held.
     first_version: u64,
     tops: PerNode<OriginTop>,
+    /// Whether the values that are written again have been sent to retired nodes.
+    pub was_misled: bool,
 }
 
 /// The highest versions that have come from an origin: of the boot that wrote the last, and of any before that.
@@ -72,7 +75,7 @@ impl ValueHold {
         if stage == ValueStage::Behind {
             store.save(Section::UrgentHold, &[], &first_version);
         }
-        Self { stage, first_version, tops: PerNode::default() }
+        Self { stage, first_version, tops: PerNode::default(), was_misled: false }
     }
 
     /// Notes the version of a value that has come, or without a `boot` that of a floor.
@@ -111,21 +114,25 @@ impl Urgent {
         (from, greeting): (NodeId, Greeting),
         unposted: impl Iterator<Item = &'a Record>,
     ) -> Option<Vec<Record>> {
-        let (stage, first_version) = (self.hold.stage, self.hold.first_version);
+        let stage = self.hold.stage;
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
         if greeting.top > top {
             store.clock.outrank(greeting.top);
         }
+        let shows_past = |first: &u64| greeting.top > top || epoch_of(greeting.top) > epoch_of(*first);
+        let (misled_from, mut held_from) = (store.misled_from(from, greeting).filter(shows_past), None);
         // Later greetings start no epoch, or two robots that run one node would use them all up.
-        if matches!(stage, ValueStage::Ending | ValueStage::Ended) {
-            return None;
-        }
-        let is_behind = store.take_first_greeting(from, greeting, greeting.top > top);
-        if !(stage == ValueStage::Behind || is_behind && (stage != ValueStage::NewLog || greeting.has_met)) {
+        if !matches!(stage, ValueStage::Ending | ValueStage::Ended) {
+            let is_behind = store.take_first_greeting(from, greeting, greeting.top > top);
+            if stage == ValueStage::Behind || is_behind && (stage != ValueStage::NewLog || greeting.has_met) {
+                held_from = Some(self.hold.first_version);
+            }
             self.hold.stage = ValueStage::Ended;
-            return None;
         }
-        self.hold.stage = ValueStage::Ending;
+        store.note_greeter(from, greeting);
+        let first_version = misled_from.into_iter().chain(held_from).min()?;
+        (self.hold.stage, self.hold.first_version) = (ValueStage::Ending, first_version);
+        self.hold.was_misled = misled_from.is_some();
         store.save(Section::UrgentHold, &[], &first_version);
         self.raise_lone_floors(now, store, first_version);
         let posted = self.schema.urgent_latest().flat_map(|kind| self.board.values(now, kind, ""));

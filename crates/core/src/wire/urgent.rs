@@ -30,7 +30,8 @@ pub struct Echo {
     pub greeting: Greeting,
 }
 
-/// What a node must know before its time-sensitive values leave. `top` and `has_met` are blank once it hears the sender.
+/// What a node must know before its time-sensitive values leave. `top` and `has_met` are blank once it hears the sender, and
+/// `retired` is sent only with those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Greeting {
     /// The highest version of that node's time-sensitive values that the sender knows.
@@ -43,18 +44,24 @@ pub struct Greeting {
     pub is_behind: bool,
     /// Whether the sender's log has never been greeted, so that its values may be too low for one who knows its node.
     pub is_new: bool,
+    /// The nodes whose word on the team's epoch counts for nothing.
+    pub retired: NodeSet,
 }
 
 impl Greeting {
+    /// Set in the sender's word if it knows of retired nodes.
+    const HAS_RETIRED: u64 = 4;
+
     /// What it says of the sender, which a frame gives once, and what it says of the node.
     fn words(&self) -> [u64; 2] {
-        let sender = self.epoch << 2 | u64::from(self.is_new) << 1 | u64::from(self.is_behind);
+        let has_retired = u64::from(!self.retired.is_empty()) * Self::HAS_RETIRED;
+        let sender = self.epoch << 3 | has_retired | u64::from(self.is_new) << 1 | u64::from(self.is_behind);
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words([sender, node]: [u64; 2]) -> Self {
-        let (epoch, is_new, is_behind) = (sender >> 2, sender & 2 != 0, sender & 1 != 0);
-        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind }
+    fn from_words([sender, node]: [u64; 2], retired: NodeSet) -> Self {
+        let (epoch, is_new, is_behind) = (sender >> 3, sender & 2 != 0, sender & 1 != 0);
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired }
     }
 }
 
@@ -72,6 +79,9 @@ impl Echo {
         }
         if past > 0 {
             out.put_varint(past);
+            if sender & Greeting::HAS_RETIRED != 0 {
+                put_nodes(out, self.greeting.retired);
+            }
         }
     }
 
@@ -86,7 +96,10 @@ impl Echo {
             said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
         }
         let ([roster_digest, types_digest], sender) = said.digests?;
-        let greeting = Greeting::from_words([sender, if has_past { input.varint_of(u64::BITS)? } else { 0 }]);
+        let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
+        let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
+        let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
+        let greeting = Greeting::from_words([sender, past], retired);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

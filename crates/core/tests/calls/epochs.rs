@@ -474,6 +474,70 @@ fn a_retired_node_is_no_witness_of_the_past() {
     assert_eq!([0, 1, 2].map(|node| team.get(node, LATEST, "key").unwrap()), [b"new"; 3]);
 }
 
+/// Node 3 is retired unawares, and misses two epochs. Node 0 writes a key, gets a new disk, meets only node 3, and writes it again.
+fn misled_by_a_retired_node(is_urgent: bool) -> (Script, TypeId) {
+    let mut team = Script::new(4, None);
+    let kind =
+        if is_urgent { team.add_urgent_type(Policy::Latest, Duration::from_secs(600)) } else { LATEST };
+    team.run(7);
+    team.group(&[0, 1, 2]);
+    team.nodes[0].claim(team.now, Request::Retire(NodeId(3))).unwrap();
+    team.run(7);
+    for node in [1, 2] {
+        team.replace_disk(node, SimDisk::new(8));
+        team.run(10);
+    }
+    team.wall_ms = HOUR_MS;
+    team.write(0, kind, "key", b"old");
+    team.run(2);
+    team.group(&[0, 3]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(7);
+    team.wall_ms = 2 * HOUR_MS;
+    for key in ["key", "question"] {
+        team.write(0, kind, key, b"new");
+    }
+    team.run(2);
+    assert_eq!(team.get(3, kind, "key").unwrap(), b"new");
+    (team, kind)
+}
+
+#[test]
+fn a_write_on_the_word_of_an_unaware_retired_node_beats_the_lost_past_and_no_reply() {
+    for (is_urgent, sleeps) in [(false, true), (false, false), (true, true), (true, false)] {
+        let (mut team, kind) = misled_by_a_retired_node(is_urgent);
+        team.group(&[1, 2, 3]);
+        team.run(7);
+        team.write(1, kind, "question", b"reply");
+        team.group(&[1, 2]);
+        team.run(2);
+        if sleeps {
+            team.restart_process(0);
+        }
+        team.group(&[0, 1, 2]);
+        team.run(20);
+        for node in 0..3 {
+            let values = ["key", "question"].map(|key| team.get(node, kind, key).unwrap());
+            assert_eq!(values, [&b"new"[..], b"reply"], "{is_urgent} {sleeps} {node}");
+        }
+    }
+}
+
+#[test]
+fn it_does_not_beat_the_write_of_a_later_disk_when_its_own_comes_back_unnoticed() {
+    let (mut team, _) = misled_by_a_retired_node(false);
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    let card = team.disks[0].snapshot();
+    team.replace_disk(0, SimDisk::new(10));
+    team.run(10);
+    team.write(0, LATEST, "key", b"newest");
+    team.run(2);
+    team.replace_disk(0, card);
+    team.run(20);
+    assert_eq!([0, 1, 2].map(|node| team.get(node, LATEST, "key").unwrap()), [b"newest"; 3]);
+}
+
 #[test]
 fn a_backup_that_is_resumed_alone_answers_reads_and_says_that_it_is_not_in_step() {
     let (mut team, _) = met(2);

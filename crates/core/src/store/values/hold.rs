@@ -224,7 +224,14 @@ impl Store {
     /// What an echo tells a node, from which `top` is the highest time-sensitive value.
     pub fn greeting(&self, node: NodeId, top: u64) -> Greeting {
         let Standing { epoch, met } = self.versions.standing();
-        Greeting { top, epoch, has_met: met.contains(node), is_behind: self.lacks_past(), is_new: false }
+        Greeting {
+            top,
+            epoch,
+            has_met: met.contains(node),
+            is_behind: self.lacks_past(),
+            is_new: false,
+            retired: self.retired,
+        }
     }
 
     /// Takes this boot's first greeting, for the hold of time-sensitive values. Those cannot wait for an [`Answer`], so the new
@@ -234,12 +241,16 @@ impl Store {
         let met = if greeting.has_met { NodeSet::of(self.me) } else { NodeSet::EMPTY };
         self.versions.learn(Standing { epoch: greeting.epoch, met });
         self.suspect_past(has_more);
-        let is_sound = !greeting.is_behind && self.teammates().contains(from);
         let is_behind = self.hold_stage() == Some(Stage::Behind);
-        if is_behind && is_sound {
+        if is_behind && self.is_sound(from, greeting) {
             self.start_epoch();
         }
         is_behind
+    }
+
+    /// Whether a greeting's sender knows the team's past, as far as either can tell.
+    fn is_sound(&self, from: NodeId, greeting: Greeting) -> bool {
+        !greeting.is_behind && self.teammates().contains(from)
     }
 
     /// Turns a hold into that of a disk which is behind, if a teammate `has_more` of this node's versions than the disk has,

@@ -180,16 +180,20 @@ impl Store {
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        let stamp = self.clock.stamp(kind, key, floor_of(after), self.versions.at(wall_ms));
+        self.stamp_on_clock(kind, key, floor_of(after), self.versions.at(wall_ms))
+    }
+
+    fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
+        let stamp = self.clock.stamp(kind, key, after, wall);
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
         stamp
     }
 
-    /// The version under which a held time-sensitive value is written again.
-    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str) -> Stamp {
-        self.stamp_urgent(kind, key, 0, self.wall_ms)
+    /// The version under which a held time-sensitive value is written again. One that `may_have_replies` only passes the clock.
+    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, may_have_replies: bool) -> Stamp {
+        self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { self.versions.at(self.wall_ms) })
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.

@@ -85,7 +85,7 @@ fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
             ask_types,
             roster_digest: 1,
             types_digest: 2,
-            greeting: Greeting { top, epoch: 2, has_met: top > 0, is_behind: false, is_new: false },
+            greeting: Greeting { top, epoch: 2, has_met: top > 0, ..Greeting::default() },
         })
     };
     let preamble = Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };
@@ -94,4 +94,9 @@ fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
     assert!(draft.push(&echo(0)) && draft.push(&echo(7)));
     assert_eq!(draft.bytes.control, 19 + 11);
     assert_eq!(parse(&draft.buffer[seal::HEADER_BYTES..]).unwrap().1, [echo(0), echo(7)]);
+
+    let Item::Echo(mut with_retired) = echo(7) else { unreachable!() };
+    with_retired.greeting.retired = NodeSet::of(NodeId(5));
+    assert!(draft.push(&Item::Echo(with_retired)));
+    assert_eq!(parse(&draft.buffer[seal::HEADER_BYTES..]).unwrap().1[2], Item::Echo(with_retired));
 }

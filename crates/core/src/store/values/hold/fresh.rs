@@ -3,15 +3,55 @@
 //! The epoch that follows a fault is above the lost past only if the teammate that answered had heard of every earlier
 //! one. If it had not, a value of that past can come back with the higher version. A *fresh* write is surely the newer of
 //! the two, in any later boot, and is written again.
+//!
+//! A retired node may have missed any number of epochs, and need not know that it is retired. So the disk notes its *greeters*,
+//! and the first member that greets it says whether all of those were retired. That comes before any of the member's records.
 
 use rille_log::RunNo;
-use rille_types::TypeId;
+use rille_types::{NodeId, NodeSet, TypeId, version_at};
+use serde::{Deserialize, Serialize};
 
 use crate::store::table::{self, Current};
 use crate::store::{Store, epoch_of, refined};
-use crate::wire::{Ancestry, RunName};
+use crate::wire::{Ancestry, Greeting, RunName};
+
+/// Whose word this disk has had since its fault.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Greeters {
+    nodes: NodeSet,
+    /// The epoch that it started on the first one's word.
+    first_epoch: u64,
+    /// The last that the lost past can have reached, if that word has turned out to be a retired node's.
+    past_epoch: u64,
+}
 
 impl Store {
+    /// `None` if the disk has had no fault.
+    fn greeters(&self) -> Option<Greeters> {
+        self.log.get(&[table::FRESH]).map(|mut entry| table::take(&mut entry))
+    }
+
+    /// If a greeting is a member's, and shows that only retired nodes have greeted this disk before, returns the first version
+    /// that it gave on their word.
+    pub fn misled_from(&self, from: NodeId, greeting: Greeting) -> Option<u64> {
+        let Greeters { nodes, first_epoch, .. } =
+            self.greeters().filter(|_| self.is_sound(from, greeting))?;
+        (!nodes.is_empty() && greeting.retired.covers(nodes)).then(|| version_at(first_epoch, 0))
+    }
+
+    /// Notes a greeting, once it has started any epoch that it calls for.
+    pub fn note_greeter(&mut self, from: NodeId, greeting: Greeting) {
+        let is_new = |noted: &Greeters| !noted.nodes.contains(from) && self.is_sound(from, greeting);
+        let Some(mut greeters) = self.greeters().filter(is_new) else { return };
+        if greeters.nodes.is_empty() {
+            greeters.first_epoch = self.versions.standing().epoch;
+        } else if self.misled_from(from, greeting).is_some() {
+            greeters.past_epoch = greeting.epoch;
+        }
+        greeters.nodes.insert(from);
+        table::save(&mut self.log, &[table::FRESH], &greeters);
+    }
+
     /// Notes a fault that this disk has noticed. What it has from before may have been replaced since.
     pub(in crate::store) fn begin_fresh_writes(&mut self) {
         table::delete_tagged(&mut self.log, table::FRESH);
@@ -43,10 +83,11 @@ impl Store {
     /// Whether an own value is fresh, and `other` is of the past that the fault took.
     ///
     /// One that follows the first fresh write shows that this disk has been restored without knowing, and a copy does
-    /// not say what it follows. One of a later epoch is what a later disk of this node would have written.
+    /// not say what it follows. One of a later epoch than the past's is what a later disk of this node would have written.
     pub(in crate::store) fn is_fresher(&self, value: Current, other: Current) -> bool {
         let Some(first) = self.first_fresh_byte(self[value.run].name.kind) else { return false };
-        epoch_of(other.version) == epoch_of(value.version)
+        let (epoch, past_epoch) = (epoch_of(value.version), self.greeters().unwrap_or_default().past_epoch);
+        (epoch..=epoch.max(past_epoch)).contains(&epoch_of(other.version))
             && self.precedes(first, (value.run, value.end))
             && !self.precedes(first, (other.run, other.end))
             && self[other.run].ancestry != Ancestry::Proxy
