@@ -163,3 +163,19 @@ fn a_later_time_sensitive_value_of_the_old_release_wins_and_is_not_given_twice()
         assert!(given.filter(|value| value.key == "key").map(|value| value.payload).eq(["earlier"]));
     }
 }
+
+#[test]
+fn the_first_values_of_a_clock_at_zero_are_like_any_others() {
+    let mut team = Script::new(2, None);
+    team.wall_ms = 0;
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    team.write(0, kind, "key", b"value");
+    team.run(2);
+    assert_eq!(team.get(1, kind, "key").unwrap(), b"value");
+    // Clients present such a floor to get a value again.
+    let Receipt { key, version, .. } = team.write(0, LATEST, "key", b"value");
+    let floors = vec![Floor { kind: LATEST, key: key.clone(), origin: NodeId(0), version: version - 1 }];
+    team.nodes[0]
+        .read(team.now, &Read { kind: LATEST, keys: Keys::One(key), each_origin: false, floors })
+        .unwrap();
+}

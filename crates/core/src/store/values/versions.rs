@@ -160,9 +160,10 @@ pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
     start + refined(version).saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
 }
 
-/// The version that a write must beat, if its client has seen `after`.
+/// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
+/// coarse, and on the air it would look like the mark of a survivor.
 fn floor_of(after: u64) -> u64 {
-    refined(after).min(MAX_VERSION)
+    refined(after).clamp(FIRST_VERSION, MAX_VERSION)
 }
 
 impl Store {
@@ -180,11 +181,11 @@ impl Store {
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        self.stamp_on_clock(kind, key, floor_of(after), self.versions.at(wall_ms))
+        self.stamp_on_clock(kind, key, after, self.versions.at(wall_ms))
     }
 
     fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
-        let stamp = self.clock.stamp(kind, key, after, wall);
+        let stamp = self.clock.stamp(kind, key, floor_of(after), wall);
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
