@@ -1,22 +1,18 @@
 """O1: three programs publish on /tf, at 200, 20 and 1 Hz. Its time-sensitive type may take 100 messages a second.
 
 Expected: a teammate gets most of the two slow ones' messages, as they ask for a fifth of that, and the rate is still used.
-With --topics each has a topic of its own, of the same type. With --slow-disk the node's fsync takes 60 ms, which the known issues list.
-With --control the first publishes at 50 Hz.
+With --topics each has a topic of its own, of the same type. With --slow-disk the node's fsync takes 60 ms.
+With --ros a subscriber behind the teammate's bridge counts the messages. With --control the first publishes at 50 Hz.
 """
 
-import subprocess
 import sys
 import threading
 import time
 
 import rille
 
-import lab
 from connectors_lab import CONTROL, need, now, robots, text_of, verdict
 
-# A key moves on once for each fsync, which other tests on the host's disk would slow down.
-subprocess.run(["mount", "-t", "tmpfs", "none", lab.FOLDER], check=True)
 RATES = {"wheels": 50 if CONTROL else 200, "map": 20, "mast": 1}
 topics = {frame: f"/{frame}" if "--topics" in sys.argv else "/tf" for frame in RATES}
 robot, teammate = robots(2, [{"name": topic, "type": "pose"} for topic in set(topics.values())])
@@ -30,10 +26,13 @@ got = []
 
 def listen() -> None:
     for record in rille.Client(teammate.node.dir).subscribe("pose"):
-        got.append((text_of(record.payload), now()))
+        got.append((now(), text_of(record.payload)))
 
 
-threading.Thread(target=listen, daemon=True).start()
+if "--ros" in sys.argv:
+    got = teammate.start_bridge().program().subscriber("/n0/tf").got
+else:
+    threading.Thread(target=listen, daemon=True).start()
 sent = {
     frame: robot.spin(f"""
 publisher = node.create_publisher(String, "{topics[frame]}", 100)
@@ -48,7 +47,7 @@ start = now()
 time.sleep(30)
 end, counts, told = now(), {}, []
 for frame, rate in RATES.items():
-    times = [start, *(at for name, at in got if name == frame and at < end), end]
+    times = [start, *(at for at, name in got if name == frame and at < end), end]
     counts[frame], gap = len(times) - 2, max(b - a for a, b in zip(times, times[1:]))
     told.append(f"{counts[frame]} of {len(sent[frame])} at {rate} Hz, with a gap of {gap:.1f} s")
 verdict(
