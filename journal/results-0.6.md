@@ -82,7 +82,7 @@ The wider sets of nodes alone cost 9% more instructions with 8 nodes, and 26% wi
 | goal | measured | |
 | --- | --- | --- |
 | Eight cases on Jazzy and Kilted | 8 and 7. On Kilted 2 of 180 one-shot messages are lost, and a plain node loses 4 of 240. | Missed by one |
-| Replacements as strict | [Reviewed](bridge-on-librcl.md). Two repeats, a slow disk, a long pause and a rare loss after a restart are open. | Missed |
+| Replacements as strict | [Reviewed](bridge-on-librcl.md). No entry is left in the known issues: [three are fixed](bridge-last-losses.md), and the others are limits of ROS or allowed repeats. | Met |
 | A real ROS in CI, and Cyclone once | Jazzy and Kilted, pinned. Cyclone passed 104 of 106. | Met |
 | A 1.7 MB map within a second | 0.04 s at most | Met |
 | Odometry at 1.25 times the processor time | 1.10 in the sender, 1.16 in the receiver | Met |

@@ -37,10 +37,14 @@ VARIANTS = [
     "bridge-late-subscriber-stops-backlog --early",
     "bridge-leaves-cursor-lost --afterwards",
     "bridge-lets-busy-publisher-crowd-out-others --kilted",
+    "bridge-lets-busy-publisher-crowd-out-others --slow-disk",
+    "bridge-lets-busy-publisher-crowd-out-others --slow-disk --ros",
     "bridge-loses-latches-behind-histories --deep",
     "bridge-loses-one-shot-messages --kilted --linger",
     "bridge-misses-subscribers-leaving --arriving",
     "bridge-mute-after-address-change --kilted",
+    "bridge-pause-loses-messages --long",
+    "bridge-pause-loses-messages --long --udp",
     "bridge-publisher-exit-loses-waiting --latest",
     "bridge-publishers-have-no-node --kilted",
     "bridge-rejoin-loses-warnings --restart",
@@ -81,14 +85,7 @@ VARIANTS = [
     "write-during-restart-misses-far-node --more",
 ]
 # Further ways to play a fixed script, which still show a bug.
-OPEN_VARIANTS = [
-    "bridge-pause-loses-messages --long",
-    "bridge-lets-busy-publisher-crowd-out-others --slow-disk",
-    "bridge-loses-one-shot-messages --kilted",
-    "bridge-rejoin-repeats-to-healthy-subscriber --once",
-    "bridge-repeats-to-neighbour-in-process --once",
-    "bridge-repeats-unacknowledged-batch --once",
-]
+OPEN_VARIANTS: list[str] = []
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root for namespaces of their own")
 

@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::future::pending;
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join_all, try_join, try_join_all};
+use futures_util::future::{join_all, try_join, try_join_all, try_join3};
 use rille_client::{Client, Policy};
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::timeout;
@@ -16,7 +17,7 @@ use crate::clock::Arrivals;
 use crate::delivered::Delivered;
 use crate::inbound;
 use crate::outbound::Outbound;
-use crate::ros::Ros;
+use crate::ros::{DISCOVERY, Ros};
 use crate::routes::Route;
 use crate::shared_memory;
 use crate::shares::Shares;
@@ -46,7 +47,7 @@ pub struct Bridge {
 }
 
 impl Bridge {
-    pub async fn run(&self, ros: &Ros, stop: impl Future<Output = ()>) -> Result<()> {
+    pub async fn run(&self, ros: Ros, stop: impl Future<Output = ()>) -> Result<()> {
         let mut stop = pin!(stop);
         let rates = self.routes.iter().filter_map(|route| Some((&route.kind, route.max_rate?)));
         let shares: HashMap<_, _> =
@@ -60,7 +61,6 @@ impl Bridge {
         };
         let mut saving = pin!(try_join_all(outbound.iter().zip(ledgers).map(|(it, ledger)| it.save(ledger))));
         let arrivals = Arrivals::new();
-        let listening = try_join_all(outbound.iter().map(|it| it.listen(ros, &arrivals)));
         let stopped = async {
             stop.await;
             self.parting.notify_waiters();
@@ -68,10 +68,9 @@ impl Bridge {
         };
         let outcome = tokio::select! {
             biased;
-            failure = ros.watch() => failure,
             () = shared_memory::keep_reachable() => Ok(()),
             () = arrivals.keep_watch() => Ok(()),
-            failure = try_join(listening, inbound::carry(self, ros)) => failure.map(drop),
+            failure = self.carry(ros, &outbound, &arrivals) => failure,
             failure = &mut saving, if !outbound.is_empty() => return failure.map(drop),
             failure = self.note_deliveries() => failure,
             // Last, so that what DDS has acknowledged is in the outboxes.
@@ -84,6 +83,28 @@ impl Bridge {
         }
         outbound.iter().for_each(Outbound::abandon);
         outcome
+    }
+
+    /// Runs the flows that need a ROS node, on this one and then on each successor. Returns only with an error.
+    async fn carry(&self, ros: Ros, outbound: &[Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
+        let listen = async |ros: Rc<Ros>| {
+            try_join(ros.watch(), try_join_all(outbound.iter().map(|it| it.listen(&ros, arrivals)))).await
+        };
+        let (mut ros, mut former) = (Rc::new(ros), None);
+        loop {
+            let mut listening = Box::pin(listen(ros.clone()));
+            // Most programs find the former node again at once, so it listens on until they have found this one.
+            let handing_over = async {
+                let Some(former) = former else { return Ok(None) };
+                timeout(DISCOVERY, former).await.ok().transpose()
+            };
+            let successor = tokio::select! {
+                biased;
+                successor = ros.successor(&self.routes) => successor?,
+                failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
+            };
+            (ros, former) = (Rc::new(successor), Some(listening));
+        }
     }
 
     /// Stores how far the time-sensitive `all` topics have got, without holding them up. Never returns.

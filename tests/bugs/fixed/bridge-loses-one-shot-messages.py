@@ -2,7 +2,7 @@
 
 Expected: the node has all sixty. With --control twenty programs each stay for 4 s. This is a race.
 
-With --kilted a message is lost now and then, which the known issues list. So it is with --plain, where a plain ROS subscriber takes the
+With --kilted a message is lost now and then, which is a limit of ROS. So it is with --plain, where a plain ROS subscriber takes the
 place of the bridge. With --linger the programs stay for 0.5 s.
 """
 

@@ -3,20 +3,31 @@
 
 The sending bridge is stopped for 5 s longer than the ROS program's lease (15 s on Cyclone, 25 s on Fast DDS). A healthy
 reliable KEEP_ALL publisher goes on at 10 Hz. Expected: every message arrives. With --control the pause is 5 s.
-With --long it is 60 s, which is beyond the bridge's own lease. Messages of the pause may then be lost, if a plain ROS subscriber
-that is stopped with the bridge loses them too.
+With --long it is 60 s, which is beyond the bridge's own lease. Only messages of the pause may then be lost, and only if a plain ROS
+subscriber that is stopped with the bridge loses all from the end of its lease on.
+
+Whether a woken process still gets the earlier ones, and whether the publisher ever finds it again, are races within Fast DDS.
+--long --udp decides both. The messages wait in sockets, the timer that would end the publisher's lease is late, and the publisher's request
+to be told everything anew is dropped. The bridge must then get each message that the plain subscriber gets, and go on. Needs nft.
 """
 
+import ctypes
 import signal
+import subprocess
 import sys
 import time
+from pathlib import Path
 
 from connectors_lab import CONTROL, DDS, LEASE, need, robots, spans, until, verdict
 
+PTRACE_SEIZE, PTRACE_DETACH = 0x4206, 17
+# An ACKNACK of the number 0. Fast DDS leaves it out if a heartbeat happens to come first.
+NO_REQUEST = "table ip lab { chain in { type filter hook input priority 0; @th,64,32 0x52545053 @th,352,8 6 @th,480,32 0 drop; }; }"
+
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1}])
 lander.start_bridge(), rover.start_bridge()
-notes, heard = rover.program().publisher("/notes"), lander.program().subscriber("/n1/notes")
-LONG = "--long" in sys.argv
+LONG, UDP = "--long" in sys.argv, "--udp" in sys.argv
+notes, heard = rover.program(udp=UDP).publisher("/notes"), lander.program().subscriber("/n1/notes")
 plain = LONG and rover.program().subscriber("/notes")
 paused = [rover.bridge, *([plain.program.process] if LONG else [])]
 need(lambda: notes.matched == len(paused) and heard.matched, "discovery")
@@ -32,14 +43,28 @@ def publish(seconds: float) -> None:
         time.sleep(0.1)
 
 
+def trace(request: int, threads: list[int]) -> None:
+    for thread in threads:
+        assert ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
+
+
 publish(2)
 for process in paused:
     process.send_signal(signal.SIGSTOP)
 publish(pause)
+timers = []
+if UDP:
+    subprocess.run(["nft", NO_REQUEST], check=True)
+    names = [name for process in paused for name in Path(f"/proc/{process.pid}/task").glob("*/comm")]
+    timers = [int(it.parent.name) for it in names if it.read_text().startswith("dds.ev.")]
+# A stopped thread that is traced stays so when its process goes on.
+trace(PTRACE_SEIZE, timers)
 for process in paused:
     process.send_signal(signal.SIGCONT)
-publish(8)
-need(lambda: str(sent - 1) in heard.texts, "the last message arrives")
+publish(1)
+trace(PTRACE_DETACH, timers)
+publish(7)
+until(lambda: str(sent - 1) in heard.texts, 30)
 missing = lambda: [n for n in range(sent) if str(n) not in heard.texts]
 until(lambda: not missing(), 5)
 print(rover.warnings(), end="")
@@ -47,6 +72,8 @@ figure = f"{DDS}: after a pause of {pause} s, of {sent} messages these are lost:
 if LONG:
     lost = [n for n in range(sent) if str(n) not in plain.texts]
     # The pause begins at message 20, and finding each other again takes a few seconds.
-    is_excused = lambda number: len(lost) > 500 and 19 <= number < sent - 20
-    verdict(all(map(is_excused, missing())), f"{figure}; a plain subscriber lost {spans(lost)}")
+    excused = set(range(19, sent - 20)) if set(range(40 + LEASE * 10, 600)) <= set(lost) else set()
+    if UDP:
+        excused -= set(range(620)) - set(lost)
+    verdict(set(missing()) <= excused, f"{figure}; a plain subscriber lost {spans(lost)}")
 verdict(not missing(), figure)

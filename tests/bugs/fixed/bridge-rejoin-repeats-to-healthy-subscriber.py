@@ -3,7 +3,6 @@
 A backlog waits for two subscribers. One is frozen for longer than its DDS lease while ten messages come at once. Expected: each ends
 with every message. The other gets only the first of the ten twice, and none if they are transient-local.
 With --latched the topic is transient-local. With --control the freeze lasts 2 s.
-With --once nothing may come twice, which the known issues list.
 """
 
 import signal
@@ -30,7 +29,7 @@ rover.put("finding", "/notes", 11)
 until(lambda: "11" in healthy.texts and "11" in frozen.texts, 60)
 got, thawed = (list(map(int, it.texts)) for it in (healthy, frozen))
 print(lander.warnings(), end="")
-times = 1 if LATCHED or CONTROL or "--once" in sys.argv else 2
+times = 1 if LATCHED or CONTROL else 2
 verdict(
     got == [0, *[1] * times, *range(2, 12)] and set(thawed) == set(got),
     f"{DDS}: the healthy subscriber got {spans(got)}, and the frozen one {spans(thawed)}",

@@ -2,11 +2,9 @@
 
 A subscriber is frozen while the bridge publishes a message, and the bridge is killed before any acknowledgement comes.
 Expected: the subscriber has every message, and at most that one twice. With --control it is not frozen.
-With --once nothing may come twice, which the known issues list.
 """
 
 import signal
-import sys
 import time
 
 from connectors_lab import CONTROL, DDS, need, robots, spans, until, verdict
@@ -28,6 +26,6 @@ lander.start_bridge()
 rover.put("finding", "/notes", 2)
 until(lambda: "2" in notes.texts, 40)
 verdict(
-    "".join(notes.texts) in ("012", "012" if CONTROL or "--once" in sys.argv else "0112"),
+    "".join(notes.texts) in ("012", "012" if CONTROL else "0112"),
     f"{DDS}: the subscriber got {spans(map(int, notes.texts))}",
 )

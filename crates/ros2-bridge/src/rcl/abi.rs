@@ -126,6 +126,7 @@ pub struct ErrorText([c_char; 1024]);
 macro_rules! functions {
     ($($name:ident($($argument:ty),*) -> $result:ty;)*) => {
         /// The functions of a loaded `librcl`.
+        #[derive(Clone)]
         pub struct Rcl {
             $(pub(super) $name: unsafe extern "C" fn($($argument),*) -> $result,)*
             pub(super) is_iron_or_later: bool,

@@ -27,7 +27,7 @@ pub struct Endpoint {
 }
 
 pub struct Node {
-    pub(super) rcl: Rcl,
+    pub rcl: Rcl,
     pub(super) allocator: Allocator,
     context: Handle,
     pub(super) handle: Handle,

@@ -2,7 +2,8 @@
 
 Six programs with ROS's default transports each get 20 messages a second, and are frozen nine times. Expected: after each thaw they get
 the next message. Fast DDS's shared memory now and then leaves one deaf, and so it does with --plain, where a plain ROS publisher takes
-the place of the bridge. With --control the programs use only UDP. This is a race.
+the place of the bridge. With --control the programs use only UDP. It shows about once in 600 freezes, so CI does not play it.
+Run it like a script of tests/bugs.
 """
 
 import signal
