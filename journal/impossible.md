@@ -17,6 +17,10 @@ They stay in the known issues.
 | `known-24-write-without-time-waits-in-client` | A fresh request, and one that has waited. They are the same bytes. | P5 has the rule for that: a record of unknown age is expired. The node can refuse a time-sensitive write without `called_us`, which the manual already asks of clients. That breaks programs which leave it out, so it is a choice. |
 | `known-34-token-waits-in-team-of-three` | The silent node is dead, or sleeps with the only copy. | That is true of a hole, below. In the script the subscriber has read the lost record, and waits for replicated ones that a fresh subscriber gets at once. Its doubt is whether the token has dropped a mark. A mark that says so would end it, as [its entry](bugs/waits/known-34-lost-record-waits-for-dead-node.md) admits. |
 
+`known-24` went back to the assumptions when its remedy was weighed. The fresh request and the one that has waited are the same bytes, so a node treats both alike.
+Refusing both breaks every program that writes through a generated client without `called_us`, and the fixed script `pauses-add-up`, which demands that such writes are delivered.
+Refusing only the first request of a connection from a process older than the node would catch the script's history, but also any long-running program that reconnects. That is a guess, and was not built.
+
 ## Impossible
 
 | entry | one history | the other | what was tried against it |

@@ -51,6 +51,8 @@ commands! {
     Get => get,
     Scan => scan,
     Sub => sub,
+    Call => call,
+    Serve => serve,
     Send => send,
     Receive => receive,
     Transfers => transfers,

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub mod call;
 pub mod check;
 pub mod claim;
 pub mod claims;
@@ -24,6 +25,7 @@ pub mod revoke;
 pub mod run;
 pub mod scan;
 pub mod send;
+pub mod serve;
 pub mod sim;
 pub mod status;
 pub mod sub;

@@ -39,7 +39,8 @@ typedef enum {
   RILLE_RETIRED = 8,
   // No node answered within the client's patience.
   RILLE_NODE_DOWN = 9,
-  // The node went away during a call that is not safe to repeat. It may or may not have taken effect.
+  // The node went away during a call that is not safe to repeat, or a command has had no reply. It may or may not have
+  // taken effect.
   RILLE_OUTCOME_UNKNOWN = 10,
   // A file or a folder on the program's side cannot be used, or a file has changed while it was read.
   RILLE_FILE = 11,
@@ -132,6 +133,9 @@ typedef enum {
 // A client of one node. It reconnects by itself, and remembers the versions that it has handed over.
 typedef struct rille_client rille_client;
 
+// The commands of one type for this node.
+typedef struct rille_requests rille_requests;
+
 // A scan in progress.
 typedef struct rille_scan rille_scan;
 
@@ -140,6 +144,26 @@ typedef struct rille_subscription rille_subscription;
 
 // An open watch of the tasks.
 typedef struct rille_watch rille_watch;
+
+// Bytes for the program to store.
+typedef struct {
+  const void *data;
+  size_t size;
+} rille_bytes;
+
+// A command, as its addressee gets it.
+typedef struct {
+  // The node that has sent it.
+  const char *caller;
+  const void *payload;
+  size_t size;
+  // The end of the caller's time limit or of the type's expiry, whichever is first, by `rille_now_us`.
+  uint64_t deadline_us;
+  // Its type.
+  const char *kind;
+  // The key of the record that answers it.
+  const char *reply_key;
+} rille_request;
 
 // How a file is sent. With all fields zero, it goes to every recipient, in turns with the node's other files.
 typedef struct {
@@ -180,12 +204,6 @@ typedef struct {
   const rille_transfer *items;
   size_t count;
 } rille_transfers;
-
-// Bytes for the program to store.
-typedef struct {
-  const void *data;
-  size_t size;
-} rille_bytes;
 
 // A record's identity, which is never used twice.
 typedef struct {
@@ -344,6 +362,42 @@ const char *rille_version(void);
 
 // The microseconds of CLOCK_BOOTTIME, by which records expire. Any thread.
 uint64_t rille_now_us(void);
+
+// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and gives the reply. The command is handed
+// over at most once, and never after the time limit or the type's expiry. Without a limit, the expiry is one. Silence is
+// `RILLE_OUTCOME_UNKNOWN`. `reply` may be NULL. Free the reply with `rille_free`. Any thread.
+rille_code rille_call(const rille_client *client,
+                      const char *kind,
+                      const char *to,
+                      const void *payload,
+                      size_t size,
+                      int32_t timeout_ms,
+                      const rille_bytes **reply);
+
+// Takes the commands of one type that are for this node, across any restart of it. If several programs serve a type, each
+// command goes to one of them. Free the handle with `rille_requests_close`. Any thread.
+rille_code rille_serve(const rille_client *client,
+                       const char *kind,
+                       int32_t timeout_ms,
+                       rille_requests **requests);
+
+// Gives the next command. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Free the request with
+// `rille_free`. One thread at a time.
+rille_code rille_requests_next(rille_requests *requests, int32_t timeout_ms, const rille_request **request);
+
+// Saves the reply to a command, as `rille_write` does. Any thread.
+rille_code rille_reply(const rille_client *client,
+                       const rille_request *request,
+                       const void *payload,
+                       size_t size,
+                       int32_t timeout_ms);
+
+// Like `rille_subscription_fd`, for `rille_requests_next`. One thread at a time.
+int rille_requests_fd(const rille_requests *requests);
+
+// Frees the handle. A command that the node has just passed to it is lost. It does nothing with NULL. Any thread, once no
+// other is in a call on this handle.
+void rille_requests_close(rille_requests *requests);
 
 // Why this thread's last failed call did not return `RILLE_OK`. The text is the library's, and lasts until the thread's
 // next such call. Any thread.

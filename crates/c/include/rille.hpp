@@ -49,6 +49,10 @@ inline std::string_view payload(const rille_record &record) {
     return {static_cast<const char *>(record.payload), record.size};
 }
 
+inline std::string_view payload(const rille_request &request) {
+    return {static_cast<const char *>(request.payload), request.size};
+}
+
 // What a wait needs to know of a record. It points into the record.
 inline rille_receipt receipt_of(const rille_record &record) { return {record.id, record.key, record.version}; }
 
@@ -89,6 +93,13 @@ namespace detail {
 template <class Call, class Source> std::string take_bytes(Call call, Source *source) {
     const auto bytes = take<Owned<rille_bytes>>(call, source);
     return {static_cast<const char *>(bytes->data), bytes->size};
+}
+
+// A stream's next item, or null if the time is up.
+template <class T, class Call, class Stream> Owned<T> take_in_time(Call next, Stream *stream, Timeout timeout) {
+    const T *item = nullptr;
+    if (const auto code = next(stream, timeout.ms, &item); code != RILLE_TIMED_OUT) check(code);
+    return Owned<T>(item);
 }
 
 }  // namespace detail
@@ -135,11 +146,7 @@ class Watch {
 public:
     // The next task that is new or has changed, or null if the time is up.
     Owned<rille_task> next(Timeout timeout = {}) {
-        const rille_task *task = nullptr;
-        if (const auto code = rille_watch_next(tasks_.get(), timeout.ms, &task); code != RILLE_TIMED_OUT) {
-            detail::check(code);
-        }
-        return Owned<rille_task>(task);
+        return detail::take_in_time<rille_task>(rille_watch_next, tasks_.get(), timeout);
     }
     int fd() const noexcept { return rille_watch_fd(tasks_.get()); }
 
@@ -148,6 +155,21 @@ private:
     using Handle = detail::Handle<rille_watch, rille_watch_close>;
     explicit Watch(Handle tasks) : tasks_(std::move(tasks)) {}
     Handle tasks_;
+};
+
+class Requests {
+public:
+    // The next command, or null if the time is up.
+    Owned<rille_request> next(Timeout timeout = {}) {
+        return detail::take_in_time<rille_request>(rille_requests_next, requests_.get(), timeout);
+    }
+    int fd() const noexcept { return rille_requests_fd(requests_.get()); }
+
+private:
+    friend class Client;
+    using Handle = detail::Handle<rille_requests, rille_requests_close>;
+    explicit Requests(Handle requests) : requests_(std::move(requests)) {}
+    Handle requests_;
 };
 
 // Where a subscription starts. It borrows the token or the name for one call.
@@ -173,14 +195,14 @@ public:
     const rille_client *handle() const noexcept { return client_.get(); }
 
     Owned<rille_receipt> write(Text kind, Text key, std::string_view payload, Timeout timeout = {}) const {
-        return call<Owned<rille_receipt>>(rille_write, kind.c_str, key.c_str, payload.data(), payload.size(), timeout.ms);
+        return take<Owned<rille_receipt>>(rille_write, kind.c_str, key.c_str, payload.data(), payload.size(), timeout.ms);
     }
     List<rille_receipts> write_batch(const std::vector<rille_new_record> &records, Timeout timeout = {},
                                      uint64_t made_us = 0) const {
-        return call<List<rille_receipts>>(rille_write_batch, records.data(), records.size(), made_us, timeout.ms);
+        return take<List<rille_receipts>>(rille_write_batch, records.data(), records.size(), made_us, timeout.ms);
     }
     Owned<rille_receipt> delete_key(Text kind, Text key, Timeout timeout = {}) const {
-        return call<Owned<rille_receipt>>(rille_delete, kind.c_str, key.c_str, timeout.ms);
+        return take<Owned<rille_receipt>>(rille_delete, kind.c_str, key.c_str, timeout.ms);
     }
     rille_replication wait_replicated(const rille_receipt &receipt, Timeout timeout = {}) const {
         rille_replication replication;
@@ -194,19 +216,19 @@ public:
     }
 
     List<rille_values> get(Text kind, Text key, Timeout timeout = {}) const {
-        return call<List<rille_values>>(rille_get, kind.c_str, key.c_str, false, timeout.ms);
+        return take<List<rille_values>>(rille_get, kind.c_str, key.c_str, false, timeout.ms);
     }
     List<rille_values> get_each_origin(Text kind, Text key, Timeout timeout = {}) const {
-        return call<List<rille_values>>(rille_get, kind.c_str, key.c_str, true, timeout.ms);
+        return take<List<rille_values>>(rille_get, kind.c_str, key.c_str, true, timeout.ms);
     }
     Scan scan(Text kind, Text prefix = "", bool each_origin = false) const {
-        return Scan(call<Scan::Handle>(rille_scan_open, kind.c_str, prefix.c_str, each_origin));
+        return Scan(take<Scan::Handle>(rille_scan_open, kind.c_str, prefix.c_str, each_origin));
     }
 
     Subscription subscribe(const std::vector<std::string> &kinds, rille_start start = {}, Timeout timeout = {}) const {
         std::vector<const char *> names;
         for (const auto &kind : kinds) names.push_back(Text(kind).c_str);
-        return Subscription(call<Subscription::Handle>(rille_subscribe, names.data(), names.size(), &start, timeout.ms));
+        return Subscription(take<Subscription::Handle>(rille_subscribe, names.data(), names.size(), &start, timeout.ms));
     }
     Subscription replay(const std::vector<std::string> &kinds, rille_start start = {}, Timeout timeout = {}) const {
         start.replay = true;
@@ -220,32 +242,43 @@ public:
     }
 
     [[nodiscard]] Owned<rille_outcome> claim(Text task, Timeout timeout = {}) const {
-        return call<Owned<rille_outcome>>(rille_claim, task.c_str, timeout.ms);
+        return take<Owned<rille_outcome>>(rille_claim, task.c_str, timeout.ms);
     }
     Owned<rille_outcome> release(Text task, Timeout timeout = {}) const {
-        return call<Owned<rille_outcome>>(rille_release, task.c_str, timeout.ms);
+        return take<Owned<rille_outcome>>(rille_release, task.c_str, timeout.ms);
     }
     Owned<rille_outcome> complete(Text task, Timeout timeout = {}) const {
-        return call<Owned<rille_outcome>>(rille_complete, task.c_str, timeout.ms);
+        return take<Owned<rille_outcome>>(rille_complete, task.c_str, timeout.ms);
     }
     Owned<rille_outcome> revoke(Text task, std::optional<uint64_t> fence, bool reopen = false, Timeout timeout = {}) const {
-        return call<Owned<rille_outcome>>(rille_revoke, task.c_str, fence ? &*fence : nullptr, reopen, timeout.ms);
+        return take<Owned<rille_outcome>>(rille_revoke, task.c_str, fence ? &*fence : nullptr, reopen, timeout.ms);
     }
-    List<rille_tasks> my_tasks(Timeout timeout = {}) const { return call<List<rille_tasks>>(rille_my_tasks, timeout.ms); }
-    List<rille_tasks> claims(Timeout timeout = {}) const { return call<List<rille_tasks>>(rille_claims, timeout.ms); }
-    Watch watch_claims(Timeout timeout = {}) const { return Watch(call<Watch::Handle>(rille_watch_claims, timeout.ms)); }
+    List<rille_tasks> my_tasks(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_my_tasks, timeout.ms); }
+    List<rille_tasks> claims(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_claims, timeout.ms); }
+    Watch watch_claims(Timeout timeout = {}) const { return Watch(take<Watch::Handle>(rille_watch_claims, timeout.ms)); }
+
+    std::string call(Text kind, Text to, std::string_view payload, Timeout timeout = {}) const {
+        const auto reply = take<Owned<rille_bytes>>(rille_call, kind.c_str, to.c_str, payload.data(), payload.size(), timeout.ms);
+        return {static_cast<const char *>(reply->data), reply->size};
+    }
+    Requests serve(Text kind, Timeout timeout = {}) const {
+        return Requests(take<Requests::Handle>(rille_serve, kind.c_str, timeout.ms));
+    }
+    void reply(const rille_request &request, std::string_view payload, Timeout timeout = {}) const {
+        detail::check(rille_reply(handle(), &request, payload.data(), payload.size(), timeout.ms));
+    }
 
     Owned<rille_transfer> send_file(Text kind, Text path, rille_file_options options = {}, Timeout timeout = {}) const {
-        return call<Owned<rille_transfer>>(rille_send_file, kind.c_str, path.c_str, &options, timeout.ms);
+        return take<Owned<rille_transfer>>(rille_send_file, kind.c_str, path.c_str, &options, timeout.ms);
     }
     Owned<rille_transfer> receive_file(Text kind, Text name, Text into, Timeout timeout = {}, uint64_t id = 0) const {
-        return call<Owned<rille_transfer>>(rille_receive_file, kind.c_str, name.c_str, id, into.c_str, timeout.ms);
+        return take<Owned<rille_transfer>>(rille_receive_file, kind.c_str, name.c_str, id, into.c_str, timeout.ms);
     }
     void remove_file(Text kind, Text name, uint64_t id = 0, Timeout timeout = {}) const {
         detail::check(rille_remove_file(handle(), kind.c_str, name.c_str, id, timeout.ms));
     }
     List<rille_transfers> transfers(Timeout timeout = {}) const {
-        return call<List<rille_transfers>>(rille_list_transfers, timeout.ms);
+        return take<List<rille_transfers>>(rille_list_transfers, timeout.ms);
     }
 
     std::string save_floors() const { return detail::take_bytes(rille_save_floors, handle()); }
@@ -256,13 +289,13 @@ public:
         detail::check(rille_forget_floors(handle(), kind.c_str, prefix.c_str));
     }
 
-    Owned<rille_status> status(Timeout timeout = {}) const { return call<Owned<rille_status>>(rille_get_status, timeout.ms); }
+    Owned<rille_status> status(Timeout timeout = {}) const { return take<Owned<rille_status>>(rille_get_status, timeout.ms); }
     void resume(Timeout timeout = {}) const { detail::check(rille_resume(handle(), timeout.ms)); }
 
 private:
     using Handle = detail::Handle<rille_client, rille_close>;
 
-    template <class Owner, class Call, class... Arguments> Owner call(Call function, Arguments... arguments) const {
+    template <class Owner, class Call, class... Arguments> Owner take(Call function, Arguments... arguments) const {
         return detail::take<Owner>(function, handle(), arguments...);
     }
 

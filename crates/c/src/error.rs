@@ -30,7 +30,8 @@ pub enum Code {
     RilleRetired = 8,
     /// No node answered within the client's patience.
     RilleNodeDown = 9,
-    /// The node went away during a call that is not safe to repeat. It may or may not have taken effect.
+    /// The node went away during a call that is not safe to repeat, or a command has had no reply. It may or may not have
+    /// taken effect.
     RilleOutcomeUnknown = 10,
     /// A file or a folder on the program's side cannot be used, or a file has changed while it was read.
     RilleFile = 11,

@@ -9,6 +9,7 @@
 
 mod arguments;
 mod client;
+mod commands;
 mod error;
 mod files;
 mod floors;

@@ -52,7 +52,7 @@ impl From<Confirmation> for Replication {
 }
 
 /// Copies records, since a call that has timed out may still be sending them. What is too large is refused uncopied.
-unsafe fn copy(records: &[NewRecord]) -> Result<Vec<rille_client::NewRecord>> {
+pub(crate) unsafe fn copy(records: &[NewRecord]) -> Result<Vec<rille_client::NewRecord>> {
     let size = records.iter().fold(0_usize, |sum, record| sum.saturating_add(record.size));
     if size > MAX_MESSAGE_BYTES {
         let message = format!("the payloads have {size} bytes; a record may have 16 MiB, and a batch 17 MiB");

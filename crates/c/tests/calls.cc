@@ -203,6 +203,21 @@ static void threads() {
     waiter.join();
 }
 
+static void commands() {
+    const Client lander(nodes[0]), rover(nodes[1]);
+    auto requests = rover.serve("command");
+    EXPECT(thrown_by([&] { lander.call("command", "rover-1", "late", 200ms); }) == RILLE_OUTCOME_UNKNOWN);
+    EXPECT(!requests.next(0ms));
+    std::thread caller([&] { EXPECT(lander.call("command", "rover-1", "dri\0ll"s) == "do\0ne"s); });
+    const auto request = polled(requests);
+    EXPECT(request->caller == "lander"s && rille::payload(*request) == "dri\0ll"s && request->deadline_us > rille_now_us());
+    rover.reply(*request, "do\0ne"s);
+    caller.join();
+    REFUSED(rille_call(lander.handle(), "command", nullptr, "", 0, -1, nullptr), RILLE_INVALID, "`to`");
+    REFUSED(rille_reply(rover.handle(), nullptr, "", 0, -1), RILLE_INVALID, "`request`");
+    EXPECT(thrown_by([&] { rover.serve("finding"); }) == RILLE_INVALID);
+}
+
 static void mistakes() {
     const Client owner(nodes[0]);
     const auto client = owner.handle();
@@ -257,6 +272,7 @@ int main(int, char **arguments) {
     const std::map<std::string, void (*)()> cases = {
         {"records", records},   {"places", places},   {"expiry", expiry},     {"tasks", tasks},
         {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes}, {"files", files},
+        {"commands", commands},
     };
     cases.at(arguments[1])();
 }

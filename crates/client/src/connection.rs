@@ -129,7 +129,7 @@ impl Connection {
                 Ok(response) => return Ok(response.into_inner()),
                 Err(Failure::Refused(error)) => return Err(error),
                 Err(Failure::Broken(cause)) if repeat == Repeat::Never => {
-                    return Err(Error::OutcomeUnknown(cause));
+                    return Err(Error::gone(cause));
                 }
                 Err(Failure::Broken(cause) | Failure::NotSent(cause)) => cause,
             };

@@ -37,8 +37,9 @@ pub enum Error {
         /// The last failure.
         cause: String,
     },
-    /// The node went away during a call that is not safe to repeat. It may or may not have taken effect.
-    #[error("the node went away before it answered, so the call may or may not have taken effect: {0}")]
+    /// The node went away during a call that is not safe to repeat, or a command has had no reply. It may or may not have
+    /// taken effect.
+    #[error("the call may or may not have taken effect: {0}")]
     OutcomeUnknown(String),
     /// A file or a folder on the program's side cannot be used, or a file has changed while it was read.
     #[error("{0}")]
@@ -49,6 +50,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn gone(cause: impl std::fmt::Display) -> Self {
+        Self::OutcomeUnknown(format!("the node went away before it answered: {cause}"))
+    }
+
     /// The refusal that a status code stands for, as the `.proto` lists them.
     pub(crate) fn refusal(code: Code, message: &str) -> Option<Self> {
         let refusal = match code {

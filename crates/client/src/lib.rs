@@ -27,6 +27,7 @@
 mod claims;
 mod client;
 pub mod clock;
+mod commands;
 mod connection;
 mod error;
 mod files;
@@ -48,6 +49,7 @@ pub mod proto {
 
 pub use claims::{ClaimWatch, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
+pub use commands::{Request, Requests};
 pub use error::{Error, Result};
 pub use files::{PIECE_BYTES, Sending, check_file_name};
 pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};

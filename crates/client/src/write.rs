@@ -250,7 +250,7 @@ impl Receipts {
                 Err(Error::refusal(code.into(), &message).unwrap_or(Error::OutcomeUnknown(message)))
             }
             Err(Failure::Refused(error)) => Err(Error::OutcomeUnknown(error.to_string())),
-            Err(Failure::Broken(cause) | Failure::NotSent(cause)) => Err(Error::OutcomeUnknown(cause)),
+            Err(Failure::Broken(cause) | Failure::NotSent(cause)) => Err(Error::gone(cause)),
         })
     }
 }

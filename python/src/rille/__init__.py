@@ -9,8 +9,9 @@ Both reconnect after the node restarts, keep `latest` values from regressing, ch
 record over, and never repeat a write that may have been saved.
 """
 
-from ._blocking import ClaimWatch, Client, Scan, Subscription
+from ._blocking import ClaimWatch, Client, Requests, Scan, Subscription
 from ._client import AsyncClient
+from ._commands import AsyncRequests, Request
 from ._errors import (
     CatchingUp,
     DiskFull,
@@ -32,6 +33,7 @@ __all__ = [
     "AlreadyCompleted",
     "AsyncClaimWatch",
     "AsyncClient",
+    "AsyncRequests",
     "AsyncScan",
     "AsyncSubscription",
     "CatchingUp",
@@ -56,6 +58,8 @@ __all__ = [
     "Record",
     "RecordId",
     "Refused",
+    "Request",
+    "Requests",
     "Retired",
     "RevokeOutcome",
     "Revoked",

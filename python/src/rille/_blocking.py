@@ -7,7 +7,8 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._client import AsyncClient
-from ._records import Gap, Record
+from ._commands import AsyncRequests, Request
+from ._records import Gap, Receipt, Record
 from ._scan import AsyncScan
 from ._streams import AsyncSubscription, ResumingStream
 from ._tasks import Task
@@ -79,6 +80,35 @@ class ClaimWatch(_Stream[Task]):
     """An iterable of every known task, and then of each change."""
 
 
+class Requests:
+    """An iterator of the commands for this node, for one reader at a time."""
+
+    def __init__(self, inner: AsyncRequests) -> None:
+        self._inner = inner
+
+    close = _block(AsyncRequests.close)
+
+    def next(self, timeout: float | None = None) -> Request[Receipt] | None:
+        """The next command, or None once this is closed. A `TimeoutError` loses none."""
+        if (it := _finish(self._inner.next(timeout))) is None:
+            return None
+        return Request(it.caller, it.payload, it.deadline, lambda payload: _finish(it.reply(payload)))
+
+    def __iter__(self) -> "Requests":
+        return self
+
+    def __next__(self) -> Request[Receipt]:
+        if (request := self.next()) is None:
+            raise StopIteration
+        return request
+
+    def __enter__(self) -> "Requests":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
 class Scan:
     """An iterator of current values, which reads them a page at a time."""
 
@@ -121,6 +151,7 @@ class Client:
     get_each_origin = _block(AsyncClient.get_each_origin)
     acknowledge = _block(AsyncClient.acknowledge)
     delete_cursor = _block(AsyncClient.delete_cursor)
+    call = _block(AsyncClient.call)
     send_file = _block(AsyncClient.send_file)
     receive_file = _block(AsyncClient.receive_file)
     remove_file = _block(AsyncClient.remove_file)
@@ -156,6 +187,10 @@ class Client:
         """Follows the records of some types. See `AsyncClient.subscribe`."""
         opening = self._inner.subscribe(kinds, token=token, cursor=cursor, now=now, follow=follow)
         return Subscription(_finish(opening))
+
+    def serve(self, kind: str) -> Requests:
+        """Takes the commands of one type that are for this node. See `AsyncClient.serve`."""
+        return Requests(_finish(self._inner.serve(kind)))
 
     def watch_claims(self) -> ClaimWatch:
         """Gives every known task, and then each change. It waits out any restart of the node."""

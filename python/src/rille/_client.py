@@ -10,8 +10,9 @@ from weakref import WeakSet
 
 from google.protobuf.message import Message
 
-from . import _files
+from . import _commands, _files
 from . import rille_pb2 as proto
+from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
 from ._errors import Invalid, Overtaken
 from ._progress import Floors, token_from_bytes
@@ -25,7 +26,7 @@ from ._writes import Payload, Write, now_us
 # After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up.
 _TIMED_TRIES = 3
 
-S = TypeVar("S", AsyncSubscription, AsyncClaimWatch)
+S = TypeVar("S", AsyncSubscription, AsyncClaimWatch, AsyncRequests)
 
 
 def _check_key(key: str) -> None:
@@ -48,7 +49,7 @@ class AsyncClient:
         path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
         self._connection = Connection(path, patience, self._transport)
         self._floors = Floors()
-        self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch] = WeakSet()
+        self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch | AsyncRequests] = WeakSet()
 
     async def write(self, kind: str, key: str, payload: Payload) -> Receipt:
         """Saves one record of type `kind`, and returns once it is fsynced."""
@@ -137,6 +138,21 @@ class AsyncClient:
         """Forgets a named cursor, so that it no longer keeps records from being pruned."""
         request = partial(proto.DeleteCursorRequest, cursor=cursor)
         await self._call_in_order("DeleteCursor", request, proto.Empty, once=False)
+
+    async def call(self, kind: str, to: str, payload: Payload, *, timeout: float | None = None) -> bytes:
+        """Sends a command to the node `to`, as a record of a time-sensitive `all` type. Returns the reply.
+
+        It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout,
+        the expiry is one. Silence raises `OutcomeUnknown`: the command may have been carried out.
+        """
+        return await _commands.call(self._connection, kind, to, payload, timeout)
+
+    async def serve(self, kind: str) -> AsyncRequests:
+        """Takes the commands of one type that are for this node. It waits out any restart of the node.
+
+        If several programs serve a type, each command goes to one of them.
+        """
+        return await self._open(AsyncRequests(self._connection, kind, self.write))
 
     async def send_file(
         self,

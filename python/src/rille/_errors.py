@@ -36,7 +36,7 @@ class NodeDown(Error):
 
 
 class OutcomeUnknown(Error):
-    """The node went away during a call that is not safe to repeat. It may or may not have taken effect."""
+    """The call may or may not have taken effect: its node went away, or a command has had no reply."""
 
 
 class Overtaken(Error):

@@ -1,6 +1,7 @@
 //! What the commands that talk to a running node share.
 
 pub mod files;
+pub mod payload;
 pub mod records;
 pub mod saving;
 pub mod status;

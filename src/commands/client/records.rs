@@ -36,11 +36,11 @@ pub fn add_deletion(object: &mut Value, key: &str, version: u64) {
 }
 
 /// The payload as text, if that is what it seems to be.
-fn as_text(payload: &[u8]) -> Option<&str> {
+pub fn as_text(payload: &[u8]) -> Option<&str> {
     str::from_utf8(payload).ok().filter(|text| !text.contains('\0'))
 }
 
-fn preview(payload: &[u8]) -> String {
+pub fn preview(payload: &[u8]) -> String {
     let total = size(payload.len() as u64);
     match as_text(payload).map(|text| (text, text.char_indices().nth(TEXT_CHARACTERS))) {
         Some((text, None)) => safe(text),

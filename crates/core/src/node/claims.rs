@@ -270,7 +270,8 @@ impl Node {
         self.claims.machine.disk_faults()
     }
 
-    pub(super) fn retired(&self) -> NodeSet {
+    /// The nodes that the team has retired.
+    pub fn retired(&self) -> NodeSet {
         self.claims.machine.retired() & self.schema.team.everyone()
     }
 

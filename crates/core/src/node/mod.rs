@@ -5,6 +5,7 @@ mod claims;
 mod commit;
 mod introductions;
 mod invariants;
+mod memory;
 mod pieces;
 mod read;
 mod receive;
@@ -111,6 +112,7 @@ pub struct Node {
     last_id: u64,
     /// The stamp of the last frame.
     stamp: Time,
+    started: Time,
     tick_at: Time,
     ticks: u64,
     counters: Counters,
@@ -156,6 +158,7 @@ impl Node {
             notices: VecDeque::new(),
             last_id: 0,
             stamp: Time::ZERO,
+            started: now,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),

@@ -20,6 +20,8 @@ pub enum Section {
     Cursors = table::CURSOR,
     /// `bulk/recovery/probes`.
     Probes = b'x',
+    /// `node/memory`.
+    Uptime = b'%',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.

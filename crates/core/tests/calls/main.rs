@@ -10,6 +10,7 @@ mod busy_keys;
 mod claim_room;
 mod claims;
 mod coarse_versions;
+mod commands;
 mod damage;
 mod deletion;
 mod deltas;

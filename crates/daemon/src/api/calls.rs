@@ -10,6 +10,7 @@ use rille_types::{BootId, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
+use super::commands::Commands;
 use super::connections::Parcel;
 use super::inbox::Inbox;
 use super::order::{Order, Subject, heed_cancellation};
@@ -34,6 +35,7 @@ pub struct Calls {
     outbox: Outbox,
     task_order: Order,
     cursor_order: Order,
+    commands: Commands,
     transfers: Transfers,
 }
 
@@ -60,6 +62,7 @@ impl Calls {
             outbox: Outbox::new(),
             task_order: Order::default(),
             cursor_order: Order::default(),
+            commands: Commands::new(shared.clone()),
             transfers,
             shared,
         }
@@ -119,6 +122,11 @@ impl Calls {
         token: Option<proto::Token>,
         sent_us: Option<u64>,
     ) -> Reply<Empty> {
+        if name == rille_commands::CURSOR {
+            let cause =
+                format!("the cursor {name:?} is the node's own, and keeps commands from coming twice");
+            return Err(replies::refusal(Refusal::Invalid(cause)));
+        }
         let left_out = token.as_ref().map(|token| requests::left_out_marks(self.team(), token));
         let token = token.map(|token| requests::token(self.team(), token)).transpose()?;
         heed_cancellation(sent_us).await;
@@ -297,6 +305,18 @@ impl node_server::Node for Calls {
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {
         Ok(self.subscriber.watch_claims())
+    }
+
+    async fn send_command(&self, request: Request<proto::NewCommand>) -> Reply<proto::SentCommand> {
+        Ok(self.commands.send(&self.writer, request.into_inner()).await?.into())
+    }
+
+    async fn await_reply(&self, request: Request<proto::SentCommand>) -> Reply<proto::CommandReply> {
+        Ok(self.commands.await_reply(&self.subscriber, request.into_inner()).await?.into())
+    }
+
+    async fn take_command(&self, request: Request<proto::TakeCommandRequest>) -> Reply<proto::TakenCommand> {
+        Ok(self.commands.take(request.into_inner()).await?.into())
     }
 
     async fn send_file(&self, request: Request<proto::FilePiece>) -> Reply<proto::Transfer> {

@@ -6,6 +6,7 @@
 mod allowance;
 mod calls;
 mod census;
+mod commands;
 mod connections;
 mod inbox;
 mod listener;

@@ -28,7 +28,11 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         in_step: status.in_step,
         voting: status.voting,
         pending_claims: status.pending_claims.into_iter().map(|each| pending_claim(team, each)).collect(),
-        cursors: status.cursors.into_iter().filter(|name| is_shown(name)).collect(),
+        cursors: status
+            .cursors
+            .into_iter()
+            .filter(|name| is_shown(name) && name != rille_commands::CURSOR)
+            .collect(),
         disk_used: status.disk_used,
         disk_room: status.disk_room,
         channel_share: status.channel_share,

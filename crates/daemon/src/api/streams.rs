@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Deferred, Event, Node, Refusal, Subscribe, SubscriptionId};
+use rille_core::{Deferred, Event, Node, Refusal, Subscribe, SubscriptionId, Token};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Result};
 
@@ -86,7 +87,7 @@ impl Drop for Subscription {
 
 impl Subscription {
     /// The next events, and what follows them.
-    async fn batch(&self) -> Result<(Vec<proto::Event>, Supply)> {
+    async fn batch(&self) -> Result<(Vec<Event>, Supply)> {
         let (boot, id) = (self.boot, self.id);
         let read = move |shared: &Shared| {
             let batch = shared.with_same_boot(boot, |boot, now| Batch::read(&mut boot.node, now, id));
@@ -97,8 +98,7 @@ impl Subscription {
         let fill = |deferred: &Deferred, events: Vec<_>| {
             events.into_iter().map(|each| deferred.fill_event(each)).collect()
         };
-        let events = packing::inflate(events, deferred, fill).await?;
-        Ok((events.into_iter().map(|event| replies::event(&self.shared, event)).collect(), supply))
+        Ok((packing::inflate(events, deferred, fill).await?, supply))
     }
 }
 
@@ -116,6 +116,34 @@ impl Subscriber {
         Self { urgent_turns: turns(), bulk_turns: turns(), outbox: Outbox::new(), shared }
     }
 
+    fn is_urgent(&self, request: &Subscribe) -> bool {
+        request.kinds.iter().all(|kind| self.shared.team().types[kind.index()].limits.is_some())
+    }
+
+    /// Also gives where it starts, and what changes when it may have events again.
+    fn open(&self, request: Subscribe) -> Result<(Subscription, Token, watch::Receiver<()>)> {
+        let turns = if self.is_urgent(&request) { &self.urgent_turns } else { &self.bulk_turns }.clone();
+        let (boot, id, start, readiness) = self.shared.give_input(|boot, now| {
+            let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
+            Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
+        })??;
+        Ok((Subscription { shared: self.shared.clone(), boot, id, turns }, start, readiness))
+    }
+
+    /// Follows a subscription until `pick` makes something of an event.
+    pub async fn find<T>(&self, request: Subscribe, pick: impl Fn(Event) -> Option<T>) -> Result<T> {
+        let (subscription, _, mut readiness) = self.open(request)?;
+        loop {
+            let (events, supply) = subscription.batch().await?;
+            if let Some(found) = events.into_iter().find_map(&pick) {
+                return Ok(found);
+            }
+            if !matches!(supply, Supply::More) {
+                readiness.changed().await.map_err(|_| self.shared.why_ended())?;
+            }
+        }
+    }
+
     /// The token that it starts with has `other_marks` too.
     pub fn subscribe(
         &self,
@@ -123,16 +151,10 @@ impl Subscriber {
         until_caught_up: bool,
         other_marks: Vec<proto::Mark>,
     ) -> Result<Response<Unsent<Events>>> {
-        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
-        let is_urgent = request.kinds.iter().all(|kind| shared.team().types[kind.index()].limits.is_some());
-        let turns = if is_urgent { &self.urgent_turns } else { &self.bulk_turns }.clone();
-        let (boot, id, start, mut readiness) = shared.give_input(|boot, now| {
-            let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
-            Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
-        })??;
-        let mut start = replies::token(shared.team(), start);
+        let (outbox, is_urgent) = (self.outbox.clone(), self.is_urgent(&request));
+        let (subscription, start, mut readiness) = self.open(request)?;
+        let mut start = replies::token(self.shared.team(), start);
         start.marks.extend(other_marks);
-        let subscription = Subscription { shared, boot, id, turns };
         Ok(self.outbox.stream(tokio_stream::empty(), async move |outlet| {
             outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;
             let mut moved_at = Instant::now();
@@ -143,6 +165,8 @@ impl Subscriber {
                 if events.is_empty() {
                     drop(share);
                 } else {
+                    let events =
+                        events.into_iter().map(|event| replies::event(&subscription.shared, event)).collect();
                     outlet.send(Events { start: None, events }, share).await?;
                     moved_at = Instant::now();
                 }

@@ -58,6 +58,11 @@ impl Writer {
         self.saved(self.submit(self.shared.boot_id()?, request, admission).await).await
     }
 
+    /// The same for a request that the daemon has made of another call.
+    pub async fn write_decoded(&self, request: WriteRequest) -> Result<WriteReply> {
+        self.saved(self.submit(self.shared.boot_id()?, request, Admission::default()).await).await
+    }
+
     /// Returns once the deletion is saved.
     pub async fn delete(&self, request: proto::DeleteRequest) -> Result<proto::Receipt> {
         let proto::DeleteRequest { kind, key, after, sent_us } = request;

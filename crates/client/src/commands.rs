@@ -1,0 +1,128 @@
+//! Commands: requests to one robot, with a deadline and a reply.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::connection::{Repeat, check_size};
+use crate::proto::{NewCommand, TakeCommandRequest};
+use crate::{Client, Error, Receipt, Result, clock};
+
+/// How long the node keeps one request for a command open. Each costs a call, and lets the node note its uptime.
+const WAIT: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and returns the reply.
+    ///
+    /// It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout, the expiry is
+    /// one. Silence is [`Error::OutcomeUnknown`]: the command may have been carried out.
+    pub async fn call(
+        &self,
+        kind: &str,
+        to: &str,
+        payload: impl Into<Bytes>,
+        timeout: impl Into<Option<Duration>>,
+    ) -> Result<Bytes> {
+        let timeout = timeout.into();
+        let command = &NewCommand {
+            kind: kind.into(),
+            to: to.into(),
+            payload: payload.into(),
+            timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
+            called_us: clock::now().as_micros() as u64,
+        };
+        check_size(command)?;
+        let silence = || Error::OutcomeUnknown(format!("{to} has not replied in time"));
+        let send = self
+            .connection
+            .call(Repeat::Never, |mut node| async move { node.send_command(command.clone()).await });
+        let sent =
+            &tokio::time::timeout(timeout.unwrap_or(Duration::MAX), send).await.map_err(|_| silence())??;
+
+        let mut connection = self.connection.clone();
+        connection.patience = Duration::MAX;
+        let reply =
+            connection.call(Repeat::Safe, |mut node| async move { node.await_reply(sent.clone()).await });
+        let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
+        match tokio::time::timeout(left, reply).await.map_err(|_| silence())? {
+            Ok(reply) => reply.payload.ok_or_else(silence),
+            // A refusal would pass for a command that was never sent.
+            Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
+        }
+    }
+
+    /// Takes the commands of one type that are for this node. It waits out any restart of the node. If several programs
+    /// serve a type, each command goes to one of them.
+    pub async fn serve(&self, kind: &str) -> Result<Requests> {
+        let mut patient = self.separate();
+        take(patient.clone(), self.clone(), kind.into(), Duration::ZERO).await?;
+        patient.connection.patience = Duration::MAX;
+        Ok(Requests { client: self.clone(), patient, kind: kind.into(), taking: None })
+    }
+}
+
+/// Asks through `taker` for a command that `client` can reply to.
+async fn take(taker: Client, client: Client, kind: String, wait: Duration) -> Result<Option<Request>> {
+    let request = &TakeCommandRequest { kind: kind.clone(), wait_us: wait.as_micros() as u64 };
+    let taken = taker
+        .connection
+        .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await });
+    Ok(taken.await?.command.map(|command| Request {
+        caller: command.caller,
+        payload: command.payload,
+        deadline: Duration::from_micros(command.deadline_us),
+        kind,
+        reply_key: command.reply_key,
+        client,
+    }))
+}
+
+type Taking = Pin<Box<dyn Future<Output = Result<Option<Request>>> + Send>>;
+
+/// An open [`Client::serve`].
+pub struct Requests {
+    client: Client,
+    patient: Client,
+    kind: String,
+    /// It outlasts a cancelled wait, since the node may have answered it already.
+    taking: Option<Taking>,
+}
+
+impl Requests {
+    /// The next command. Cancelling this call loses nothing.
+    pub async fn next(&mut self) -> Result<Request> {
+        loop {
+            let begin =
+                || Box::pin(take(self.patient.clone(), self.client.clone(), self.kind.clone(), WAIT)) as _;
+            let taken = self.taking.get_or_insert_with(begin).await;
+            self.taking = None;
+            if let Some(request) = taken?.filter(|request| clock::now() < request.deadline) {
+                return Ok(request);
+            }
+        }
+    }
+}
+
+/// A command, as its addressee gets it.
+#[derive(Debug)]
+pub struct Request {
+    /// The node that has sent it.
+    pub caller: String,
+    /// What is asked.
+    pub payload: Bytes,
+    /// The end of the caller's timeout or of the type's expiry, whichever is first, by [`clock::now`].
+    pub deadline: Duration,
+    /// Its type.
+    pub kind: String,
+    /// The key of the record that answers it.
+    pub reply_key: String,
+    client: Client,
+}
+
+impl Request {
+    /// Saves the reply, which then goes to the caller like any time-sensitive record.
+    pub async fn reply(&self, payload: impl Into<Bytes>) -> Result<Receipt> {
+        self.client.write(&self.kind, &self.reply_key, payload).await
+    }
+}

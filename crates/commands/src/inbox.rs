@@ -1,0 +1,99 @@
+//! Picks out the commands that a node may hand over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rille_core::{CallId, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token};
+use rille_types::{NodeId, Team, Time, TypeId};
+
+/// The cursor that has passed each command that was handed over, of any type.
+pub const CURSOR: &str = "rille.commands";
+/// The events that one call looks at. So many take well under a millisecond of the node's thread.
+const EVENTS_AT_ONCE: usize = 256;
+
+/// A command for this node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    /// Its record. The origin is the caller.
+    pub id: RecordId,
+    /// What is asked.
+    pub payload: Bytes,
+    /// From this instant on, it must not be handed over.
+    pub deadline: Time,
+}
+
+/// What an [`Inbox`] has.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Next {
+    /// A command to hand over once the node has answered this call with `CursorSaved`.
+    Saving(CallId, Command),
+    /// No verdict yet. Ask again soon.
+    Undecided,
+    /// Nothing, until the subscription is readable again.
+    Empty,
+}
+
+/// The commands of one type, for one boot. A boot must have only one for each type, and keep it.
+pub struct Inbox {
+    me: NodeId,
+    name: String,
+    expiry: Duration,
+    subscription: SubscriptionId,
+    /// Just before `held`, or else before the subscription's next event.
+    token: Token,
+    /// The event that has had no verdict.
+    held: Option<Event>,
+}
+
+impl Inbox {
+    /// Starts after the last command that was handed over.
+    pub fn open(team: &Team, me: NodeId, node: &mut Node, now: Time, kind: TypeId) -> Result<Self, Refusal> {
+        let expiry = crate::expiry(team, kind)?;
+        crate::check_party(team, node, kind, me)?;
+        let request =
+            Subscribe { kinds: vec![kind], start: Start::Cursor(CURSOR.into()), floors: Vec::new() };
+        let (subscription, token) = node.subscribe(now, request)?;
+        Ok(Self { me, name: team.nodes[me.index()].clone(), expiry, subscription, token, held: None })
+    }
+
+    /// Its subscription.
+    pub fn subscription(&self) -> SubscriptionId {
+        self.subscription
+    }
+
+    /// Moves on to the next command.
+    pub fn next(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
+        node.note_uptime(now, self.expiry);
+        for _ in 0..EVENTS_AT_ONCE {
+            let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {
+                return Ok(Next::Empty);
+            };
+            let command = match self.command_in(&event, now) {
+                None => None,
+                Some((command, age)) => match node.remembers(now, age) {
+                    // The neighbour that brought it is about to answer. An own command would wait for one in vain.
+                    None if command.id.origin != self.me => {
+                        self.held = Some(event);
+                        break;
+                    }
+                    Some(false) => None,
+                    None | Some(true) => Some(command),
+                },
+            };
+            self.token.advance(&event);
+            if let Some(command) = command {
+                return Ok(Next::Saving(node.set_cursor(now, CURSOR, Some(&self.token))?, command));
+            }
+        }
+        Ok(Next::Undecided)
+    }
+
+    /// A command for this node whose deadline lies ahead, and the most that its age can be.
+    fn command_in(&self, event: &Event, now: Time) -> Option<(Command, Duration)> {
+        let record = event.record.as_ref()?;
+        let (timeout, expires) = (crate::timeout_for(&self.name, &record.key)?, record.expires?);
+        let deadline = expires - self.expiry.saturating_sub(timeout);
+        let command = Command { id: record.id, payload: record.payload.clone(), deadline };
+        (now < deadline).then_some((command, self.expiry.saturating_sub(expires - now)))
+    }
+}

@@ -1,0 +1,160 @@
+//! Commands are handed over at most once, to their addressee, and in time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rille_commands::{Command, Inbox, Next, command_key};
+use rille_core::{CallId, Node, Notice};
+use rille_log::SimDisk;
+use rille_types::{NodeId, Policy, Time, TypeId};
+
+use crate::team::Script;
+
+const EXPIRY: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerCut,
+    Emptied,
+    NewLog,
+    Copied,
+    Announced,
+}
+
+const DISK_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::NewLog, Fault::Copied, Fault::Announced];
+
+/// A team in which every node serves, as its daemon would. Each step asserts the promises.
+struct Serving {
+    team: Script,
+    kind: TypeId,
+    inboxes: BTreeMap<usize, (Inbox, Option<(CallId, Command)>)>,
+    backups: Vec<SimDisk>,
+    /// The addressee and the deadline of each command. Its payload is its place here.
+    sent: Vec<(usize, Time)>,
+    handed: Vec<usize>,
+}
+
+impl Serving {
+    fn new(size: usize) -> Self {
+        let mut team = Script::new(size, None);
+        let kind = team.add_urgent_type(Policy::All, EXPIRY);
+        team.slow_commits = true;
+        team.run(2);
+        let backups = team.disks.iter().map(SimDisk::snapshot).collect();
+        Self { team, kind, inboxes: BTreeMap::new(), backups, sent: Vec::new(), handed: Vec::new() }
+    }
+
+    fn call(&mut self, from: usize, to: usize, timeout: Duration) {
+        let (key, payload) = (command_key(&self.team.team.nodes[to], timeout), self.sent.len().to_le_bytes());
+        self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap();
+        self.sent.push((to, self.team.now + timeout.min(EXPIRY)));
+    }
+
+    fn run(&mut self, millis: u64) {
+        let end = self.team.now + Duration::from_millis(millis);
+        while self.team.now < end {
+            self.team.step();
+            (0..self.team.nodes.len()).for_each(|node| self.serve(node));
+        }
+    }
+
+    fn serve(&mut self, me: usize) {
+        let (now, team, node) = (self.team.now, &self.team.team, &mut self.team.nodes[me]);
+        let open = || (Inbox::open(team, NodeId(me as u8), node, now, self.kind).unwrap(), None);
+        let (inbox, saving) = self.inboxes.entry(me).or_insert_with(open);
+        let is_saved =
+            |(call, _): &mut (CallId, _)| self.team.notices[me].contains(&Notice::CursorSaved(*call));
+        if let Some((_, command)) = saving.take_if(is_saved).filter(|(_, command)| now < command.deadline) {
+            let number = usize::from_le_bytes(command.payload[..].try_into().unwrap());
+            let (addressee, deadline) = self.sent[number];
+            assert!(me == addressee && command.deadline <= deadline, "command {number} is astray or late");
+            assert!(!self.handed.contains(&number), "command {number} comes twice");
+            self.handed.push(number);
+        }
+        if saving.is_none()
+            && let Next::Saving(call, command) = inbox.next(node, now).unwrap()
+        {
+            *saving = Some((call, command));
+        }
+    }
+
+    fn strike(&mut self, node: usize, fault: Fault) {
+        self.inboxes.remove(&node);
+        let disk = match fault {
+            Fault::Kill => return self.team.restart_process(node),
+            Fault::PowerCut => return self.team.restart(node),
+            Fault::Emptied | Fault::NewLog => SimDisk::new(self.team.now.0),
+            Fault::Copied => self.backups[node].copy_files(),
+            Fault::Announced => self.backups[node].snapshot(),
+        };
+        let (team, me, shared) = (&self.team.team, NodeId(node as u8), Arc::new(disk.clone()));
+        match fault {
+            Fault::NewLog => Node::format(team, me, shared).unwrap(),
+            Fault::Announced => Node::mark_restored(team, me, shared).unwrap(),
+            _ => {}
+        }
+        self.team.replace_disk(node, disk);
+    }
+
+    /// Sends node 1 a command while it is off.
+    fn call_a_sleeper(&mut self, timeout: Duration, waking: Fault) {
+        self.team.group(&[0, 2]);
+        self.call(0, 1, timeout);
+        self.run(3_000);
+        self.strike(1, waking);
+        self.team.group(&[0, 1, 2]);
+        self.run(3_000);
+    }
+}
+
+#[test]
+fn a_command_waits_for_a_sleeper_until_its_deadline() {
+    let mut serving = Serving::new(3);
+    for (timeout, waking) in [(10, Fault::PowerCut), (3, Fault::PowerCut), (1_000, Fault::Kill)] {
+        serving.call_a_sleeper(Duration::from_secs(timeout), waking);
+    }
+    assert_eq!(serving.handed, [0, 2]);
+}
+
+#[test]
+fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
+    for fault in DISK_FAULTS {
+        let mut serving = Serving::new(3);
+        serving.call(0, 1, EXPIRY);
+        serving.run(500);
+        serving.strike(1, fault);
+        serving.run(1_000);
+        serving.call(2, 1, EXPIRY);
+        serving.run(1_000);
+        // This boot finds an intact disk, which has never had the first command.
+        serving.call_a_sleeper(EXPIRY, Fault::PowerCut);
+        serving.run(EXPIRY.as_millis() as u64);
+        serving.call_a_sleeper(EXPIRY, Fault::PowerCut);
+        assert_eq!(serving.handed, [0, 1, 3], "{fault:?}");
+    }
+}
+
+#[test]
+fn no_command_comes_twice_late_or_astray_under_random_faults() {
+    let (mut sent, mut handed) = (0, 0);
+    for seed in 0..12 {
+        let (mut serving, mut rng) = (Serving::new(4), rand_pcg::Pcg64::seed_from_u64(seed));
+        for _ in 0..120 {
+            let (node, other) = (rng.random_range(0..4), rng.random_range(0..4));
+            match rng.random_range(0..20) {
+                0 => serving.strike(node, DISK_FAULTS[other]),
+                1 | 2 => serving.strike(node, [Fault::Kill, Fault::PowerCut][other % 2]),
+                3 => serving.backups[node] = serving.team.disks[node].snapshot(),
+                4..=6 => serving.team.cut.extend([(node, other), (other, node)]),
+                7 => serving.team.cut.clear(),
+                _ => serving.call(node, other, Duration::from_millis(rng.random_range(1..200_u64).pow(2))),
+            }
+            serving.run(rng.random_range(0..30_u64).pow(2));
+        }
+        (sent, handed) = (sent + serving.sent.len(), handed + serving.handed.len());
+    }
+    assert!(handed * 10 > sent * 8, "only {handed} of {sent} commands have come");
+}

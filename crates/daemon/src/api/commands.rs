@@ -1,0 +1,148 @@
+//! Commands: sends them, waits for their replies, and hands over those for this node, each to one program.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_client::{clock, proto};
+use rille_commands::{Command, Inbox, Next};
+use rille_core::{Notice, Start, Subscribe};
+use rille_types::{BootId, TypeId};
+use tokio::sync::{Mutex, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use tonic::{Result, Status};
+
+use super::streams::Subscriber;
+use super::writes::Writer;
+use super::{replies, requests};
+use crate::shared::Shared;
+
+/// How soon an inbox without a verdict is asked again. The teammate's answer that it waits for takes tens of these.
+const UNDECIDED_PAUSE: Duration = Duration::from_millis(5);
+
+pub struct Commands {
+    shared: Arc<Shared>,
+    /// The programs that serve a type take turns at its lock.
+    served: HashMap<TypeId, Mutex<Option<Served>>>,
+}
+
+/// A type's inbox, in the boot that last served it.
+struct Served {
+    boot: BootId,
+    inbox: Inbox,
+    readiness: watch::Receiver<()>,
+    /// A command that waits for its cursor's commit. If its program leaves meanwhile, the next one gets it.
+    saving: Option<(oneshot::Receiver<Notice>, Command)>,
+}
+
+impl Commands {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { served: shared.team().type_ids().map(|kind| (kind, Mutex::default())).collect(), shared }
+    }
+
+    /// Returns once the command is saved.
+    pub async fn send(&self, writer: &Writer, command: proto::NewCommand) -> Result<proto::SentCommand> {
+        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us } = command;
+        let (team, me) = (self.shared.team(), self.shared.identity.me);
+        let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
+        let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
+        let limit = timeout_us.map_or(expiry, Duration::from_micros);
+        if called_us == 0 {
+            return Err(Status::invalid_argument(
+                "a command needs `called_us`, from which its timeout counts",
+            ));
+        }
+        let after = self.shared.give_input(|boot, now| {
+            for party in [me, addressee] {
+                rille_commands::check_party(team, &boot.node, kind, party)?;
+            }
+            let present = Subscribe { kinds: vec![kind], start: Start::Now, floors: Vec::new() };
+            let (subscription, token) = boot.node.subscribe(now, present)?;
+            boot.unsubscribe(subscription);
+            Ok(token)
+        })?;
+        let after = Some(replies::token(team, after.map_err(replies::refusal)?));
+        let key = rille_commands::command_key(&to, limit.min(expiry));
+        let records = vec![proto::NewRecord { kind: type_name, key, payload, after: 0 }];
+        let write = proto::WriteRequest { records, called_us: Some(called_us), ..Default::default() };
+        let receipt = writer.write_decoded(write).await?.receipts.pop();
+        let deadline_us = called_us.saturating_add(limit.as_micros() as u64);
+        Ok(proto::SentCommand { receipt, to, deadline_us, after })
+    }
+
+    pub async fn await_reply(
+        &self,
+        subscriber: &Subscriber,
+        sent: proto::SentCommand,
+    ) -> Result<proto::CommandReply> {
+        let team = self.shared.team();
+        let command = requests::receipt(team, sent.receipt.unwrap_or_default())?.id;
+        rille_commands::expiry(team, command.kind).map_err(replies::refusal)?;
+        let (addressee, key) = (requests::node(team, &sent.to)?, rille_commands::reply_key(team, command));
+        let start = Start::Token(requests::token(team, sent.after.unwrap_or_default())?);
+        let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
+        let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
+        let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
+        Ok(proto::CommandReply { payload: timeout(left, reply).await.ok().transpose()? })
+    }
+
+    pub async fn take(&self, request: proto::TakeCommandRequest) -> Result<proto::TakenCommand> {
+        let team = self.shared.team();
+        let kind = requests::kind(team, &request.kind)?;
+        let next = async {
+            let mut served = self.served[&kind].lock().await;
+            let boot = self.shared.boot_id()?;
+            let served = match served.take().filter(|served| served.boot == boot) {
+                Some(current) => served.insert(current),
+                None => served.insert(Served::open(&self.shared, kind)?),
+            };
+            if request.wait_us == 0 { Ok(None) } else { served.next(&self.shared).await.map(Some) }
+        };
+        let command = timeout(Duration::from_micros(request.wait_us), next).await.unwrap_or(Ok(None))?;
+        let command = command.map(|Command { id, payload, deadline }| proto::Command {
+            caller: replies::node_name(team, id.origin),
+            payload,
+            deadline_us: self.shared.clock.expiry_on_host(deadline),
+            reply_key: rille_commands::reply_key(team, id),
+        });
+        Ok(proto::TakenCommand { command })
+    }
+}
+
+impl Served {
+    fn open(shared: &Shared, kind: TypeId) -> Result<Self> {
+        shared.give_input(|boot, now| {
+            let inbox = Inbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
+            let inbox = inbox.map_err(replies::refusal)?;
+            Ok(Self {
+                boot: boot.id,
+                readiness: boot.readiness_of(inbox.subscription()),
+                inbox,
+                saving: None,
+            })
+        })?
+    }
+
+    /// Cancelling this loses nothing.
+    async fn next(&mut self, shared: &Shared) -> Result<Command> {
+        loop {
+            if let Some((saved, _)) = &mut self.saving {
+                let saved = saved.await;
+                let (_, command) = self.saving.take().expect("it was there before the wait");
+                saved.map_err(|_| shared.why_ended())?;
+                if shared.clock.now() < command.deadline {
+                    return Ok(command);
+                }
+            }
+            shared.wake_driver();
+            match shared.with_same_boot(self.boot, |boot, now| self.inbox.next(&mut boot.node, now))? {
+                Ok(Next::Saving(call, command)) => {
+                    self.saving = Some((shared.with_boot(|boot, _| boot.answer_to(call, None))?, command));
+                }
+                Ok(Next::Undecided) => sleep(UNDECIDED_PAUSE).await,
+                Ok(Next::Empty) => self.readiness.changed().await.map_err(|_| shared.why_ended())?,
+                Err(refusal) => return Err(replies::refusal(refusal)),
+            }
+        }
+    }
+}

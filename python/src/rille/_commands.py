@@ -1,0 +1,119 @@
+"""Commands: requests to one robot, with a deadline and a reply."""
+
+import math
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, Generic, TypeVar
+
+from . import rille_pb2 as proto
+from ._connection import Connection, Deadline
+from ._errors import Error, Invalid, NodeDown, OutcomeUnknown
+from ._records import Receipt
+from ._writes import Payload, now_us
+
+# How many seconds the node keeps one request for a command open.
+_WAIT = 10.0
+
+Saved = TypeVar("Saved")
+Saving = Coroutine[Any, Any, Receipt]
+Write = Callable[[str, str, Payload], Saving]
+
+
+@dataclass(frozen=True)
+class Request(Generic[Saved]):
+    """A command, as its addressee gets it."""
+
+    caller: str
+    payload: bytes
+    deadline: float
+    """The end of the caller's timeout or of the type's expiry, in seconds of `time.CLOCK_BOOTTIME`."""
+    reply: Callable[[Payload], Saved] = field(repr=False, compare=False)
+    """Saves the reply, as `write` does. With an `AsyncClient`, await it."""
+
+
+async def call(connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None) -> bytes:
+    if timeout is not None and not timeout >= 0:
+        raise Invalid(f"a timeout cannot be {timeout}")
+    command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
+    if (limit := Deadline(timeout).left()) is not None:
+        command.timeout_us = int(limit * 1e6)
+    silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
+    try:
+        sent = await connection.call("SendCommand", command, proto.SentCommand, timeout=timeout, once=True)
+    except TimeoutError:
+        raise silence from None
+    while (left := (sent.deadline_us - now_us()) / 1e6) > 0:
+        try:
+            reply = await connection.call("AwaitReply", sent, proto.CommandReply, timeout=left)
+        except (NodeDown, TimeoutError):
+            continue
+        except Error as refusal:  # It would pass for a command that was never sent.
+            raise OutcomeUnknown(
+                f"the command was sent, but the wait for its reply failed: {refusal}"
+            ) from None
+        if reply.HasField("payload"):
+            return reply.payload
+    raise silence
+
+
+class AsyncRequests:
+    """An asynchronous iterator of the commands for this node, for one reader at a time."""
+
+    def __init__(self, connection: Connection, kind: str, write: Write) -> None:
+        self._connection = connection.separate()
+        self._kind = kind
+        self._write = write
+
+    async def next(self, timeout: float | None = None) -> Request[Saving] | None:
+        """The next command, or None once this is closed. A `TimeoutError` loses none. A cancellation can."""
+        deadline = Deadline(timeout)
+        while True:
+            left = deadline.left()
+            try:
+                taken = await self._take(_WAIT if left is None else min(max(left, 0.001), _WAIT), deadline)
+            except (Invalid, ValueError):
+                if self._connection.closed:  # By another thread or task.
+                    return None
+                raise
+            command = taken.command
+            if now_us() < command.deadline_us:
+                reply = partial(self._write, self._kind, command.reply_key)
+                return Request(command.caller, command.payload, command.deadline_us / 1e6, reply)
+            if deadline.left() == 0:
+                raise TimeoutError("no command has come in time")
+
+    async def close(self) -> None:
+        """Ends it, also for a reader that waits in another thread or task."""
+        await self._connection.close()
+
+    async def _start(self) -> None:
+        try:
+            await self._take(0, Deadline(None))
+        except BaseException:
+            await self.close()
+            raise
+        self._connection.patience = math.inf
+
+    async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
+        """The node ends the wait. If gRPC did, that could drop a command which is on its way."""
+        request = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6)).SerializeToString()
+        connection = self._connection
+        answer = await connection.retry(
+            lambda: connection.transport.call("TakeCommand", request, None), deadline
+        )
+        return proto.TakenCommand.FromString(answer)
+
+    def __aiter__(self) -> "AsyncRequests":
+        return self
+
+    async def __anext__(self) -> Request[Saving]:
+        if (request := await self.next()) is None:
+            raise StopAsyncIteration
+        return request
+
+    async def __aenter__(self) -> "AsyncRequests":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
