@@ -33,7 +33,7 @@ Refusing only the first request of a connection from a process older than the no
 | `known-9-reboot-expires-living-record`, and the gap for such records | Power is off for a second, and no teammate's clock spans that. | It is off for a day. | A real-time clock would tell, but P5 must hold with wrong wall clocks. The gap could wait for an absent relay, which P6 forbids for the next record. |
 | A cloned virtual machine | A node is restored from an image. | The image runs beside it, out of range, with the same devices. | Asking the operator at every boot would end unattended sleeps. |
 
-The verdict on `known-9` is narrower than [the fix](dating.md). That needs one boot of one teammate to span the whole time. A teammate whose process has restarted on a running clock,
+The verdict on `known-9` is narrower than [the fix](dating.md). That needs teammates' clocks to span the whole time between them.
 or two whose uptimes overlap, could date the record too. That case is listed as open.
 
 ## Those that break no promise
@@ -58,3 +58,5 @@ Nobody else has checked these yet.
 | entry | one history | the other | what was tried against it |
 | --- | --- | --- | --- |
 | The gap after an unnoticed restore is at a place that the subscriber has passed | A token has read boots A and B, and has dropped A's dead mark. An image from A is put back, and its next record names A. | The token has read only B, and boot A followed that unseen. | The token and the record are the same, and a gap is due in both. In the second it must close A, or A's records could come after later ones. No record repeats, since all that a dead mark covers has expired. A mark for every boot would tell, and grow for good. A named cursor knows as much as its last acknowledged token. |
+| Records that are written alone between two power cuts expire early | A node sleeps for an hour, wakes alone, writes, and loses power for a second. | It sleeps for a second, wakes alone, writes, and loses power for an hour. | Its disk and every teammate's are the same, since nobody heard the boot between. The record is an hour old in the second, so P5 makes it that old in both. Only a real-time clock would tell. |
+| Living records wait behind a hole while their origin is away | The origin is dead. | It is out of range, with the only copies of the earlier records. | A gap loses living records in the second. `retire` ends the wait. |

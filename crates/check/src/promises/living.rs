@@ -1,7 +1,7 @@
 //! A time-sensitive record is owed like any other for as long as it lives, and somebody can prove that it does.
 //!
 //! Its origin can while its clock has run on, through restarts too. After a power cut it needs a *witness*: a teammate
-//! that it had met before the write, and that has kept running since. A teammate can for its own copy, until it restarts.
+//! that it had met before the write, and whose clock has run on since. A teammate can for its own copy, until it restarts.
 //!
 //! Nodes know only an upper bound of an age, so only a record with much of its life left is held to this.
 
@@ -52,10 +52,25 @@ fn last_stop(facts: &Facts, node: NodeId, at: Time) -> Option<Time> {
         .map(|it| it.0)
 }
 
-fn witnesses(facts: &Facts, entry: &Entry, at: Time) -> NodeSet {
+/// When the clock that `node` has at `at` began. After a disk fault, when its boot did.
+fn last_break(facts: &Facts, node: NodeId, at: Time) -> Option<Time> {
+    let reboot = facts.world.reboots.iter().rfind(|reboot| reboot.0 <= at && reboot.1 == node);
+    match facts.world.last_loss(node) {
+        Some(_) => last_stop(facts, node, at),
+        None => reboot.map(|reboot| reboot.0),
+    }
+}
+
+/// `since` says from when on a teammate's meetings count.
+fn witnesses(
+    facts: &Facts,
+    entry: &Entry,
+    at: Time,
+    since: fn(&Facts, NodeId, Time) -> Option<Time>,
+) -> NodeSet {
     let (Facts { setup, world, .. }, origin, called) = (facts, entry.origin, entry.write.called);
     let is_witness = |&node: &NodeId| {
-        let since = last_stop(facts, origin, called).max(last_stop(facts, node, at)).unwrap_or(Time::ZERO);
+        let since = last_stop(facts, origin, called).max(since(facts, node, at)).unwrap_or(Time::ZERO);
         let spans = world.spans(called, |moment| moment.places[origin.index()].neighbours.contains(node));
         spans.into_iter().any(|(from, until)| {
             from.max(since) + MEETING <= until
@@ -72,13 +87,14 @@ pub fn is_owed(facts: &Facts, entry: &Entry, at: Time) -> bool {
     is_kept(facts, entry, at)
         && (first_reboot(facts, entry).is_none()
             || entry.write.given.iter().any(has_copy)
-            || !witnesses(facts, entry, at).is_empty())
+            || !witnesses(facts, entry, at, last_break).is_empty())
 }
 
 /// Whether the origin could send the record ahead of all that it has sent `node` since, so that no gap may stand for it.
 pub fn comes_first(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool {
     let has_met_only_witnesses = |reboot| {
-        let witnesses = witnesses(facts, entry, at);
+        // One that has restarted must first be asked, and new records do not wait for that.
+        let witnesses = witnesses(facts, entry, at, last_stop);
         let is_among_them = |moment: &Moment| witnesses.covers(moment.places[entry.origin.index()].reaches);
         node != entry.origin && facts.world.during(reboot, at).iter().all(is_among_them)
     };
@@ -89,7 +105,7 @@ pub fn comes_first(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool
 pub fn why(facts: &Facts, entry: &Entry, at: Time) -> String {
     match (
         facts.expiry(entry.kind),
-        first_reboot(facts, entry).and(witnesses(facts, entry, at).iter().next()),
+        first_reboot(facts, entry).and(witnesses(facts, entry, at, last_break).iter().next()),
     ) {
         (Some(_), Some(witness)) => format!(", which {}'s clock could date", facts.name(witness)),
         _ => String::new(),

@@ -112,7 +112,7 @@ impl Node {
         bulk.follow_links(&cx);
         if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
             self.take_greeting(now, from, echo.greeting);
-            self.urgent.date_survivors(now, &mut self.store, from, self.links.session(from));
+            self.urgent.take_echo(self.links.session(from));
         }
         self.urgent.dating.sight(now, &mut self.store, envelope);
         let mut full = None;
@@ -125,6 +125,7 @@ impl Node {
                 _ => self.take_item(now, envelope, item),
             }
         }
+        self.urgent.date_survivors(now, &mut self.store);
         let medium = &self.scheduler.medium;
         let channel = Channel {
             round: medium.round(),
@@ -180,6 +181,7 @@ impl Node {
                     self.links.doubt(now, from);
                 }
             }
+            Item::Past(item) => self.urgent.take_past_item(now, &self.links, from, item),
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {
                 self.urgent.save(&mut self.store, &self.links, envelope, kind, seq);
             }

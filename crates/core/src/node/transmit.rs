@@ -60,6 +60,7 @@ impl Node {
             Reports::Always => REPORT_BYTES,
         });
         self.links.fill_types(grant.audience, draft.room(), &mut draft);
+        self.urgent.fill_inquiries(now, &self.store, &self.links, grant.audience, &mut draft);
         let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
         self.outbox.note_frame(grant.outlet, &filled, has_more_reports);
 

@@ -31,7 +31,7 @@ pub enum Section {
     /// `urgent/lineage`.
     UrgentBoots = table::WRITERS,
     /// `urgent/dating`.
-    UrgentSightings = table::SIGHTINGS,
+    UrgentClocks = table::CLOCKS,
     /// `urgent/hold`.
     UrgentHold = table::VALUE_HOLD,
 }

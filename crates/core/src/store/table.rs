@@ -45,8 +45,8 @@ pub const WRITERS: u8 = b'<';
 pub const VALUE_HOLD: u8 = b'=';
 /// Type number, run number and start: when own time-sensitive records were [born](super::births).
 pub const BIRTHS: u8 = b'g';
-/// Clock and node: a teammate's stamp at a time on that clock. Alone: the last boot's clock.
-pub const SIGHTINGS: u8 = b'*';
+/// Clock: its boots and its date. With a node: that teammate's stamp at a time on the clock.
+pub const CLOCKS: u8 = b'*';
 /// Run number: [`StoredRun`], then how many boots it has after the first, and then its end.
 pub const RUN: u8 = b'R';
 /// Run number: the bytes of a write whose last commit has yet to come.

@@ -115,8 +115,12 @@ impl Board {
         slots.map(|((kind, key, origin), slot)| ((*kind, &**key, *origin), slot.version, slot.post.is_some()))
     }
 
+    fn slot(&self, record: &Record) -> Option<&KeySlot> {
+        self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin))
+    }
+
     pub fn floor(&self, record: &Record) -> u64 {
-        self.slots.get(&(record.id.kind, record.key.clone(), record.id.origin)).map_or(0, |slot| slot.version)
+        self.slot(record).map_or(0, |slot| slot.version)
     }
 
     /// Whether a value that beats this one has been shown, and may still live. A restart may have taken it, or a loose date
@@ -147,17 +151,24 @@ impl Board {
 
     /// Adds a record, unless it is here already or a newer version is known.
     pub fn post(&mut self, now: Time, mut post: Post, policy: Policy, expiry: Duration) {
-        if policy != Policy::Latest {
-            let copy = self.streams.number(post.record.id);
-            let stays = |copy: &Post| post.is_early || !copy.is_early && copy.lives(now);
-            if let Some(copy) = copy.and_then(|number| self.posts.get_mut(&number)).filter(|copy| stays(copy))
-            {
-                // Each copy has its own bound on the age.
+        let copy = match policy {
+            Policy::Latest => self
+                .slot(&post.record)
+                .filter(|slot| slot.version == post.record.version)
+                .and_then(|slot| slot.post),
+            Policy::All | Policy::None => self.streams.number(post.record.id),
+        };
+        let stays = |copy: &Post| post.is_early || !copy.is_early && copy.lives(now);
+        if let Some(copy) = copy.and_then(|number| self.posts.get_mut(&number)).filter(|copy| stays(copy)) {
+            // Each copy has its own bound on the age.
+            if copy.record.id == post.record.id {
                 copy.record.expires = copy.record.expires.max(post.record.expires);
                 copy.keep_until = copy.keep_until.max(post.keep_until);
-                return;
             }
-            copy.and_then(|number| self.posts.remove(&number)).inspect(|copy| refund(&mut self.bytes, copy));
+            return;
+        }
+        copy.and_then(|number| self.posts.remove(&number)).inspect(|copy| refund(&mut self.bytes, copy));
+        if policy != Policy::Latest {
             self.streams.insert(now, self.next, &mut post);
         }
         if policy != Policy::All
@@ -179,7 +190,7 @@ impl Board {
         let keep_until = now + expiry * 2 + LINGER;
         let fresh = KeySlot { version: record.version, post: Some(self.next), keep_until, ..vacant };
         let slot = self.slots.entry((record.id.kind, record.key.clone(), record.id.origin)).or_insert(vacant);
-        if slot.version > record.version || slot.version == record.version && slot.post.is_some() {
+        if slot.version > record.version {
             return false;
         }
         let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));

@@ -1,12 +1,14 @@
-//! Dates this node's records from before a power cut by the clock of a teammate that has kept running (P5).
+//! Dates this node's records from before a power cut by its teammates' clocks (P5).
 //!
-//! Births are noted on the node's own clock, which a power cut starts again. So the disk also keeps, for each of its clocks, a
-//! [`Sighting`] of each teammate: the least that its stamp can have been at a time on that clock. A session with the same
-//! boot of that teammate says how long ago, at most, its stamp was that low.
+//! Births are noted on the node's own clock, which a power cut starts again. So the disk keeps its last clocks, each with its
+//! boots, and with a *sighting* of each teammate: the least that the stamps of that one's boot can have been at a time on the
+//! clock. A [`Date`] of any of those boots dates the clock. A session gives one, and neighbours [tell](super::inquiries) those
+//! that they know, of their own earlier boots too. So any chain of overlapping uptimes will do. A clock that has sighted
+//! nobody is dated *loosely*, by the end of the one before it.
 //!
-//! Invariant: a date is never later than the true birth. Each step from one clock to another takes off the most that they can drift.
+//! Invariant: a date is never later than the true moment. Each step from one clock to another takes off the most that they can drift.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, Time};
@@ -17,123 +19,271 @@ use crate::link::clock::Anchor;
 use crate::store::{Section, Store};
 use crate::wire::Envelope;
 
-/// A sighting is saved again when it is this old. A record that is written alone after one power cut, and dated after the
-/// next, looks older by as much and by the time without power.
-const SIGHTING_GAP: Duration = Duration::from_secs(60);
-/// A clock is dated anew if that makes its records younger by this many microseconds. Each time they are read again.
+/// A sighting, and the clock's reading, get a commit when they are this old. A date loses a thousandth of a sighting's age.
+const RENEWAL_GAP: Duration = Duration::from_secs(60);
+/// A commit that is made anyway saves the reading when it is this old. A loose date loses all of that age.
+const READING_GAP: Duration = Duration::from_secs(2);
+/// A date is replaced by one that is later by this many microseconds. Each time its records are read again.
 const LEAST_GAIN: i64 = 1_000_000;
-/// The key of the last boot's clock. The other keys of the section are a clock and a node.
-const LAST_CLOCK: &[u8] = &[];
+/// The clocks that are kept, at 35 bytes for each teammate. They are four days of a rover that sleeps every 90 minutes.
+const MOST_CLOCKS: usize = 64;
+/// A node asks for the dates of its last so many clocks, though it has written nothing on them. As a rule the first is enough.
+const SOUGHT_CLOCKS: u32 = 2;
+/// The boots that are kept of each clock, at 12 bytes each. It is a guess at a node's restarts while a teammate is away.
+const MOST_CLOCK_BOOTS: usize = 32;
+/// The boots whose dates stay in memory, at 32 bytes each. That is eight for each node of the largest team.
+const MOST_KNOWN: usize = 1024;
 
+/// When one clock read `theirs`, another read `ours` at least. Both are in microseconds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Sighting {
-    boot: BootId,
-    /// Microseconds of that boot's stamps, and of this node's clock.
-    stamp: u64,
-    at: u64,
-    /// Whether it was seen on that clock. If not, it is an earlier clock's, and takes the power cut between for no time.
-    is_own: bool,
+pub(super) struct Date {
+    pub theirs: i64,
+    pub ours: i64,
+    /// Whether no teammate can do much better.
+    pub is_tight: bool,
 }
 
-/// The way from one of this node's earlier clocks to a teammate's stamps, and on to the present clock.
-#[derive(Clone, Copy)]
-struct ClockBridge {
-    anchors: [Anchor; 2],
-    /// Whether no other teammate can do much better.
-    is_tight: bool,
+#[derive(Default, Serialize, Deserialize)]
+struct OwnClock {
+    name: u64,
+    /// Its first and its last known reading.
+    began: i64,
+    ended: i64,
+    /// Oldest first, each with the reading at which its stamps were zero.
+    boots: Vec<(BootId, i64)>,
+    /// Its date on a later clock, by that one's name. It outlasts the teammate that gave it.
+    saved: Option<(u64, Date)>,
+    /// Its date on the stamps of each teammate's last boot. Each has an entry of its own.
+    #[serde(skip)]
+    sightings: BTreeMap<NodeId, (BootId, Date)>,
 }
 
 #[derive(Default)]
 pub struct Dating {
-    /// The name of this boot's clock, if it has one and some type outlasts a power cut.
-    clock: Option<u64>,
-    sightings: BTreeMap<(u64, NodeId), Sighting>,
-    bridges: BTreeMap<u64, ClockBridge>,
+    /// The number of this boot's clock, if it has a name and some type outlasts a power cut.
+    present: Option<u32>,
+    /// By numbers that count this disk's clocks.
+    clocks: BTreeMap<u32, OwnClock>,
+    /// Their dates on the present clock.
+    dates: BTreeMap<u32, Date>,
+    /// The dates of boots' stamps on the present clock, as teammates have given them, the last given last.
+    known: VecDeque<(BootId, Date)>,
+    has_learned: bool,
 }
 
-fn key((clock, node): (u64, NodeId)) -> Vec<u8> {
-    [&clock.to_be_bytes()[..], &[node.0]].concat()
+impl Date {
+    /// That of a session's stamps on the present clock.
+    pub fn of(session: &Session) -> Self {
+        let Anchor { theirs, ours } = session.anchor;
+        Self { theirs, ours, is_tight: session.slack_micros() < LEAST_GAIN }
+    }
+
+    fn earliest(&self, theirs: i64) -> i64 {
+        Anchor { theirs: self.theirs, ours: self.ours }.earliest(theirs)
+    }
+
+    /// The same on a third clock, on which `next` dates the second.
+    pub fn then(self, next: Self) -> Self {
+        Self { ours: next.earliest(self.ours), is_tight: self.is_tight && next.is_tight, ..self }
+    }
+
+    /// The better of the two at the reading `at`, unless `old` is about as good.
+    fn improves(self, old: Option<Self>, at: i64) -> Option<Self> {
+        let Some(old) = old else { return Some(self) };
+        let (gain, is_tight) = (self.earliest(at) - old.earliest(at), self.is_tight || old.is_tight);
+        (gain > LEAST_GAIN || is_tight != old.is_tight)
+            .then_some(Self { is_tight, ..if gain > 0 { self } else { old } })
+    }
 }
 
-impl ClockBridge {
-    fn earliest(&self, time: u64) -> i64 {
-        self.anchors.iter().fold(time as i64, |time, anchor| anchor.earliest(time))
+impl OwnClock {
+    /// Its key is its name, and those of its sightings add the node.
+    fn save(&self, store: &mut Store, number: u32) {
+        store.save(Section::UrgentClocks, &self.name.to_be_bytes(), &(number, self));
+    }
+
+    /// Its dates on the stamps of its own boots and of those that it has sighted.
+    fn ties(&self) -> impl Iterator<Item = (BootId, Date)> {
+        let own =
+            self.boots.iter().map(|&(boot, born)| (boot, Date { theirs: born, ours: 0, is_tight: true }));
+        own.chain(self.sightings.values().copied())
     }
 }
 
 impl Dating {
-    /// Loads the sightings and the store's birth notes, and drops those of either that are of no use without the others.
-    pub fn load(now: Time, store: &mut Store, clock: Option<u64>) -> Self {
-        let sightings = store.section(Section::UrgentSightings).filter_map(|(key, _)| {
-            let (clock, &[node]) = key.split_first_chunk()? else { return None };
-            Some(((u64::from_be_bytes(*clock), NodeId(node)), store.load(Section::UrgentSightings, key)?))
-        });
-        let mut dating = Self { sightings: sightings.collect(), ..Self::default() };
-        store.load_births(now, clock, |clock| dating.of_clock(clock).next().is_some());
-        dating.clock = clock.filter(|_| store.schema.ids().any(|kind| store.schema.is_lasting(kind)));
-        let last = store.load(Section::UrgentSightings, LAST_CLOCK);
-        if let Some(clock) = dating.clock.filter(|clock| Some(*clock) != last) {
-            store.save(Section::UrgentSightings, LAST_CLOCK, &clock);
-            for (node, sighting) in last.iter().flat_map(|last| dating.of_clock(*last)).collect::<Vec<_>>() {
-                dating.save(store, (clock, node), Sighting { at: now.0, is_own: false, ..sighting });
+    /// Loads the clocks and the store's birth notes, and adds this boot.
+    pub fn load(now: Time, store: &mut Store, name: Option<u64>) -> Self {
+        let mut dating = Self::default();
+        let entries = || {
+            store.section(Section::UrgentClocks).filter_map(|(key, _)| Some((key, key.split_first_chunk()?)))
+        };
+        let clocks = entries().filter(|(_, (_, node))| node.is_empty());
+        dating.clocks = clocks.filter_map(|(key, _)| store.load(Section::UrgentClocks, key)).collect();
+        for (key, (name, node)) in entries() {
+            let clock = dating.clocks.values_mut().find(|clock| clock.name.to_be_bytes() == *name);
+            if let (&[node], Some(clock)) = (node, clock) {
+                clock.sightings.extend(store.load(Section::UrgentClocks, key).map(|it| (NodeId(node), it)));
             }
         }
-        dating.sightings.retain(|&(clock, node), _| {
-            let is_used = Some(clock) == dating.clock || store.has_births_on(clock);
-            if !is_used {
-                store.delete(Section::UrgentSightings, &key((clock, node)));
-            }
-            is_used
-        });
+        store.load_births(now, name, |name| dating.clocks.values().any(|clock| clock.name == name));
+        if let Some(name) = name.filter(|_| store.schema.ids().any(|kind| store.schema.is_lasting(kind))) {
+            dating.begin(now.0 as i64, store, name);
+        }
         dating
     }
 
-    fn of_clock(&self, clock: u64) -> impl Iterator<Item = (NodeId, Sighting)> {
-        let from_it = self.sightings.range((clock, NodeId(0))..);
-        from_it.map_while(move |(&(other, node), sighting)| (other == clock).then_some((node, *sighting)))
+    fn begin(&mut self, now: i64, store: &mut Store, name: u64) {
+        let number =
+            self.clocks.last_key_value().map_or(0, |(last, clock)| last + u32::from(clock.name != name));
+        let clock = self.clocks.entry(number).or_insert(OwnClock { name, began: now, ..OwnClock::default() });
+        clock.boots.drain(..clock.boots.len().saturating_sub(MOST_CLOCK_BOOTS - 1));
+        clock.boots.push((store.boot, now));
+        clock.ended = now;
+        clock.save(store, number);
+        let oldest = number.saturating_sub(MOST_CLOCKS as u32 - 1);
+        self.clocks = self.clocks.split_off(&oldest);
+        let is_kept =
+            |key: &[u8]| self.clocks.values().any(|clock| key.starts_with(&clock.name.to_be_bytes()));
+        let stale = store.section(Section::UrgentClocks).filter(|(key, _)| !is_kept(key));
+        for key in stale.map(|(key, _)| key.to_vec()).collect::<Vec<_>>() {
+            store.delete(Section::UrgentClocks, &key);
+        }
+        self.dates.insert(number, Date { theirs: now, ours: now, is_tight: true });
+        (self.present, self.has_learned) = (Some(number), true);
+        self.redate(store);
     }
 
-    fn save(&mut self, store: &mut Store, place: (u64, NodeId), sighting: Sighting) {
-        store.save(Section::UrgentSightings, &key(place), &sighting);
-        self.sightings.insert(place, sighting);
+    pub fn check_invariants(&self) {
+        let Some(present) = self.present else { return };
+        assert!(self.clocks.len() <= MOST_CLOCKS && self.clocks.keys().next_back() == Some(&present));
+        let began = self.clocks[&present].began;
+        for (number, date) in self.dates.range(..present) {
+            assert!(date.earliest(self.clocks[number].ended) <= began, "clock {number} is dated too late");
+        }
     }
 
     /// Notes a fresh frame of a teammate.
     pub fn sight(&mut self, now: Time, store: &mut Store, Envelope { sender, boot, stamp }: Envelope) {
-        let Some(place) = self.clock.map(|clock| (clock, sender)) else { return };
-        let is_recent = |it: &Sighting| it.boot == boot && it.is_own && now < Time(it.at) + SIGHTING_GAP;
-        if !self.sightings.get(&place).is_some_and(is_recent) {
-            self.save(store, place, Sighting { boot, stamp: stamp.0, at: now.0, is_own: true });
+        let Some((_, clock)) = self.present_clock() else { return };
+        let is_recent =
+            |(old, date): &(BootId, Date)| *old == boot && now < Time(date.theirs as u64) + RENEWAL_GAP;
+        if !clock.sightings.get(&sender).is_some_and(is_recent) {
+            let sighting = (boot, Date { theirs: now.0 as i64, ours: stamp.0 as i64, is_tight: true });
+            store.save(
+                Section::UrgentClocks,
+                &[&clock.name.to_be_bytes()[..], &[sender.0]].concat(),
+                &sighting,
+            );
+            clock.sightings.insert(sender, sighting);
         }
     }
 
-    /// Dates the earlier clocks that have sighted a session's boot. Returns whether any date is new, or much better.
-    pub fn bridge(&mut self, store: &mut Store, node: NodeId, session: &Session) -> bool {
-        let mut has_gained = false;
-        self.sightings.retain(|&(clock, other), sighting| {
-            if other != node || Some(clock) == self.clock {
-                return true;
+    /// Stages that the clock has run until now, if that is worth a commit or one `is_committing` anyway.
+    pub(super) fn note_reading(&mut self, now: Time, store: &mut Store, is_committing: bool) {
+        let Some((number, clock)) = self.present_clock() else { return };
+        if now >= Time(clock.ended as u64) + if is_committing { READING_GAP } else { RENEWAL_GAP } {
+            clock.ended = now.0 as i64;
+            clock.save(store, number);
+        }
+    }
+
+    fn present_clock(&mut self) -> Option<(u32, &mut OwnClock)> {
+        self.present.zip(self.clocks.get_mut(&self.present?))
+    }
+
+    /// Takes a date of a boot's stamps on the present clock.
+    pub(super) fn learn(&mut self, boot: BootId, date: Date) {
+        let old = self.known(boot);
+        if let Some(date) = date.improves(old, old.map_or(0, |old| old.theirs).max(date.theirs)) {
+            self.known.retain(|(other, _)| *other != boot);
+            self.known.drain(..self.known.len().saturating_sub(MOST_KNOWN - 1));
+            self.known.push_back((boot, date));
+            self.has_learned = true;
+        }
+    }
+
+    fn known(&self, boot: BootId) -> Option<Date> {
+        self.known.iter().rfind(|(other, _)| *other == boot).map(|(_, date)| *date)
+    }
+
+    /// Dates the earlier clocks by all that has been learned. Returns whether any record's date is new, or much better.
+    pub(super) fn redate(&mut self, store: &mut Store) -> bool {
+        let Some(present) = self.present.filter(|_| self.has_learned) else { return false };
+        let (present_name, mut has_gained) = (self.clocks[&present].name, false);
+        // A date can come down from a later clock, one step in each pass.
+        for _ in 0..MOST_CLOCKS {
+            if !std::mem::take(&mut self.has_learned) {
+                break;
             }
-            if sighting.boot != session.boot {
-                store.delete(Section::UrgentSightings, &key((clock, node)));
-                return false;
+            for number in self.clocks.range(..present).map(|(number, _)| *number).collect::<Vec<_>>() {
+                let Some((date, is_told)) = self.better_date(number) else { continue };
+                let clock = self.clocks.get_mut(&number).expect("a listed clock");
+                if is_told && (date.is_tight || clock.saved.is_none_or(|(_, saved)| !saved.is_tight)) {
+                    clock.saved = Some((present_name, date));
+                    clock.save(store, number);
+                }
+                self.dates.insert(number, date);
+                has_gained |= store.has_births_on(clock.name);
+                self.has_learned = true;
             }
-            let to_stamps = Anchor { theirs: sighting.at as i64, ours: sighting.stamp as i64 };
-            let is_tight = sighting.is_own && session.slack_micros() < LEAST_GAIN;
-            let bridge = ClockBridge { anchors: [to_stamps, session.anchor], is_tight };
-            let beats =
-                |old: &ClockBridge| bridge.earliest(sighting.at) > old.earliest(sighting.at) + LEAST_GAIN;
-            if self.bridges.get(&clock).is_none_or(beats) {
-                self.bridges.insert(clock, bridge);
-                has_gained = true;
-            }
-            true
-        });
+        }
         has_gained
     }
 
+    /// A clock's best date if that is worth taking, and whether a teammate has told it.
+    fn better_date(&self, number: u32) -> Option<(Date, bool)> {
+        let clock = &self.clocks[&number];
+        let after_last =
+            self.clocks.range(..number).next_back().map(|(number, last)| {
+                (*number, Date { theirs: clock.began, ours: last.ended, is_tight: false })
+            });
+        let by_boots = clock.ties().filter_map(|(boot, tie)| Some((tie.then(self.known(boot)?), true)));
+        let by_clocks = self.saved(clock).into_iter().chain(after_last);
+        let by_clocks =
+            by_clocks.filter_map(|(other, tie)| Some((tie.then(*self.dates.get(&other)?), false)));
+        let (old, all) = (self.dates.get(&number).copied(), by_boots.chain(by_clocks));
+        all.filter_map(|(date, is_told)| Some((date.improves(old, clock.ended)?, is_told)))
+            .max_by_key(|(date, _)| date.earliest(clock.ended))
+    }
+
     /// The earliest that it can have been on the present clock when an earlier one read `time`, and whether that is final.
-    pub fn earliest(&self, clock: u64, time: u64) -> Option<(i64, bool)> {
-        self.bridges.get(&clock).map(|bridge| (bridge.earliest(time), bridge.is_tight))
+    pub fn earliest(&self, name: u64, time: u64) -> Option<(i64, bool)> {
+        self.dates.get(&self.number(name)?).map(|date| (date.earliest(time as i64), date.is_tight))
+    }
+
+    fn number(&self, name: u64) -> Option<u32> {
+        self.clocks.iter().rfind(|(_, clock)| clock.name == name).map(|(number, _)| *number)
+    }
+
+    fn saved(&self, clock: &OwnClock) -> Option<(u32, Date)> {
+        clock.saved.and_then(|(name, date)| Some((self.number(name)?, date)))
+    }
+
+    /// The date of any boot's stamps on the present clock.
+    pub(super) fn of_boot(&self, boot: BootId) -> Option<Date> {
+        let own = self.dates.iter().find_map(|(number, date)| {
+            let (_, born) = self.clocks[number].boots.iter().find(|(other, _)| *other == boot)?;
+            Some(Date { theirs: date.theirs - born, ..*date })
+        });
+        own.or_else(|| self.known(boot))
+    }
+
+    /// The boots whose dates could improve those of this node's records, or of its last clocks, by which teammates date theirs.
+    pub(super) fn wanted(&self, store: &Store) -> BTreeSet<BootId> {
+        let (mut boots, mut sought) = (BTreeSet::new(), BTreeSet::new());
+        let Some(present) = self.present else { return boots };
+        let matters =
+            |number: &u32| number + SOUGHT_CLOCKS >= present || store.has_births_on(self.clocks[number].name);
+        let mut next: Vec<_> = self.clocks.keys().copied().filter(matters).collect();
+        while let Some(number) = next.pop() {
+            let is_open = self.dates.get(&number).is_none_or(|date| !date.is_tight);
+            if let Some(clock) = self.clocks.get(&number).filter(|_| is_open && sought.insert(number)) {
+                boots.extend(clock.ties().map(|(boot, _)| boot));
+                next.extend(number.checked_sub(1).filter(|_| clock.sightings.is_empty()));
+                next.extend(self.saved(clock).map(|(later, _)| later));
+            }
+        }
+        boots.retain(|boot| self.known(*boot).is_none_or(|date| !date.is_tight));
+        boots
     }
 }

@@ -13,6 +13,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::holdings::{FeedAck, NEAR_TIME, Tellings};
+use super::past::PATIENCE;
 use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
@@ -42,6 +43,8 @@ pub struct Feed {
     /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
     pub is_lasting: bool,
     pub has_survived: bool,
+    /// Whether its origin [will fill none of its holes](super::inquiries).
+    pub has_ended: bool,
     /// The earlier boots whose survivors have come in it, or that its records name.
     pub follows: BTreeSet<BootId>,
     expiry_margin: Duration,
@@ -148,6 +151,7 @@ impl Feed {
             has_spoken: false,
             is_lasting: schema.is_lasting(kind),
             has_survived: false,
+            has_ended: false,
             follows: BTreeSet::new(),
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
@@ -186,6 +190,11 @@ impl Feed {
     /// Whether it is acknowledged and sent. A stream's earlier boot is only if its origin may have lost it in a power cut.
     pub fn is_active(&self) -> bool {
         (self.is_current || self.is_latest || self.is_lasting && !self.has_survived) && !self.parts.is_empty()
+    }
+
+    /// Whether it is a lasting stream with a hole that nobody is filling.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.is_lasting && !self.is_latest && self.frontier() < self.top() && now > self.updated + PATIENCE
     }
 
     /// Whether its origin has restarted, and so will not send it any more.
@@ -341,9 +350,15 @@ impl Feed {
         self.newest.get(key).copied()
     }
 
-    /// Notes that another feed has this version of a key.
-    pub fn supersede_until(&mut self, key: &str, version: u64) {
-        if let Some((_, first)) = self.newest(key).filter(|(newest, _)| *newest <= version) {
+    /// The highest version of a key that is here, and when it expires.
+    pub fn newest_until(&self, key: &str) -> Option<(u64, Time)> {
+        let (version, first) = self.newest(key)?;
+        Some((version, self.record_at(first).map_or(Time::ZERO, |parts| self.parts[parts.start].expires)))
+    }
+
+    /// Notes that another feed has this version of a key, which lives until about then.
+    pub fn supersede_until(&mut self, key: &str, heir: (u64, Time)) {
+        if let Some((_, first)) = self.newest(key).filter(|_| self.newest_until(key) <= Some(heir)) {
             self.supersede(first, first);
         }
     }
@@ -362,7 +377,7 @@ impl Feed {
         now >= part.expires + part.doubt.saturating_sub(self.expiry_margin)
     }
 
-    /// Takes the next whole `all` record that nothing living precedes, or that `is_next`, and gives its first part.
+    /// Takes the next whole `all` record that nothing precedes which may yet come, or that `is_next`, and gives its first part.
     ///
     /// One that may only seem to have expired while it waited is forgotten, so that it is sent again.
     pub fn next_in_order(
@@ -371,7 +386,10 @@ impl Feed {
         is_next: impl Fn(RecordId, Option<&EarlierBoots>) -> bool,
     ) -> Option<u64> {
         let (&first, (id, earlier)) = self.waiting.first_key_value()?;
-        if first >= self.frontier() && !is_next(*id, earlier.as_ref()) {
+        if first >= self.frontier()
+            && !is_next(*id, earlier.as_ref())
+            && !(self.has_ended && self.is_stuck(now))
+        {
             return None;
         }
         self.waiting.pop_first();

@@ -23,6 +23,7 @@ mod floors;
 mod flow;
 mod hold;
 mod holdings;
+mod inquiries;
 mod lateness;
 mod level;
 mod lineage;
@@ -62,6 +63,7 @@ use self::feedback::Questions;
 pub use self::fill::Filled;
 use self::floors::FloorFlags;
 pub use self::hold::ValueHold;
+use self::inquiries::PastInquiries;
 use self::lateness::Lateness;
 use self::level::UrgentLevel;
 use self::lineage::OwnBoots;
@@ -96,6 +98,7 @@ pub struct Urgent {
     pub hold: ValueHold,
     pub boots: OwnBoots,
     pub dating: Dating,
+    inquiries: PastInquiries,
     /// The `all` types whose parts wait for the first session, which may date records that come before them.
     undated: Vec<TypeId>,
     confirmations: Confirmations,
@@ -136,6 +139,7 @@ impl Urgent {
             hold: ValueHold::begin(store),
             boots: OwnBoots::load(now, store),
             dating: Dating::load(now, store, clock),
+            inquiries: PastInquiries::default(),
             undated: Vec::new(),
             confirmations: Confirmations::default(),
             questions: Questions::default(),
@@ -163,6 +167,7 @@ impl Urgent {
         }
         self.feeds.iter().for_each(Feed::check_invariants);
         self.boots.check_invariants();
+        self.dating.check_invariants();
         self.check_hold();
     }
 
@@ -229,6 +234,7 @@ impl Urgent {
     /// Stages what each commit says of time-sensitive records, and takes what waits for it.
     pub fn begin_commit(&mut self, now: Time, store: &mut Store) -> AfterCommit {
         self.boots.begin_commit(now, store);
+        self.dating.note_reading(now, store, true);
         self.save_brief_floors(now, store);
         self.level.taken += self.staged.len();
         AfterCommit {
@@ -246,7 +252,8 @@ impl Urgent {
 
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
-        self.post_held(now);
+        self.dating.note_reading(now, store, false);
+        self.post_held(now, store.retired);
         self.sweep_board(now, store);
         self.load.sweep(now);
         self.confirmations.sweep(now);

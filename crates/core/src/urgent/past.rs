@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Time};
+use rille_types::{DEADLINE, NodeId, NodeSet, Time};
 
 use super::Urgent;
 use super::feed::{Feed, Held};
@@ -13,7 +13,7 @@ use super::lineage::names;
 use crate::RecordId;
 
 /// How long relays are given to begin, and to go on.
-const PATIENCE: Duration = Duration::from_millis(1500);
+pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 
 impl Urgent {
     /// Whether a feed's first records wait, because this node lacks the end of the boot before them and a relay may bring it.
@@ -57,10 +57,11 @@ impl Urgent {
                 .any(|(_, other)| is_successor(other) && other.acks[node.index()].is_empty())
     }
 
-    /// Posts the records that have waited for an earlier boot's long enough.
-    pub(super) fn post_held(&mut self, now: Time) {
+    /// Posts the records that have waited for an earlier boot's long enough, or for a hole that will not be filled.
+    pub(super) fn post_held(&mut self, now: Time, retired: NodeSet) {
         for feed in 0..self.feeds.len() {
             if self.feeds[feed].is_lasting {
+                self.feeds[feed].has_ended |= retired.contains(self.feeds[feed].origin);
                 self.post_in_order(now, feed);
             }
         }

@@ -83,7 +83,7 @@ impl Urgent {
             return is_doubtful;
         };
         if record.id.boot != boot {
-            self.note_survivor(index, record.id, part.first() + part.count);
+            self.note_survivor(index, &record, part.first() + part.count);
         }
         let stamp = Stamp { version: record.version, is_ahead };
         if self.feeds[index].is_latest {
@@ -201,12 +201,14 @@ impl Urgent {
         let of_stream = |feed: &Feed| (feed.kind, feed.origin) == (id.kind, id.origin);
         let heirs =
             self.feeds.iter().filter(|feed| of_stream(feed) && (feed.is_current || id.origin == self.me));
-        let values =
-            heirs.filter_map(|feed| Some((feed.newest(key)?.0, feed.is_current, feed.youngest, feed.boot)));
-        if let Some((version, .., heir)) = values.max() {
+        let values = heirs.filter_map(|feed| {
+            let (version, expires) = feed.newest_until(key)?;
+            Some((version, feed.is_current, feed.youngest, feed.boot, expires + self.date_margin(id.kind)))
+        });
+        if let Some((version, .., heir, expires)) = values.max() {
             let past =
                 self.feeds.iter_mut().filter(|feed| of_stream(feed) && !feed.is_current && feed.boot != heir);
-            past.for_each(|feed| feed.supersede_until(key, version));
+            past.for_each(|feed| feed.supersede_until(key, (version, expires)));
         }
     }
 

@@ -7,34 +7,44 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Policy, Time, TypeId};
+use rille_types::{DEADLINE, Policy, Time, TypeId};
 
 use super::coder::Whole;
+use super::dating::Date;
 use super::feed::Held;
 use super::thinning::Outgoing;
 use super::{Coder, Post, Urgent, assemble};
+use crate::Record;
 use crate::link::Session;
 use crate::store::{Store, Survivor};
-use crate::{Record, RecordId};
 
 /// A survivor is sent again if a better date lengthens its life by this share. Its birth note is no more exact.
 const MARGIN_DIVISOR: u32 = 64;
 
 impl Urgent {
-    /// Notes that a teammate's feed has a survivor, which ends before part `end`.
-    pub(super) fn note_survivor(&mut self, feed: usize, id: RecordId, end: u64) {
+    /// Notes that a teammate's feed has a survivor, which ends before part `end`. Its own boot's feed is then no longer
+    /// relayed, unless that knows it to be much younger.
+    pub(super) fn note_survivor(&mut self, feed: usize, &Record { id, expires, .. }: &Record, end: u64) {
+        let margin = self.date_margin(id.kind);
+        let is_younger = |copy: &Post| copy.record.expires > expires.map(|expires| expires + margin);
         self.feeds[feed].survivors_end = self.feeds[feed].survivors_end.max(end);
         self.feeds[feed].follows.insert(id.boot);
         if let Ok(past) = self.find_feed(id.kind, id.origin, id.boot) {
-            self.feeds[past].has_survived = true;
+            self.feeds[past].has_survived = !self.board.posts_of(id..=id).any(is_younger);
         }
+    }
+
+    /// How much sooner than its first copies a survivor expires, unless its date is loose. That is for its birth note, and
+    /// for the drift and the delays between clocks.
+    pub(super) fn date_margin(&self, kind: TypeId) -> Duration {
+        self.limits(kind).expiry / MARGIN_DIVISOR * 2 + DEADLINE
     }
 
     /// Publishes the living records of this node's earlier boots, as far as their ages are known.
     pub fn publish_survivors(&mut self, now: Time, store: &mut Store) {
         let schema = self.schema.clone();
         for kind in schema.ids().filter(|kind| schema.is_urgent(*kind)) {
-            let survivors = store.survivors(now, kind, |_, _| None);
+            let survivors = store.survivors(now, kind, |clock, time| self.dating.earliest(clock, time));
             match schema[kind].policy {
                 Policy::None => survivors.iter().for_each(|it| store.versions.raise_local(it.record.version)),
                 Policy::All if survivors.iter().any(|it| it.born.is_none()) => self.undated.push(kind),
@@ -44,10 +54,15 @@ impl Urgent {
         }
     }
 
-    /// Publishes the records that a teammate's echo dates.
-    pub fn date_survivors(&mut self, now: Time, store: &mut Store, node: NodeId, session: &Session) {
+    /// Takes the date of a teammate's boot from its echo.
+    pub fn take_echo(&mut self, session: &Session) {
         self.undated.clear();
-        if self.dating.bridge(store, node, session) {
+        self.dating.learn(session.boot, Date::of(session));
+    }
+
+    /// Publishes the records that a frame has dated.
+    pub fn date_survivors(&mut self, now: Time, store: &mut Store) {
+        if self.dating.redate(store) {
             let schema = self.schema.clone();
             for kind in schema.ids().filter(|kind| schema.is_lasting(*kind)) {
                 let survivors = store.survivors(now, kind, |clock, time| self.dating.earliest(clock, time));

@@ -12,7 +12,8 @@ use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
-    Ack, Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, Probe, Schedule, Summary, ValueItem,
+    Ack, Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe, Schedule, Summary,
+    ValueItem,
 };
 use crate::codec::{Put, Take};
 
@@ -43,6 +44,7 @@ pub enum Item<'a> {
         boot: BootId,
         seq: u64,
     },
+    Past(PastItem),
     Summary(Summary),
     Mix(Mix<'a>),
     /// Bytes that nobody needs any more, or that nobody has.
@@ -173,6 +175,7 @@ impl<'a> Item<'a> {
                 out.extend(boot.0);
                 out.put_varint(*seq);
             }
+            Self::Past(item) => item.encode(out),
             Self::Summary(summary) => summary.encode(out, said),
             Self::Mix(mix) => mix.encode(out, said),
             Self::Void { run, range, is_skip } => {
@@ -276,6 +279,9 @@ impl<'a> Item<'a> {
                 boot: input.boot()?,
                 seq: input.varint()?,
             },
+            ItemKind::Hole | ItemKind::Date | ItemKind::AskDate => {
+                Self::Past(PastItem::decode(input, kind, flags[0])?)
+            }
             ItemKind::Summary => Self::Summary(Summary::decode(input, said, flags)?),
             ItemKind::Mix => Self::Mix(Mix::decode(input, said, usize::from(number) + 1)?),
             ItemKind::Dropped => {

@@ -55,6 +55,9 @@ kinds! {
     Expired = 0x63, flags: 0;
     Save = 0x64, flags: 0;
     Saved = 0x65, flags: 0;
+    Hole = 0x66, flags: 1;
+    Date = 0x68, flags: 1;
+    AskDate = 0x6a, flags: 0;
 
     // Runs
     Void = 0x78, flags: 1;

@@ -103,11 +103,6 @@ fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
 }
 
 #[test]
-fn a_living_copy_is_still_not_relayed() {
-    expect_break_within(61011219..=61011219, Promise::P3, "never got", "living-copy-is-not-relayed");
-}
-
-#[test]
 fn a_newcomers_record_still_waits_beside_a_backlog() {
     expect_break_within(
         61012044..=61012044,

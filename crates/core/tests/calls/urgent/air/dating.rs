@@ -57,7 +57,7 @@ fn no_record_is_delivered_that_has_expired_without_power() {
 }
 
 #[test]
-fn a_teammate_that_has_restarted_dates_nothing() {
+fn nothing_is_dated_across_a_time_when_no_clock_ran() {
     let (mut team, kind) = team(2, true, Policy::All, 600);
     team.group(&[]);
     team.write(0, kind, "", b"steep");
@@ -65,6 +65,129 @@ fn a_teammate_that_has_restarted_dates_nothing() {
     team.group(&[0, 1]);
     team.run(5);
     (0..2).for_each(|node| assert_eq!(team.history(node, kind), []));
+}
+
+/// Node 0 writes alone, 20 s apart, two records that live for a minute. After `history`, and once the first has expired, it meets `reader`.
+fn assert_only_the_younger_is_dated(size: usize, reader: usize, history: impl Fn(&mut Script)) {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(size, broadcast, Policy::All, 60);
+        // Its clock knows no teammate but node 1.
+        team.group(&[0, 1]);
+        (0..size).for_each(|node| team.restart(node));
+        team.run(3);
+        team.group(&[]);
+        team.write(0, kind, "", b"old");
+        team.run(20);
+        team.write(0, kind, "", b"young");
+        let written = team.now;
+        history(&mut team);
+        team.now = team.now.max(written + Duration::from_secs(40));
+        team.group(&[0, reader]);
+        team.run(5);
+        team.now = written + Duration::from_secs(58);
+        assert_eq!(team.history(reader, kind), [None, Some("young".into())], "{broadcast}");
+        team.now = written + Duration::from_secs(60);
+        (0..size).for_each(|node| assert_eq!(team.history(node, kind), [], "{broadcast}"));
+    }
+}
+
+fn meet(team: &mut Script, nodes: [usize; 2]) {
+    team.group(&nodes);
+    team.run(5);
+    team.group(&[]);
+}
+
+#[test]
+fn a_teammate_whose_process_has_restarted_dates_records() {
+    assert_only_the_younger_is_dated(2, 1, |team| {
+        team.restart(0);
+        for _ in 0..3 {
+            team.restart_process(1);
+            team.run(5);
+        }
+    });
+}
+
+#[test]
+fn teammates_whose_uptimes_overlap_date_records() {
+    // The last has met only the boot that the writer has.
+    assert_only_the_younger_is_dated(3, 2, |team| {
+        meet(team, [1, 2]);
+        (0..2).for_each(|node| team.restart(node));
+    });
+}
+
+#[test]
+fn a_witness_that_has_lost_power_has_its_own_clock_dated_in_turn() {
+    assert_only_the_younger_is_dated(3, 1, |team| {
+        meet(team, [1, 2]);
+        (0..2).for_each(|node| team.restart(node));
+        team.restart_process(2);
+        meet(team, [0, 1]);
+        meet(team, [1, 2]);
+        team.run(10);
+        team.restart_process(1);
+    });
+}
+
+#[test]
+fn a_date_outlasts_its_witness() {
+    assert_only_the_younger_is_dated(3, 2, |team| {
+        team.restart(0);
+        meet(team, [0, 1]);
+        team.restart(1);
+        team.restart_process(0);
+    });
+}
+
+#[test]
+fn a_record_that_is_written_alone_loses_only_the_time_without_power_before_it() {
+    let (mut team, kind) = team(2, true, Policy::All, 200);
+    team.group(&[]);
+    team.run(300);
+    team.write(0, kind, "", b"before");
+    team.now += Duration::from_secs(30);
+    team.restart(0);
+    team.write(0, kind, "", b"steep");
+    let written = team.now;
+    team.restart(0);
+    meet(&mut team, [0, 1]);
+    team.now = written + Duration::from_secs(160);
+    assert_eq!(team.history(1, kind), records(["before", "steep"]));
+}
+
+#[test]
+fn a_better_witness_lengthens_the_life_of_a_loosely_dated_record() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(3, true, policy, 100);
+        team.group(&[]);
+        team.now += Duration::from_secs(50);
+        [0, 2].into_iter().for_each(|node| team.restart(node));
+        meet(&mut team, [0, 2]);
+        team.write(0, kind, "slope", b"steep");
+        let written = team.now;
+        team.restart(0);
+        [[0, 1], [0, 2], [0, 1]].into_iter().for_each(|nodes| meet(&mut team, nodes));
+        team.now = written + Duration::from_secs(95);
+        (0..3).for_each(|node| assert_eq!(team.history(node, kind), records(["steep"]), "{policy:?} {node}"));
+    }
+}
+
+#[test]
+fn a_loosely_dated_survivor_does_not_stop_the_relaying_of_a_better_copy() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(4, true, policy, 100);
+        team.group(&[]);
+        team.now += Duration::from_secs(50);
+        [0, 2].into_iter().for_each(|node| team.restart(node));
+        team.write(0, kind, "slope", b"steep");
+        let written = team.now;
+        meet(&mut team, [0, 2]);
+        team.restart(0);
+        [[0, 1], [1, 2], [2, 3]].into_iter().for_each(|nodes| meet(&mut team, nodes));
+        team.now = written + Duration::from_secs(95);
+        assert_eq!(team.history(3, kind), records(["steep"]), "{policy:?}");
+    }
 }
 
 #[test]

@@ -204,25 +204,49 @@ fn a_token_that_has_read_a_boot_which_an_old_image_lacks_gets_a_gap() {
     }
 }
 
-/// An open bug: nothing says that the missing records will never come, so the one behind them waits for the stream's next.
-#[test]
-fn a_record_still_waits_behind_those_that_a_power_cut_has_taken() {
-    for broadcast in [false, true] {
-        let ((mut team, kind), mut token) = (team(2, broadcast, Policy::All, 600), Token::default());
-        team.restart_undated(0);
-        for seed in 0..400 {
-            team.write(0, kind, "", &noise(seed, 1000));
-            play(&mut team, 100, everybody);
-        }
-        team.restart(1);
-        play(&mut team, 1000, everybody);
-        team.write(0, kind, "", b"held");
-        play(&mut team, 490, everybody);
-        team.restart(0);
-        team.run(120);
-        assert!(!read_on(&mut team, 1, kind, &mut token).contains(&Some("held".into())), "{broadcast}");
-        team.write(0, kind, "", b"next");
-        team.run(3);
-        assert!(read_on(&mut team, 1, kind, &mut token).ends_with(&records(["held", "next"])), "{broadcast}");
+/// Node 1 has restarted, and has node 0's last record but not all before it, which nobody can date. Any other has none.
+fn behind_a_hole(size: usize, broadcast: bool) -> (Script, TypeId) {
+    let (mut team, kind) = team(size, broadcast, Policy::All, 600);
+    let pair = |from, to, _: &[u8]| from + to == 1;
+    team.restart_undated(0);
+    for seed in 0..400 {
+        team.call_write(0, kind, &[("", &noise(seed, 1000))]).unwrap();
+        play(&mut team, 100, pair);
     }
+    team.restart(1);
+    play(&mut team, 1000, pair);
+    team.call_write(0, kind, &[("", b"held")]).unwrap();
+    play(&mut team, 490, pair);
+    (team, kind)
+}
+
+#[test]
+fn a_record_follows_a_gap_for_those_that_a_power_cut_or_a_lost_disk_has_taken() {
+    for (broadcast, loses_disk) in [(false, false), (true, false), (true, true)] {
+        let (mut team, kind) = behind_a_hole(3, broadcast);
+        if loses_disk {
+            team.replace_disk(0, rille_log::SimDisk::new(9))
+        } else {
+            team.restart(0)
+        }
+        play(&mut team, 30_000, chain);
+        for node in [1, 2] {
+            let history = team.history(node, kind);
+            assert!(
+                history.contains(&None) && history.ends_with(&records(["held"])),
+                "{broadcast} {loses_disk} {node}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_record_waits_for_those_of_an_origin_that_is_out_of_range() {
+    let (mut team, kind) = behind_a_hole(3, true);
+    team.group(&[1, 2]);
+    team.run(60);
+    (1..3).for_each(|node| assert!(!team.history(node, kind).contains(&None), "{node}"));
+    team.group(&[0, 1, 2]);
+    team.run(60);
+    (1..3).for_each(|node| assert_eq!(team.history(node, kind).iter().flatten().count(), 401));
 }

@@ -1,0 +1,145 @@
+//! Asks neighbours about boots that have ended, and answers them.
+//!
+//! - A node that cannot [date](super::dating) an earlier clock asks for the dates of the boots that are tied to it.
+//! - A node whose living records wait behind a hole asks whether their boot has *ended*. Its origin says so once the asker has all
+//!   that it can still send, and so does any node that has been told. Only then do the records follow a gap. A timeout would lose
+//!   those before them whenever their origin is out of range.
+//!
+//! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{BootId, NodeId, NodeSet, Time};
+
+use super::Urgent;
+use super::dating::Date;
+use super::feed::Feed;
+use super::past::PATIENCE;
+use crate::intervals::ms;
+use crate::link::Links;
+use crate::store::Store;
+use crate::wire::{Draft, FeedName, Item, PastItem};
+
+/// The pause between rounds of questions for dates is the age of the newest session, within these bounds. Both are guesses.
+const LEAST_DATE_PAUSE: Duration = ms(100);
+const LONGEST_DATE_PAUSE: Duration = Duration::from_secs(30);
+/// The answer about a hole may reach a neighbour at any time, and the records behind it may live for only 10 s.
+const HOLE_PAUSE: Duration = Duration::from_secs(2);
+/// The team's questions, of about this many bytes each, take no more than one part in so many of the air.
+const QUESTION_BYTES: usize = 8;
+const AIR_DIVISOR: usize = 50;
+/// The most that they and the answers take of a frame: a third of its room for reports.
+const MOST_BYTES: usize = 50;
+
+#[derive(Default)]
+pub struct PastInquiries {
+    /// Each item that waits for a frame, and whom it is for.
+    unsent: BTreeMap<PastItem, NodeSet>,
+    /// When the last round of questions for dates began.
+    dates_asked_at: Time,
+    /// When the next of those may, and the next about holes.
+    dates_at: Time,
+    holes_at: Time,
+}
+
+impl Urgent {
+    /// Adds the answers and the questions for `audience`.
+    pub fn fill_inquiries(
+        &mut self,
+        now: Time,
+        store: &Store,
+        links: &Links,
+        audience: NodeSet,
+        draft: &mut Draft,
+    ) {
+        if self.inquiries.unsent.is_empty() && !links.neighbours.is_empty() {
+            self.begin_rounds(now, store, links);
+        }
+        let spare = draft.room().saturating_sub(MOST_BYTES);
+        self.inquiries.unsent.retain(|item, nodes| {
+            if !(*nodes & audience).is_empty() && draft.push_sparing(&Item::Past(*item), spare) {
+                *nodes -= audience;
+            }
+            !(*nodes & links.heard).is_empty()
+        });
+    }
+
+    fn begin_rounds(&mut self, now: Time, store: &Store, links: &Links) {
+        if now >= self.inquiries.holes_at {
+            let holes = self.holes(now, links).map(PastItem::Hole).collect();
+            self.inquiries.holes_at = now + self.inquire(links, holes).max(HOLE_PAUSE);
+        }
+        let last = self.inquiries.dates_asked_at;
+        let is_due = |node| now - last >= (last - links.session(node).opened_at).min(LONGEST_DATE_PAUSE);
+        if now >= self.inquiries.dates_at && links.neighbours.iter().any(is_due) {
+            let boots = self.dating.wanted(store).into_iter().map(PastItem::AskDate).collect();
+            self.inquiries.dates_at = now + self.inquire(links, boots).max(LEAST_DATE_PAUSE);
+            self.inquiries.dates_asked_at = now;
+        }
+    }
+
+    /// Has the neighbours asked. Returns the pause that pays for the air.
+    fn inquire(&mut self, links: &Links, questions: Vec<PastItem>) -> Duration {
+        let copies = if self.schema.team.radio.broadcast { 1 } else { links.neighbours.len() };
+        let bytes = questions.len() * copies * QUESTION_BYTES;
+        self.inquiries.unsent.extend(questions.into_iter().map(|question| (question, links.neighbours)));
+        links.rate(links.neighbours).bytes_time(bytes * (links.neighbours.len() + 1) * AIR_DIVISOR)
+    }
+
+    /// The feeds whose holes nobody is filling, and that may have ended.
+    fn holes(&self, now: Time, links: &Links) -> impl Iterator<Item = FeedName> {
+        let is_running =
+            |feed: &Feed| links.heard.contains(feed.origin) && links.session(feed.origin).boot == feed.boot;
+        let feeds = self.active_feeds().map(|(_, feed)| feed);
+        feeds
+            .filter(move |feed| feed.is_stuck(now) && !feed.has_ended && !is_running(feed))
+            .map(|&Feed { kind, origin, boot, .. }| FeedName { kind, origin, boot })
+    }
+
+    pub fn take_past_item(&mut self, now: Time, links: &Links, from: NodeId, item: PastItem) {
+        let session = links.session(from);
+        let ours =
+            |feed: FeedName| Some(FeedName { kind: session.kinds.ours(&self.schema, feed.kind)?, ..feed });
+        match item {
+            PastItem::AskDate(boot) => self.tell_date(boot, from),
+            PastItem::Date { boot, its_millis, own_millis, is_tight } => {
+                let date = Date { theirs: its_millis * 1000, ours: own_millis * 1000, is_tight };
+                self.dating.learn(boot, date.then(Date::of(session)));
+            }
+            PastItem::Hole(feed) => {
+                // A node that has just met its teammates may yet date what is missing.
+                let has_met = now > session.heard_since + PATIENCE;
+                if let Some(feed) = ours(feed).filter(|feed| has_met && self.has_ended_for(now, *feed, from))
+                {
+                    self.inquiries.unsent.insert(PastItem::Ended { feed, node: from }, NodeSet::of(from));
+                }
+            }
+            PastItem::Ended { feed, node } => {
+                if let Some(FeedName { kind, origin, boot }) = ours(feed).filter(|_| node == self.me)
+                    && let Ok(index) = self.find_feed(kind, origin, boot)
+                {
+                    self.feeds[index].has_ended = true;
+                }
+            }
+        }
+    }
+
+    fn has_ended_for(&self, now: Time, FeedName { kind, origin, boot }: FeedName, node: NodeId) -> bool {
+        let is_told = self.find_feed(kind, origin, boot).is_ok_and(|index| self.feeds[index].has_ended);
+        let of_stream = self.active_feeds().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin));
+        (is_told || origin == self.me && boot != self.boot)
+            && of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now))
+    }
+
+    fn tell_date(&mut self, boot: BootId, node: NodeId) {
+        let Some(Date { theirs, ours, is_tight }) = self.dating.of_boot(boot) else { return };
+        let (its_millis, own_millis) =
+            (theirs.div_euclid(1000) + 1, (ours - self.born.0 as i64).div_euclid(1000));
+        self.inquiries
+            .unsent
+            .entry(PastItem::Date { boot, its_millis, own_millis, is_tight })
+            .or_default()
+            .insert(node);
+    }
+}

@@ -1,0 +1,90 @@
+//! The items by which neighbours ask each other about boots that have ended.
+
+use rille_types::{BootId, NodeId, TypeId};
+
+use super::nodes::take_node;
+use super::tag::ItemKind;
+use crate::codec::{Put, Take};
+
+/// Answers sort before questions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PastItem {
+    /// When a boot's stamps read `its_millis`, the sender's read `own_millis` at least. Either may be before its start.
+    Date {
+        boot: BootId,
+        its_millis: i64,
+        own_millis: i64,
+        is_tight: bool,
+    },
+    /// The origin of that feed has restarted, and `node` has all that the sender can give of its stream.
+    Ended {
+        feed: FeedName,
+        node: NodeId,
+    },
+    /// The sender has parts of a feed behind a hole that nobody fills.
+    Hole(FeedName),
+    AskDate(BootId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FeedName {
+    pub kind: TypeId,
+    pub origin: NodeId,
+    pub boot: BootId,
+}
+
+impl FeedName {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([self.kind.0, self.origin.0]);
+        out.extend(self.boot.0);
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        Some(Self { kind: TypeId(input.byte()?), origin: take_node(input)?, boot: input.boot()? })
+    }
+}
+
+impl PastItem {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Date { boot, its_millis, own_millis, is_tight } => {
+                out.push(ItemKind::Date.tag(&[is_tight]));
+                out.extend(boot.0);
+                for millis in [its_millis, own_millis] {
+                    out.put_varint(millis.unsigned_abs() * 2 + u64::from(millis < 0));
+                }
+            }
+            Self::Ended { feed, node } => {
+                out.extend([ItemKind::Hole.tag(&[true]), node.0]);
+                feed.encode(out);
+            }
+            Self::Hole(feed) => {
+                out.push(ItemKind::Hole.tag(&[false]));
+                feed.encode(out);
+            }
+            Self::AskDate(boot) => {
+                out.push(ItemKind::AskDate.tag(&[]));
+                out.extend(boot.0);
+            }
+        }
+    }
+
+    pub(super) fn decode(input: &mut Take, kind: ItemKind, flag: bool) -> Option<Self> {
+        Some(match kind {
+            ItemKind::Date => Self::Date {
+                boot: input.boot()?,
+                its_millis: take_signed_millis(input)?,
+                own_millis: take_signed_millis(input)?,
+                is_tight: flag,
+            },
+            ItemKind::Hole if flag => Self::Ended { node: take_node(input)?, feed: FeedName::decode(input)? },
+            ItemKind::Hole => Self::Hole(FeedName::decode(input)?),
+            _ => Self::AskDate(input.boot()?),
+        })
+    }
+}
+
+fn take_signed_millis(input: &mut Take) -> Option<i64> {
+    let word = input.varint().filter(|word| word >> 41 == 0)? as i64;
+    Some(if word % 2 == 1 { -(word / 2) } else { word / 2 })
+}
