@@ -87,6 +87,7 @@ impl Checker {
                 self.write_called(&call);
             }
             Observation::WriteHandedOver(call) => {
+                self.facts.history.hand_over(call);
                 if let Some(call) = self.facts.history.get(call) {
                     self.rates.handed_over(&self.facts, at, call);
                 }

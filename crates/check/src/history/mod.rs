@@ -187,6 +187,14 @@ impl History {
         self.open.get(&name).or_else(cut_off)
     }
 
+    /// Notes that a call has waited for its node, which may have lost a disk meanwhile.
+    pub fn hand_over(&mut self, name: u64) {
+        let cut_off = self.cut_off.iter_mut().rfind(|(other, _)| *other == name).map(|(_, call)| call);
+        if let Some(call) = self.open.get_mut(&name).or(cut_off) {
+            call.life = self.lives[call.origin.index()];
+        }
+    }
+
     /// The calls that were cut off, and have had no receipt since.
     pub fn unanswered(&self) -> impl Iterator<Item = &Call> {
         self.cut_off.iter().map(|(_, call)| call)
