@@ -44,7 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let team_file = dir.join(NodeDir::TEAM_FILE);
     let is_made = dir.join(NodeDir::KEY_FILE).exists();
     let newcomers = if is_made { known_newcomers(dir)? } else { NewcomerFile::default() };
-    let (text, Deployment { team, transports }) = if team_file.exists() {
+    let (text, Deployment { team, transports, .. }) = if team_file.exists() {
         ensure!(
             args.from.is_none() && args.choices == Choices::default(),
             "{} exists already\n  fix: edit it and run `rille init` without options, or choose a new directory",

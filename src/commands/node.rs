@@ -26,6 +26,9 @@ pub struct Args {
         hide_default_value = true
     )]
     metrics: MetricsAddress,
+    /// For an observer: skip the `all` records that were written before it meets the team. Subscribers are told of the gap
+    #[arg(long)]
+    from_now: bool,
     /// For tests: add this to the wall clock, such as -3h
     #[arg(long, hide = true, allow_hyphen_values = true, default_value = "0s")]
     clock_offset: OffsetText,
@@ -51,6 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.clock_drift_ppm.abs() <= 100_000.0, "--clock-drift-ppm must be within 100000 of zero");
     let skew = Skew { offset_micros: args.clock_offset.micros, drift_ppm: args.clock_drift_ppm };
     let socket = args.socket.map(|path| if path.is_dir() { path.join(NodeDir::SOCKET) } else { path });
-    rille_daemon::run(&NodeDir::new(args.dir), Options { metrics: args.metrics.0, socket, skew })?;
+    rille_daemon::run(
+        &NodeDir::new(args.dir),
+        Options { metrics: args.metrics.0, socket, from_now: args.from_now, skew },
+    )?;
     Ok(ExitCode::SUCCESS)
 }

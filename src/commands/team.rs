@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rille_client::proto::Roster;
+use rille_client::proto::{ChangeTeamRequest, Roster};
 use rille_client::{Client, Newcomer};
 use rille_daemon::Identity;
-use rille_types::NodeDir;
+use rille_types::{NodeDir, Role};
 use serde_json::{Value, json};
 
 use super::client::text::safe;
@@ -26,15 +26,22 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Add nodes, or lower how many lost disks claims survive. No other robot needs any editing
+    /// Add nodes, change roles, or lower how many lost disks claims survive. No other robot needs any editing
     Change(Change),
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("named").args(["add", "set"]).multiple(true))]
 struct Change {
     /// A node to add. A team on the unicast transport needs its address too, as in rover-7=10.0.0.9
     #[arg(long, value_name = "NAME[=ADDRESS]", value_parser = newcomer)]
     add: Vec<Newcomer>,
+    /// A node of the team that is to have another role
+    #[arg(long, value_name = "NAME", requires = "role")]
+    set: Vec<String>,
+    /// The role of those nodes: voter, member, observer or relay [default for a new node: voter]
+    #[arg(long, requires = "named")]
+    role: Option<Role>,
     /// Where to make each new node's directory, to be copied to its robot
     #[arg(long, value_name = "DIR", default_value = ".")]
     into: PathBuf,
@@ -78,8 +85,11 @@ impl Change {
             let path = dir.path().display();
             ensure!(!dir.log().exists(), "{path} holds a node that has run already. Choose another --into");
         }
-        if self.timeout.wait(client.change_team(&self.add, self.disk_faults)).await?.is_none() {
-            let names: Vec<_> = self.add.iter().map(|node| node.name.as_str()).collect();
+        let role = self.role.map(|role| role.to_string());
+        let roles = self.set.iter().filter_map(|name| Some((name.clone(), role.clone()?))).collect();
+        let request = ChangeTeamRequest { add: self.add.clone(), role, roles, disk_faults: self.disk_faults };
+        if self.timeout.wait(client.change_team_with(&request)).await?.is_none() {
+            let names: Vec<_> = self.add.iter().map(|node| &node.name).chain(&self.set).cloned().collect();
             return tasks::still_pending(client, &names.join(", "), self.output).await;
         }
         let roster = client.status().await?.roster.unwrap_or_default();

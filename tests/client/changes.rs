@@ -289,3 +289,32 @@ async fn a_team_grows_and_shrinks_under_load_through_kills() {
         ended = tokio::time::timeout(3 * LONG, operator) => ended.expect("the team has stopped granting tasks"),
     }
 }
+
+#[test]
+fn a_relay_is_added_and_an_absent_voter_becomes_an_observer_that_starts_at_the_present() {
+    let (team, [mut lander, rover, mut laptop]) = team::running();
+    finish(add(&lander, "puck", team.path()).args(["--role", "relay"]), 0);
+    let mut puck = Node::at(team.path().join("puck"));
+    puck.start();
+    assert!(finish(&mut puck.command(&["put", "finding", "key", "text"]), 1).1.contains("is a relay"));
+    while [&lander, &rover].iter().any(|node| !text(node, &["status"], 0).contains("puck (relay)")) {}
+    while [&lander, &rover].iter().any(|node| text(node, &["status"], 0).contains("not yet voting")) {}
+    laptop.kill();
+    let answer = text(&lander, &["team", "change", "--set", "rover-2", "--role", "observer"], 0);
+    assert!(answer.contains("2 of 2 decide"), "{answer}");
+    laptop.start();
+    assert_eq!(text(&laptop, &["claim", "pit"], 0), "granted pit, with fencing number 1\n");
+    assert_eq!(objects(&laptop, &["status"], 0)[0]["role"], "observer");
+
+    laptop.kill();
+    text(&rover, &["put", "finding", "old", "text", "--received-by", "lander"], 0);
+    laptop.start_with(&["--from-now"]);
+    text(&laptop, &["release", "pit"], 0);
+    while objects(&rover, &["status"], 0)[0]["peers"][1]["owed_bytes"]["mission_critical"] != 0 {}
+    text(&rover, &["put", "finding", "new", "text", "--received-by", "rover-2"], 0);
+    let events = objects(&laptop, &["sub", "finding", "--no-follow"], 0);
+    assert_eq!(events.iter().filter_map(|event| event["key"].as_str()).collect::<Vec<_>>(), ["new"]);
+    lander.kill();
+    let refusal = finish(team::rille().args(["node", "--from-now"]).arg(&lander.path), 1).1;
+    assert!(refusal.contains("only an observer"), "{refusal}");
+}

@@ -60,7 +60,11 @@ impl Node {
 
     /// Returns at once. Clients wait for the node themselves.
     pub fn start(&mut self) {
-        self.process = Some(rille().arg("node").arg(&self.path).spawn().unwrap());
+        self.start_with(&[]);
+    }
+
+    pub fn start_with(&mut self, options: &[&str]) {
+        self.process = Some(rille().arg("node").arg(&self.path).args(options).spawn().unwrap());
     }
 
     pub fn kill(&mut self) {

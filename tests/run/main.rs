@@ -116,6 +116,13 @@ fn records_cross_two_radios_and_each_has_its_figures() {
 }
 
 #[test]
+fn records_and_claims_cross_relays_that_are_killed_and_wiped() {
+    let relays = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/relays.toml");
+    let report = rille_check::Report::from_json(&Sandbox::new().succeed(&["run", relays, "--json"])).unwrap();
+    assert!(report.violations.is_empty() && report.claims.granted > 0, "{report}");
+}
+
+#[test]
 fn claims_go_on_after_a_majority_has_lost_its_disks() {
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/lost-majority.toml");
     let report =

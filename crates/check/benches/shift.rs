@@ -64,6 +64,7 @@ fn setup() -> Setup {
         name: "bench".to_owned(),
         nodes,
         newcomers: 0,
+        roles: Default::default(),
         types,
         radio,
         disk_faults: 2,
@@ -72,6 +73,7 @@ fn setup() -> Setup {
     Setup {
         name: "bench".to_owned(),
         seed: 1,
+        cast: rille_check::Cast::fixed(&team),
         team,
         duration: DURATION,
         settle: DURATION,

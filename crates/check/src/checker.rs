@@ -106,7 +106,12 @@ impl Checker {
                     if self.is_latest(id.kind) {
                         self.latest.deletions.note_replicated(&self.facts, &entry);
                     }
-                    self.held(at, id, &entry, self.facts.setup.team.everyone());
+                    self.held(
+                        at,
+                        id,
+                        &entry,
+                        self.facts.setup.team.everyone() - self.facts.setup.cast.guests,
+                    );
                     let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
                     self.facts.history.mark_replicated(&entry, with_earlier);
                 }

@@ -18,15 +18,26 @@ pub struct Facts {
 
 impl Facts {
     pub fn new(setup: Setup) -> Self {
-        Self { history: History::new(&setup.team), world: World::new(setup.team.nodes.len()), setup }
+        Self {
+            history: History::new(&setup.team),
+            world: World::new(setup.team.nodes.len(), &setup.cast),
+            setup,
+        }
     }
 
     pub fn team_size(&self) -> usize {
         self.setup.team.nodes.len()
     }
 
-    pub fn majority(&self) -> usize {
-        self.team_size() / 2 + 1
+    /// Whether most of the team file's voters are among `nodes`.
+    pub fn is_majority(&self, nodes: NodeSet) -> bool {
+        let voters = self.setup.team.everyone() & self.setup.team.roles.voters();
+        (nodes & voters).len() > voters.len() / 2
+    }
+
+    /// Whether any node has a disk budget.
+    pub fn has_budget(&self) -> bool {
+        self.setup.team.everyone().iter().any(|node| self.setup.cast.budget(&self.setup.team, node).is_some())
     }
 
     /// When the shares are taken and settling begins.
@@ -51,7 +62,12 @@ impl Facts {
         } else {
             def.to.unwrap_or(self.setup.team.everyone())
         };
-        (to | NodeSet::of(origin)) - self.world.retired
+        ((to & self.setup.cast.readers) | NodeSet::of(origin)) - self.world.retired
+    }
+
+    /// Those of them that nothing is pruned or given up without.
+    pub fn keepers(&self, origin: NodeId, kind: TypeId) -> NodeSet {
+        self.audience(origin, kind) & self.setup.cast.keepers
     }
 
     pub fn name(&self, node: NodeId) -> &str {

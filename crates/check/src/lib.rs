@@ -7,6 +7,7 @@
 //! Inside, `history` ties every delivery to the write that it came from, and `world` remembers who could
 //! hear whom. Each file of `promises` judges one promise from those two, and `figures` does the counting.
 
+mod cast;
 mod checker;
 mod facts;
 mod figures;
@@ -17,6 +18,7 @@ mod report;
 mod violation;
 mod world;
 
+pub use cast::Cast;
 pub use checker::Checker;
 pub use observation::*;
 pub use report::*;

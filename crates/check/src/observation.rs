@@ -13,6 +13,8 @@ const CALM_LOSS: f64 = 0.15;
 /// On a quiet one, the records take no more than this share of the air, even if every node sends each.
 const QUIET_AIR: f64 = 0.25;
 
+use crate::Cast;
+
 /// What is known before a run.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -22,6 +24,8 @@ pub struct Setup {
     pub seed: u64,
     /// The nodes and types.
     pub team: Team,
+    /// Who is promised what.
+    pub cast: Cast,
     /// The names of the radios after the first.
     pub further_radios: Vec<String>,
     /// Whether a disk or its budget can run short. Gaps for pruned records are allowed only then.
@@ -57,8 +61,9 @@ impl Setup {
             name: scenario.name.clone(),
             seed: scenario.seed,
             team: (*scenario.team).clone(),
+            cast: Cast::of(scenario),
             further_radios: scenario.radios.iter().filter_map(|radio| radio.name.clone()).collect(),
-            may_prune: scenario.team.disk_budget.is_some() || fills_a_disk(scenario),
+            may_prune: scenario.nodes.iter().any(|node| node.disk_budget.is_some()) || fills_a_disk(scenario),
             duration: scenario.duration,
             settle: scenario.settle,
             slowest_sync: scenario.slowest_sync(),

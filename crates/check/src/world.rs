@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_scenario::MAX_RADIOS;
 use rille_types::{NodeId, NodeSet, Team, Time};
 
-use crate::NodeChange;
+use crate::{Cast, NodeChange};
 
 /// A node is awake this long after it gets power or is resumed.
 const WAKING: Duration = Duration::from_secs(1);
@@ -73,6 +73,7 @@ pub struct World {
     /// When nodes heard of newcomers, and how many nodes each listed from then on.
     pub growths: Vec<(Time, NodeId, usize)>,
     motions: Vec<Motion>,
+    cast: Cast,
     pub moments: Vec<Moment>,
     /// A [`NodeChange::Stop`] is listed as a power cut, since either ends a boot.
     pub changes: Vec<(Time, NodeId, NodeChange)>,
@@ -82,7 +83,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(size: usize) -> Self {
+    pub fn new(size: usize, cast: &Cast) -> Self {
         let everyone = NodeSet::all(size);
         let mut world = Self {
             radios: vec![vec![everyone; size]],
@@ -96,6 +97,7 @@ impl World {
             added: vec![Time::NEVER; size],
             growths: Vec::new(),
             motions: Vec::new(),
+            cast: cast.clone(),
             moments: Vec::new(),
             changes: Vec::new(),
             reboots: Vec::new(),
@@ -158,7 +160,7 @@ impl World {
     fn spread_motions(&mut self, at: Time) {
         for Motion { dead, informed } in std::mem::take(&mut self.motions) {
             let informed = self.now().spread(informed);
-            if informed.len() > (self.links.len() - self.retiring.len()) / 2 {
+            if (informed & self.cast.possible_voters).len() > (self.cast.voters - self.retiring).len() / 2 {
                 self.retiring.insert(dead);
                 self.losses.push(DiskLoss { node: dead, at, back_to: Time::ZERO });
             } else {
@@ -216,11 +218,6 @@ impl World {
     pub fn informed(&self, node: NodeId, from: Time, until: Time) -> NodeSet {
         let moments = self.during(from, until + Duration::from_micros(1));
         moments.iter().fold(NodeSet::of(node), |informed, moment| moment.spread(informed))
-    }
-
-    /// Whether they number `count` or more.
-    pub fn could_spread(&self, node: NodeId, from: Time, until: Time, count: usize) -> bool {
-        self.informed(node, from, until).len() >= count
     }
 
     /// The stretches before `end` in which `holds` is true.

@@ -1,6 +1,6 @@
 //! What the host and the claims say to each other.
 
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet, Roles};
 
 use crate::{Change, Fingerprint};
 
@@ -13,6 +13,8 @@ pub struct Config {
     pub boot: BootId,
     /// The size of the team before any change.
     pub founders: usize,
+    /// The roles with which they began, and this node if it is a newcomer.
+    pub roles: Roles,
     /// The disk faults to survive, unless the roster allows fewer.
     pub disk_faults: usize,
     /// What the host knows of the disk that this boot starts from.
@@ -49,7 +51,7 @@ pub enum Request {
     Retire(NodeId),
     /// Take a task away from whoever has it. One call ends at most one grant.
     Revoke(String, Revocation),
-    /// Add nodes, or lower the disk faults to survive.
+    /// Add nodes, change roles, or lower the disk faults to survive.
     Change(Change),
 }
 
@@ -101,7 +103,7 @@ pub enum Outcome {
         /// The grant's fencing number. The next grant's is higher.
         fence: u64,
     },
-    /// The team cannot be changed in that way, for this reason.
+    /// The team cannot be changed in that way, or this node has become a relay. The text says why.
     Impossible(String),
     /// This node does not hold the task that it tried to release or complete.
     NotHolder,

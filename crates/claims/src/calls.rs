@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Role, Time};
 
 use crate::job::{Context, Goal, Job, Step};
 use crate::recovery::Past;
@@ -40,6 +40,13 @@ impl Calls {
     pub fn push(&mut self, task: String, job: Job) {
         self.stirred.insert(task.clone());
         self.jobs.entry(task).or_default().push_back(job);
+    }
+
+    pub fn are_open(&self) -> bool {
+        !(self.jobs.is_empty()
+            && self.inventories.is_empty()
+            && self.changes.is_empty()
+            && self.retirements.is_empty())
     }
 
     pub fn stir_all(&mut self) {
@@ -85,7 +92,9 @@ impl Claims {
     /// Moves every call as far as it can go.
     pub(crate) fn advance_calls(&mut self) {
         if self.retired.contains(self.config.me) {
-            return self.dismiss_calls();
+            return self.dismiss_calls(&Outcome::Retired);
+        } else if self.role() == Role::Relay {
+            return self.dismiss_calls(&Outcome::Impossible("this node is a relay: ask another".into()));
         }
         while self.calls.timers.first().is_some_and(|(at, _)| *at <= self.now) {
             self.calls.stirred.extend(self.calls.timers.pop_first().map(|(_, task)| task));
@@ -107,7 +116,9 @@ impl Claims {
     pub(crate) fn propose_retirements(&mut self) {
         let me = self.config.me;
         for &(_, node) in &self.calls.retirements {
-            if self.may_vote() && !self.retired.contains(me) && self.retirements.can_spare(&self.roster, node)
+            if self.takes_part()
+                && !self.retired.contains(me)
+                && self.retirements.can_spare(&self.roster, node)
             {
                 self.retirements.agree(node, NodeSet::of(me));
             }
@@ -115,6 +126,7 @@ impl Claims {
     }
 
     fn run_jobs(&mut self, task: &str) {
+        let votes = self.votes();
         while let Some(queue) = self.calls.jobs.get_mut(task) {
             let Some(job) = queue.front_mut() else {
                 self.calls.jobs.remove(task);
@@ -125,7 +137,7 @@ impl Claims {
                 config: &self.config,
                 roster: &self.roster,
                 proposal: self.succession.proposal.as_ref(),
-                recovered: self.recovered,
+                votes,
                 retired: self.retired,
                 leaving: self.retirements.leaving(&self.roster),
                 peers: &self.peers,
@@ -214,15 +226,16 @@ impl Claims {
     }
 
     /// A call to retire this very node stays, and is done like any other.
-    fn dismiss_calls(&mut self) {
+    fn dismiss_calls(&mut self, outcome: &Outcome) {
         let Calls { jobs, inventories, retirements, changes, answers, .. } = take(&mut self.calls);
-        let (own, others): (Vec<_>, _) =
-            retirements.into_iter().partition(|(_, node)| *node == self.config.me);
+        let (own, others): (Vec<_>, _) = retirements
+            .into_iter()
+            .partition(|(_, node)| *node == self.config.me && self.retired.contains(*node));
         let calls = (jobs.into_values().flatten().filter_map(|job| job.call))
             .chain(inventories.into_iter().map(|inventory| inventory.call))
             .chain(changes.into_iter().map(|change| change.call))
             .chain(others.into_iter().map(|(call, _)| call));
         (self.calls.answers, self.calls.retirements) = (answers, own);
-        calls.for_each(|call| self.calls.answer(call, Outcome::Retired));
+        calls.for_each(|call| self.calls.answer(call, outcome.clone()));
     }
 }

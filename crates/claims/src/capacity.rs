@@ -71,9 +71,10 @@ impl Claims {
         }
     }
 
-    /// What the teammates that are not retired have said.
+    /// What the teammates have said, but for the retired and the relays.
     pub fn capacities(&self) -> impl Iterator<Item = (NodeId, Capacity)> {
         let all = self.capacities.limited.iter().map(|(node, capacity)| (*node, *capacity));
-        all.filter(|(node, _)| *node != self.config.me && !self.retired.contains(*node))
+        let nodes = self.roster.roles.readers() - self.retired - NodeSet::of(self.config.me);
+        all.filter(move |(node, _)| nodes.contains(*node))
     }
 }

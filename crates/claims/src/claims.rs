@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Role, Time};
 
 use crate::barrier::Barriers;
 use crate::calls::Calls;
@@ -31,7 +31,7 @@ pub struct Claims {
     pub(crate) now: Time,
     /// An input has come since the last tick.
     pub(crate) woken: bool,
-    /// Never saved: an old disk looks intact.
+    /// Enough voters have answered this boot. Never saved: an old disk looks intact.
     pub(crate) recovered: bool,
     /// This boot has recovered and found no successor chosen. So no earlier boot has voted under a later roster, and
     /// there is nothing to recover on entering one.
@@ -160,7 +160,7 @@ impl Claims {
         self.follow_fingerprint();
         self.advance_retirements();
         self.confirm_own_tasks(!was_recovered);
-        let acks_needed = self.roster.majority() - usize::from(self.recovered);
+        let acks_needed = self.roster.majority() - usize::from(self.votes());
         if self.barriers.advance(acks_needed, &self.peers) {
             self.calls.stir_all();
         }
@@ -169,7 +169,7 @@ impl Claims {
         self.advance_succession();
         // A team of one passes its barriers alone, so no message will wake it.
         self.woken |= acks_needed == 0 && self.barriers.is_due();
-        self.speak(self.recovered != was_recovered);
+        self.speak(self.recovered != was_recovered && self.role() == Role::Voter);
         self.end_recovery();
         self.outputs.extend(self.calls.answers.drain(..));
         self.show_changes();
@@ -192,9 +192,24 @@ impl Claims {
         self.outputs.pop_front()
     }
 
-    /// Whether this boot may vote yet.
+    /// Whether enough voters have answered this boot.
     pub fn recovered(&self) -> bool {
         self.recovered
+    }
+
+    /// Whether this boot's own votes count.
+    pub fn votes(&self) -> bool {
+        #[cfg(test)]
+        if self.mistake == Some(Mistake::MemberVotes) {
+            return self.recovered;
+        }
+        self.recovered && self.role() == Role::Voter
+    }
+
+    /// This node's role. A newcomer goes by its directory until it has heard of its addition.
+    pub(crate) fn role(&self) -> Role {
+        let me = self.config.me;
+        if self.roster.declares(me) { self.roster.roles } else { self.config.roles }.of(me)
     }
 
     /// Whether this boot has learned every roster that was chosen before it began.
@@ -215,6 +230,11 @@ impl Claims {
     /// The places in use, with those of a next roster that has been chosen.
     pub fn places(&self) -> usize {
         self.successor().map_or(self.roster.size, |next| next.size)
+    }
+
+    /// The nodes that are waited for, under this roster or under a next one that has been chosen.
+    pub fn keepers(&self) -> NodeSet {
+        self.successor().iter().fold(self.roster.roles.keepers(), |nodes, next| nodes | next.roles.keepers())
     }
 
     /// The disk faults that the team survives.
@@ -240,8 +260,10 @@ impl Claims {
         (self.now, self.woken) = (now, true);
     }
 
-    pub(crate) fn may_vote(&self) -> bool {
-        self.roster.voters.contains(self.config.me) && !self.has_copy()
+    /// Whether this node may make calls, and vote if that is its role.
+    pub(crate) fn takes_part(&self) -> bool {
+        let Roster { roles, retired, .. } = self.roster;
+        ((self.roster.everyone() & roles.readers()) - retired).contains(self.config.me) && !self.has_copy()
     }
 
     fn advance_retirements(&mut self) {

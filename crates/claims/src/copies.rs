@@ -76,8 +76,9 @@ impl Generations {
         self.unsaved.insert(node);
     }
 
-    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
-        let unsaid = take(&mut self.unsaid);
+    /// Passes on the news of the nodes in `told`.
+    pub fn say(&mut self, snapshot: bool, told: NodeSet, items: &mut Vec<Item>) {
+        let unsaid = take(&mut self.unsaid) & told;
         let due = self.latest.iter().filter(|(node, _)| snapshot || unsaid.contains(**node));
         items.extend(due.map(|(node, generation)| Item::Generation(*node, generation.clone())));
     }

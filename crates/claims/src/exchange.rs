@@ -2,19 +2,26 @@
 
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Role, Time};
 
 use crate::register::{Owner, Value};
 use crate::saved::Key;
+use crate::succession::ROSTER;
 use crate::wire::{Fact, Item, Link, Message, Position, Recovery, encode};
-use crate::{Capacity, Claims, Output};
+use crate::{Capacity, Claims, Output, Roster};
 
 /// Snapshots are large and one serves every listener, so requests that come close together share one.
 const SNAPSHOT_GAP: Duration = Duration::from_secs(2);
 
 impl Claims {
     pub(crate) fn hear(&mut self, from: NodeId, boot: BootId, message: Message) {
-        if let Some(roster) = message.roster().filter(|roster| roster.number > self.roster.number) {
+        let kept_tasks = self.keeps_tasks();
+        let has_tasks =
+            || message.items.iter().any(|item| matches!(item, Item::Task(task, _) if task == ROSTER));
+        let leads = |roster: &&Roster| {
+            roster.number > self.roster.number && (roster.roles.of(from) != Role::Relay || has_tasks())
+        };
+        if let Some(roster) = message.roster().filter(leads) {
             self.enter(roster.clone());
         }
         let was_current = self.peers.current(from).is_some();
@@ -30,17 +37,21 @@ impl Claims {
             self.capacities.learn(from, Capacity::default());
         }
         let votes = linked && message.recovery.is_done;
+        // The intent of a node without a vote counts, although its promise does not.
+        let intends =
+            votes || linked && !self.roster.voters().contains(from) && self.peers.newest(from).is_some();
         let me = self.config.me;
         for item in message.items {
             match item {
+                Item::Task(..) if !kept_tasks && !self.keeps_tasks() => {}
                 Item::Task(task, fact) => {
                     self.learn(&task, &fact);
                     // Only a round's owner is answered. Its stream soon tells if the round is over, so a node that
                     // is catching up stays quiet about the old votes of others.
-                    if self.recovered && fact.ballot().node == from {
+                    if self.votes() && fact.ballot().node == from {
                         self.tasks.mark_due(&task);
                     }
-                    if votes {
+                    if intends {
                         self.intents.hear_vote(&task, from, boot, &fact);
                     }
                     if let Some(job) = self.calls.jobs.get_mut(&task).and_then(|queue| queue.front_mut()) {
@@ -70,6 +81,12 @@ impl Claims {
         }
     }
 
+    /// A relay keeps none, and so its snapshots lead nobody into a roster. One that has had another role goes on keeping
+    /// them: it may be the only node that has entered its roster.
+    fn keeps_tasks(&self) -> bool {
+        self.role() != Role::Relay || self.tasks.has(ROSTER)
+    }
+
     /// Merges a fact, whether it is a teammate's or this node's.
     pub(crate) fn learn(&mut self, task: &str, fact: &Fact) {
         if let Fact::Chosen(..) = fact {
@@ -91,7 +108,11 @@ impl Claims {
 
     /// Saves what has changed, and broadcasts what there is to say. `must_speak` sends even a bare header.
     pub(crate) fn speak(&mut self, must_speak: bool) {
-        let snapshot = self.sent.is_none() || self.succession.just_entered || self.snapshot_at() <= self.now;
+        let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay);
+        let is_due = self.snapshot_at() <= self.now || self.succession.just_entered && self.keeps_tasks();
+        // A relay speaks only to mend a chain. It has left out much by then, so it starts its own afresh.
+        let is_mute = is_relay && !is_due && !self.peers.has_unsaid_gaps();
+        let snapshot = !is_mute && (is_relay || self.sent.is_none() || is_due);
         let mut items = Vec::new();
         self.tasks.say_due(&mut items);
         if snapshot {
@@ -99,18 +120,25 @@ impl Claims {
             items.extend((self.roster.number > 0).then(|| Item::Roster(self.roster.clone())));
             self.tasks.say_all(&mut items);
         }
-        self.peers.say(snapshot, &mut items);
+        // A voter's new boot may have forgotten a gap in this node's chain, which only another message shows it.
+        let is_waiting = !is_relay && (!self.recovered || self.calls.are_open());
+        let told = if is_voter { NodeSet::ANYBODY } else { NodeSet::of(self.config.me) };
+        self.peers.say(snapshot, if is_waiting { told | self.roster.voters() } else { told }, &mut items);
         self.capacities.say(self.config.me, snapshot, &mut items);
-        self.generations.say(snapshot, &mut items);
+        self.generations.say(snapshot, told, &mut items);
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
-        self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
-        let speaks = must_speak || self.barriers.is_due() || !items.is_empty();
+        if is_voter {
+            self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
+        } else if is_waiting {
+            self.peers.remind(&mut items);
+        }
+        let speaks = !is_mute && (must_speak || self.barriers.is_due() || !items.is_empty());
         let message = speaks.then(|| Message {
             link: self.next_link(snapshot),
             own_boots: self.peers.own_boots(),
             recovery: Recovery {
-                is_done: self.recovered,
+                is_done: self.votes(),
                 disk_faults: Some(self.config.disk_faults as u8),
                 has_lost_disk: self.past.is_lost(),
             },

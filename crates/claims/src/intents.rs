@@ -29,7 +29,7 @@ pub struct Intents {
 }
 
 impl Intents {
-    /// Takes a fact that a recovered teammate said in an unbroken chain.
+    /// Takes a fact that a recovered voter, or a teammate of another role, said in an unbroken chain.
     pub fn hear_vote(&mut self, task: &str, from: NodeId, boot: BootId, fact: &Fact) {
         let fresh = Count { ballot: fact.ballot(), fence: None, promises: Votes::default() };
         let count = self.counts.entry(task.into()).or_insert(fresh.clone());
@@ -59,10 +59,10 @@ impl Claims {
             let Some(fence) = fence else { continue };
             // The claimant's next boot relies on finding every claim of this one that can still succeed. A promise
             // that it has not seen comes after the news of that next boot, and then the intent is dropped here.
-            if self.recovered
+            if self.votes()
                 && self.is_open()
                 && ballot.roster() == self.roster.number
-                && self.peers.counts(ballot.node, ballot.boot)
+                && self.peers.newest(ballot.node).is_some_and(|head| head.position.boot == ballot.boot)
                 && promises.voters(&self.peers).len() + 1 >= self.roster.majority()
                 && register.accepted_value() == (Value { owner: Owner::Nobody, fence })
             {

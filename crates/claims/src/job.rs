@@ -33,7 +33,8 @@ pub struct Context<'a> {
     pub roster: &'a Roster,
     /// The next roster that this node wants.
     pub proposal: Option<&'a Roster>,
-    pub recovered: bool,
+    /// Whether this node's own vote counts.
+    pub votes: bool,
     pub retired: NodeSet,
     /// Retired, or about to be.
     pub leaving: NodeSet,
@@ -207,7 +208,7 @@ impl Job {
         let (ballot, me) = (round.ballot, context.config.me);
         let highest = register.promised == Some(ballot);
         let mut voters = round.voters(context.peers);
-        if highest && context.recovered {
+        if highest && context.votes {
             voters.insert(me);
         }
         // Teammates may have counted the promises for an intent before this node could.

@@ -10,6 +10,9 @@
 //!
 //! One more register holds the team's voters, so the same rounds change the team (`succession`).
 //!
+//! A node without a vote proposes and counts like a voter that has yet to recover, and says nothing for others. A relay
+//! follows only the roster.
+//!
 //! `docs/internals/claims.md` has the whole protocol, its assumptions and its formats.
 
 mod api;
@@ -27,6 +30,7 @@ mod recovery;
 mod register;
 mod retirements;
 mod roster;
+mod roster_format;
 mod saved;
 mod status;
 mod succession;

@@ -5,7 +5,7 @@
 //! order or loss.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
+use std::mem::{replace, take};
 
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,8 @@ struct Peer {
     knows_me: bool,
     /// The boot whose gap was last reported, so that it is reported once.
     gap_in: Option<BootId>,
+    /// How many boots it was last [reminded](Peers::remind) of.
+    reminded_of: usize,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -104,7 +106,7 @@ impl Peers {
 
     /// From now on only the voters of `roster` count, and only what they say under it.
     pub fn enter(&mut self, roster: &Roster) {
-        (self.roster, self.voters, self.most_faults) = (roster.number, roster.voters, roster.most_faults());
+        (self.roster, self.voters, self.most_faults) = (roster.number, roster.voters(), roster.most_faults());
     }
 
     fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
@@ -209,13 +211,18 @@ impl Peers {
     }
 
     /// The check of boots: the head of `node`, unless that might be from a boot whose word a later one has forgotten.
-    /// `None` too unless it is a voter of this node's roster, has entered that, and recovers by the same rule.
-    pub fn current(&self, node: NodeId) -> Option<Head> {
-        let peer = self.peers.get(node.index()).filter(|_| self.voters.contains(node))?;
+    /// `None` too unless it has entered this node's roster, and recovers by the same rule.
+    pub fn newest(&self, node: NodeId) -> Option<Head> {
+        let peer = self.peers.get(node.index())?;
         let head = peer.newest_head();
         #[cfg(test)]
         let head = head.or(peer.head.filter(|_| self.skip_boot_check));
         head.filter(|head| head.roster == self.roster && !self.is_at_odds(head))
+    }
+
+    /// The same for a voter, and `None` for any other node.
+    pub fn current(&self, node: NodeId) -> Option<Head> {
+        self.newest(node).filter(|_| self.voters.contains(node))
     }
 
     /// The voters whose team files have them survive another number of disk faults. One that survives fewer may vote
@@ -247,7 +254,7 @@ impl Peers {
         if ballot.node == self.me {
             return ballot.boot != self.boot;
         }
-        self.current(ballot.node).is_some_and(|head| head.position.boot != ballot.boot)
+        self.newest(ballot.node).is_some_and(|head| head.position.boot != ballot.boot)
     }
 
     /// The teammates whose current boots have acknowledged this one, and those of them that have recovered.
@@ -266,8 +273,15 @@ impl Peers {
         lost & (repliers - recovered)
     }
 
-    pub fn say(&mut self, snapshot: bool, items: &mut Vec<Item>) {
-        let unsaid = take(&mut self.unsaid_boots);
+    /// Whether [`say`](Self::say) would ask for a snapshot.
+    pub fn has_unsaid_gaps(&self) -> bool {
+        !self.unsaid_gaps.is_empty()
+    }
+
+    /// Announces the new boots of the nodes in `told`.
+    pub fn say(&mut self, snapshot: bool, told: NodeSet, items: &mut Vec<Item>) {
+        let mut unsaid = take(&mut self.unsaid_boots);
+        unsaid.retain(|(node, _)| told.contains(*node));
         if snapshot {
             let peers = (0..).map(NodeId).zip(&self.peers).filter(|(_, peer)| peer.boots.len() > 0);
             items.extend(peers.map(|(node, peer)| Item::Boots(node, peer.boots.to_vec())));
@@ -277,6 +291,20 @@ impl Peers {
         let gaps = take(&mut self.unsaid_gaps) | if snapshot { self.gaps } else { NodeSet::EMPTY };
         if !gaps.is_empty() {
             items.push(Item::Resend(gaps));
+        }
+    }
+
+    /// Tells each voter its boots, if it may lack one and so does not count. A node that does not answer boots may be the
+    /// only one left that knows of a lost one.
+    pub fn remind(&mut self, items: &mut Vec<Item>) {
+        for (node, peer) in
+            (0..).map(NodeId).zip(&mut self.peers).filter(|(node, _)| self.voters.contains(*node))
+        {
+            if peer.newest_head().is_none()
+                && replace(&mut peer.reminded_of, peer.boots.len()) < peer.boots.len()
+            {
+                items.push(Item::Boots(node, peer.boots.to_vec()));
+            }
         }
     }
 

@@ -8,7 +8,7 @@
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
 
-use rille_types::NodeSet;
+use rille_types::{NodeSet, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::saved::Key;
@@ -42,7 +42,7 @@ impl Claims {
     /// Takes in what the host has found out about the disk, before the boot says anything.
     pub(crate) fn examine_disk(&mut self) {
         match (self.config.disk, self.past) {
-            (DiskState::Upgraded, Past::Whole) if !(self.retired & self.roster.voters).is_empty() => {
+            (DiskState::Upgraded, Past::Whole) if !(self.retired & self.roster.voters()).is_empty() => {
                 self.set_past(Past::Upgraded)
             }
             (_, Past::SecondFirst) | (DiskState::Used | DiskState::Upgraded, _) => {}
@@ -123,18 +123,28 @@ impl Claims {
     }
 
     pub(crate) fn advance_recovery(&mut self) {
-        if !self.may_vote() {
+        if !self.takes_part() {
             self.recovered = false;
         } else if !self.recovered && self.has_enough_replies() && !self.has_lost_majority() {
             self.recovered = true;
-            self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
+            if self.votes() {
+                self.tasks.resume_voting(|ballot| self.peers.abandoned(ballot));
+            }
             self.calls.stir_all();
         }
         self.recovered_while_open |= self.recovered && self.successor().is_none();
     }
 
     fn has_enough_replies(&self) -> bool {
-        let (repliers, _) = self.peers.repliers();
+        let (repliers, recovered) = self.peers.repliers();
+        // It has no votes to regain, unless a later roster has made it a voter. A majority would tell of that.
+        if self.role() != Role::Voter {
+            #[cfg(test)]
+            if self.mistake == Some(Mistake::TrustMembersDisk) {
+                return true;
+            }
+            return recovered.len() >= self.roster.majority();
+        }
         #[cfg(test)]
         match self.mistake {
             Some(Mistake::TrustDisk) if self.peers.own_boots() > 1 => return true,
@@ -157,18 +167,20 @@ impl Claims {
         }
         // An upgrade restarts every node. If those that are left are too few for that, they recover as if each had
         // restarted alone, unless a disk is known to be lost. They then shrink the roster.
-        let left = self.roster.voters - self.retired - NodeSet::of(self.config.me);
+        let left = self.roster.voters() - self.retired - NodeSet::of(self.config.me);
         needed(repliers - recovered).min(left.len().max(needed(self.peers.lost_repliers())))
     }
 
     /// Whether this node and the repliers that have lost their disks too are a majority.
     pub(crate) fn has_lost_majority(&self) -> bool {
-        self.past.is_lost() && self.peers.lost_repliers().len() + 1 >= self.roster.majority()
+        self.role() == Role::Voter
+            && self.past.is_lost()
+            && self.peers.lost_repliers().len() + 1 >= self.roster.majority()
     }
 
     /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.
     fn replies_for_lost_disks(&self) -> usize {
-        let (voters, lost) = (self.roster.voters.len(), self.peers.lost_repliers().len() + 1);
+        let (voters, lost) = (self.roster.voters().len(), self.peers.lost_repliers().len() + 1);
         if self.past.is_lost() { (voters - self.roster.majority() + lost).min(voters - 1) } else { 0 }
     }
 }

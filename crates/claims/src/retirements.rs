@@ -86,22 +86,25 @@ impl Retirements {
 
     /// Puts into effect those that have a majority, and gives all the nodes that are retired.
     pub fn decide(&mut self, roster: &Roster) -> NodeSet {
-        let has_majority = |&node: &NodeId| (self.voters(node) & roster.voters).len() >= roster.majority();
-        let decided: NodeSet = (self.proposed() & roster.voters).iter().filter(has_majority).collect();
+        let has_majority = |&node: &NodeId| (self.voters(node) & roster.voters()).len() >= roster.majority();
+        let decided: NodeSet =
+            ((self.proposed() & roster.everyone()) - roster.retired).iter().filter(has_majority).collect();
         decided.iter().for_each(|node| self.agree(node, EVERYBODY));
-        let effective: NodeSet =
-            decided.iter().take(roster.voters.len().saturating_sub(LEAST_VOTERS)).collect();
-        effective | (roster.everyone() - roster.voters)
+        let effective: NodeSet = (decided & roster.voters())
+            .iter()
+            .take(roster.voters().len().saturating_sub(LEAST_VOTERS))
+            .collect();
+        effective | (decided - roster.voters()) | roster.retired
     }
 
     /// The nodes that are retired, or that may be under this roster.
     pub fn leaving(&self, roster: &Roster) -> NodeSet {
-        if roster.voters.len() > LEAST_VOTERS { self.proposed() } else { self.proposed() - roster.voters }
+        if roster.voters().len() > LEAST_VOTERS { self.proposed() } else { self.proposed() - roster.voters() }
     }
 
     /// Whether a majority could still form without `node`.
     pub fn can_spare(&self, roster: &Roster, node: NodeId) -> bool {
-        let remaining = roster.voters - self.proposed();
+        let remaining = roster.voters() - self.proposed();
         roster.declares(node) && (!remaining.contains(node) || remaining.len() > roster.majority())
     }
 

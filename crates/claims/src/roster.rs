@@ -1,26 +1,30 @@
 //! Who is in the team, who votes, and how many of them it takes.
 //!
-//! Places are only appended and never used again. A place that has stopped voting never votes again.
+//! Places are only appended and never used again. A retirement is for good, and any role can be changed.
 //!
 //! No change raises the disk faults that the team survives. A lost disk takes the changes with it, and its node then
 //! recovers by the rule of an earlier roster.
 
 use std::net::SocketAddrV4;
 
-use rille_types::{MAX_NODES, NodeId, NodeSet};
+use rille_types::{MAX_NODES, MAX_VOTERS, NodeId, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::roster_format::RosterFormat;
 
 /// The team between two changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "RosterFormat", into = "RosterFormat")]
 pub struct Roster {
     /// The number of changes so far. Roster 0 is the team file's.
     pub number: u32,
     /// The places in use: the founders', then the newcomers'.
     pub size: usize,
-    /// The places whose votes count. All others are retired.
-    pub voters: NodeSet,
+    /// The role that each has now, or had when it was retired.
+    pub roles: Roles,
+    /// The places that have left for good.
+    pub retired: NodeSet,
     /// The most disk faults that the team survives, whatever its team files say, once a change has set a limit.
     pub disk_faults: Option<usize>,
     /// The nodes that changes have added, in the order of their places.
@@ -28,12 +32,21 @@ pub struct Roster {
 }
 
 /// A node that a change adds.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Newcomer {
     /// Its name.
     pub name: String,
     /// Where a team without broadcast finds it.
     pub address: Option<SocketAddrV4>,
+    /// The role with which it begins.
+    pub role: Role,
+}
+
+impl Newcomer {
+    /// A voter without an address.
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), address: None, role: Role::Voter }
+    }
 }
 
 /// What an operator wants of the team. It describes the result, so asking for it twice changes nothing more.
@@ -41,19 +54,33 @@ pub struct Newcomer {
 pub struct Change {
     /// Nodes that are to be in the team. The host checks that no founder has one of their names.
     pub add: Vec<Newcomer>,
+    /// Nodes of the team, and the roles that they are to have.
+    pub roles: Vec<(NodeId, Role)>,
     /// The disk faults to survive, which must not be more than now.
     pub disk_faults: Option<usize>,
 }
 
 impl Roster {
     pub(crate) fn first(config: &Config) -> Self {
-        let size = config.founders;
-        Self { number: 0, size, voters: NodeSet::all(size), disk_faults: None, newcomers: Vec::new() }
+        let (size, retired) = (config.founders, NodeSet::EMPTY);
+        Self {
+            number: 0,
+            size,
+            roles: config.roles.first(size),
+            retired,
+            disk_faults: None,
+            newcomers: Vec::new(),
+        }
+    }
+
+    /// The places whose votes count.
+    pub fn voters(&self) -> NodeSet {
+        (self.everyone() & self.roles.voters()) - self.retired
     }
 
     /// The votes that decide.
     pub fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
+        self.voters().len() / 2 + 1
     }
 
     /// Every place in use.
@@ -81,7 +108,7 @@ impl Roster {
     /// `n - W + 1` others meet every majority in some other node. Each replier that is still recovering may have lost
     /// its disk, so it takes one more, up to the `f - 1` faults that remain beside this node's own.
     pub(crate) fn replies_needed(&self, config: &Config, recovering: usize) -> usize {
-        self.voters.len() - self.majority() + self.faults(config).min(recovering + 1)
+        self.voters().len() - self.majority() + self.faults(config).min(recovering + 1)
     }
 
     /// Whether a team with these founders could have come to this roster.
@@ -89,28 +116,35 @@ impl Roster {
         self.size == config.founders + self.newcomers.len()
             && self.size <= NodeId::PLACES
             && self.number < u32::MAX
-            && !self.voters.is_empty()
-            && self.everyone().covers(self.voters)
+            && !self.voters().is_empty()
+            && self.everyone().covers(self.retired)
+            && self.roles == self.roles.first(self.size)
     }
 
     /// The next roster, in which the retired have no vote.
     pub(crate) fn without(&self, retired: NodeSet) -> Self {
-        Self { number: self.number + 1, voters: self.voters - retired, ..self.clone() }
+        Self { number: self.number + 1, retired: self.retired | retired, ..self.clone() }
     }
 
     /// The next roster, with `change` made as well, or why there can be none.
     pub(crate) fn changed(&self, config: &Config, retired: NodeSet, change: &Change) -> Result<Self, String> {
         let mut next = self.without(retired);
-        let stayers = next.voters.len();
+        change.roles.iter().try_for_each(|(node, role)| next.set_role(*node, *role))?;
         change.add.iter().try_for_each(|newcomer| next.add(newcomer))?;
-        if stayers < next.majority() {
+        let stayers = (next.voters() & self.voters()).len();
+        if stayers == 0 {
+            return Err("none of the present voters would be left: make another node a voter first".into());
+        } else if next.voters().len() > MAX_VOTERS {
+            return Err(format!("a team has at most {MAX_VOTERS} voters: give further nodes another role"));
+        // A lone voter has no other way to get a second.
+        } else if stayers < next.majority() && next.voters().len() > 2 {
             return Err(format!(
                 "the {stayers} present voters would be no majority of the new team: add fewer than {stayers} nodes \
-                 at a time"
+                 at a time to them"
             ));
         }
         if let Some(faults) = change.disk_faults.filter(|faults| *faults >= next.majority()) {
-            let (voters, most) = (next.voters.len(), next.majority() - 1);
+            let (voters, most) = (next.voters().len(), next.majority() - 1);
             return Err(format!("{voters} voters cannot survive {faults} lost disks: give 0 to {most}"));
         }
         let present = self.faults(config);
@@ -121,9 +155,20 @@ impl Roster {
             ));
         }
         // Disks that go back to before a growth can still be a majority of the smaller team.
-        let limit = if next.size > self.size { Some(self.most_faults()) } else { self.disk_faults };
+        let limit =
+            if !self.voters().covers(next.voters()) { Some(self.most_faults()) } else { self.disk_faults };
         next.disk_faults = change.disk_faults.or(limit);
         Ok(next)
+    }
+
+    fn set_role(&mut self, node: NodeId, role: Role) -> Result<(), String> {
+        if !self.declares(node) {
+            return Err(format!("the team has no node number {}", node.0));
+        } else if self.retired.contains(node) {
+            return Err("that node has been retired, and a name is never used again".into());
+        }
+        self.roles.set(node, role);
+        Ok(())
     }
 
     fn add(&mut self, newcomer: &Newcomer) -> Result<(), String> {
@@ -131,7 +176,13 @@ impl Roster {
         let founders = self.size - self.newcomers.len();
         let same_address = |known: &Newcomer| known.address.is_some() && known.address == newcomer.address;
         for (place, known) in (founders as u8..).map(NodeId).zip(&self.newcomers) {
-            match (known.name == *name, self.voters.contains(place)) {
+            match (known.name == *name, !self.retired.contains(place)) {
+                (true, true) if known.role != newcomer.role => {
+                    return Err(format!(
+                        "{name:?} has been added with the role {}, and `--set` changes that",
+                        known.role
+                    ));
+                }
                 (true, true) => {
                     return match known.address.filter(|_| newcomer.address.is_some() && !same_address(known))
                     {
@@ -153,7 +204,7 @@ impl Roster {
         if self.size >= MAX_NODES {
             return Err(format!("a team has at most {MAX_NODES} names, those of retired nodes included"));
         }
-        self.voters.insert(NodeId(self.size as u8));
+        self.roles.set(NodeId(self.size as u8), newcomer.role);
         self.size += 1;
         self.newcomers.push(newcomer.clone());
         Ok(())
@@ -161,18 +212,20 @@ impl Roster {
 
     /// Whether `next` differs by more than its number.
     pub(crate) fn differs_from(&self, next: &Self) -> bool {
-        (self.voters, self.disk_faults) != (next.voters, next.disk_faults)
+        (self.size, self.roles, self.retired, self.disk_faults)
+            != (next.size, next.roles, next.retired, next.disk_faults)
     }
 
     /// How many of its voters must be running for the team to go on working under `next`.
     ///
-    /// Dropping the retired and lowering `disk_faults` make nothing harder. Adding nodes must leave a majority, and
-    /// with the newcomers enough nodes to recover if all restart, as they do when the team grows.
+    /// Dropping the retired and lowering `disk_faults` make nothing harder. Any other change must leave a majority.
+    /// An addition must also leave, with the new voters, enough to recover if all restart, as they do when the team grows.
     pub(crate) fn needed_for(&self, next: &Self, config: &Config) -> usize {
-        let added = next.size - self.size;
-        if added == 0 {
+        if (self.size, self.roles) == (next.size, next.roles) {
             return 0;
         }
-        next.majority().max((next.replies_needed(config, next.size) + 1).saturating_sub(added))
+        let (stayers, added) = ((next.voters() & self.voters()).len(), (next.voters() - self.voters()).len());
+        let to_recover = if next.size > self.size { next.replies_needed(config, next.size) + 1 } else { 0 };
+        next.majority().max(to_recover.saturating_sub(added)).min(stayers)
     }
 }

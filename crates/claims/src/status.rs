@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Role};
 
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
@@ -64,10 +64,11 @@ impl Claims {
 
     /// What keeps this node from voting or from answering its calls. It takes no longer as tasks and calls grow.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let ((repliers, _), replies_needed) = (self.peers.repliers(), self.replies_for_unnoticed_faults());
+        let ((repliers, recovered), replies_needed) =
+            (self.peers.repliers(), self.replies_for_unnoticed_faults());
         let differences = self.differences();
         Some(match () {
-            () if self.retired.contains(self.config.me) => return None,
+            () if self.retired.contains(self.config.me) || self.role() == Role::Relay => return None,
             () if self.has_running_copy() => Obstacle::Copy,
             () if self.past == Past::SecondFirst => Obstacle::UsedBefore,
             () if differences.iter().any(|source| *source != Fingerprint::DIRECTORY) => {
@@ -75,10 +76,15 @@ impl Claims {
             }
             () if !differences.is_empty() => Obstacle::OtherDirectory,
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
-            () if self.teammates().len() + 1 < self.roster.majority() => Obstacle::NoMajority,
+            () if (self.roster.voters() - self.retired).len() < self.roster.majority() => {
+                Obstacle::NoMajority
+            }
+            () if !self.recovered && self.role() != Role::Voter => {
+                Obstacle::Silence(self.teammates() - recovered)
+            }
             () if !self.recovered && self.teammates().len() < replies_needed => Obstacle::NoRecovery,
             () if !self.recovered && (replies_needed..self.replies_needed()).contains(&repliers.len()) => {
-                Obstacle::LostDisks(self.roster.voters - NodeSet::of(self.config.me) - repliers)
+                Obstacle::LostDisks(self.roster.voters() - NodeSet::of(self.config.me) - repliers)
             }
             () if !self.recovered && repliers.len() >= replies_needed && self.has_lost_majority() => {
                 Obstacle::LostMajority
@@ -101,9 +107,10 @@ impl Claims {
     /// The other voters that cannot help, unless those of `group` that are known to vote are a majority.
     pub fn lacked_by(&self, group: NodeSet) -> Option<NodeSet> {
         let votes = |&node: &NodeId| self.peers.current(node).is_some_and(|head| head.recovered);
-        let able: NodeSet = (group & self.roster.voters).iter().filter(votes).collect();
-        let is_short = able.len() + usize::from(self.recovered) < self.roster.majority();
-        (is_short && !self.retired.contains(self.config.me)).then(|| self.teammates() - able)
+        let able: NodeSet = (group & self.roster.voters()).iter().filter(votes).collect();
+        let is_short = able.len() + usize::from(self.votes()) < self.roster.majority();
+        (is_short && self.role() != Role::Relay && !self.retired.contains(self.config.me))
+            .then(|| self.teammates() - able)
     }
 
     /// The other voters that have started, and are known not to vote yet.
@@ -152,13 +159,13 @@ impl Claims {
     }
 
     fn explain(&self, answered: NodeSet) -> Wait {
-        let votes = answered.len() + usize::from(self.recovered);
+        let votes = answered.len() + usize::from(self.votes());
         let mut reason = format!("has {votes} of the {} votes that make a majority", self.roster.majority());
         let mut silent = self.teammates() - answered;
         let (repliers, recovered) = self.peers.repliers();
         let recovering = (repliers - recovered).len();
         let (replies, needed) = (repliers.len(), self.replies_needed());
-        if !self.recovered && replies < needed {
+        if !self.recovered && self.role() == Role::Voter && replies < needed {
             reason += &format!(
                 "; this node cannot vote until {needed} teammates answer its restart, and {replies} have"
             );
@@ -188,7 +195,8 @@ impl Claims {
         if !self.roster.declares(node) {
             return ("the team has no such node".into(), NodeSet::EMPTY);
         }
-        let (voters, majority) = (self.retirements.voters(node), self.roster.majority());
+        let (voters, majority) =
+            (self.retirements.voters(node) & self.roster.voters(), self.roster.majority());
         if !self.retirements.leaving(&self.roster).contains(node) {
             ("retiring this node would leave fewer nodes than a majority".into(), NodeSet::EMPTY)
         } else if self.retired.contains(node) {
@@ -219,7 +227,7 @@ impl Claims {
 
     /// The other voters that are not retired.
     fn teammates(&self) -> NodeSet {
-        self.roster.voters - NodeSet::of(self.config.me) - self.retired
+        self.roster.voters() - NodeSet::of(self.config.me) - self.retired
     }
 
     pub(crate) fn view(&self, task: &str) -> TaskView {

@@ -9,7 +9,7 @@
 //!
 //! So every chain of a roster starts with a snapshot that holds all that earlier rosters decided.
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Role};
 
 use crate::job::{Goal, Job};
 use crate::roster::{Change, Newcomer, Roster};
@@ -60,14 +60,14 @@ impl Claims {
         let is_open = self.successor().is_none();
         #[cfg(test)]
         let is_open = is_open || self.mistake == Some(Mistake::VoteWhenClosed);
-        is_open && self.roster.voters.contains(self.config.me) && !self.has_copy()
+        is_open && self.takes_part()
     }
 
-    /// Starts a round for the next roster if one is due. Every node does so for a retirement, and for a proposal that
+    /// Starts a round for the next roster if one is due. Every voter does so for a retirement, and for a proposal that
     /// it has overheard, so that neither waits for a caller that has died.
     pub(crate) fn propose_roster(&mut self) {
         let asked = self.review_changes();
-        if self.succession.proposal.is_some() {
+        if self.succession.proposal.is_some() || asked.is_none() && self.role() != Role::Voter {
             return;
         }
         let overheard = self.tasks.get(ROSTER).accepted_value().roster_after(self.roster.number).cloned();
@@ -91,7 +91,7 @@ impl Claims {
                 Ok(next) if !self.roster.differs_from(&next) => self.calls.answer(call.call, Outcome::Done),
                 Ok(next) => {
                     call.is_due = true;
-                    let running = self.running(call.barrier) & next.voters;
+                    let running = self.running(call.barrier) & next.voters();
                     if running.len() >= self.roster.needed_for(&next, &self.config) {
                         asked.get_or_insert(next);
                     }
@@ -106,13 +106,16 @@ impl Claims {
     /// newcomers, which start only after the answer. A node of a pair is in every majority, so it is enough unless it has lost its disk.
     fn confirm_adding(&mut self, ChangeCall { change, barrier, .. }: &ChangeCall) -> bool {
         let listeners = self.barriers.listeners(*barrier, &self.peers);
-        let (voters, majority) = (self.roster.voters, self.roster.majority());
-        let knows_all = voters.len() == 2 && !self.past.is_lost();
-        if change.add.is_empty() || !knows_all && listeners.len() + 1 < majority {
+        let (voters, majority) = (self.roster.voters(), self.roster.majority());
+        let own = usize::from(voters.contains(self.config.me));
+        let own_intact = if self.past.is_lost() { 0 } else { own };
+        let knows_all = voters.len() == 2 && own_intact > 0;
+        if change.add.is_empty() || !change.roles.is_empty() || !knows_all && listeners.len() + own < majority
+        {
             return false;
         }
         // Only a voter that has kept its disk can say whether a newcomer has run. One of those must be in every majority.
-        let intact = (listeners - self.peers.lost_repliers()).len() + usize::from(!self.past.is_lost());
+        let intact = (listeners - self.peers.lost_repliers()).len() + own_intact;
         // Or nobody else is left to ask. Of two silent newcomers, each may be the only witness of the other.
         let silent = voters - listeners - NodeSet::of(self.config.me);
         let newcomers = self.roster.everyone() - NodeSet::all(self.config.founders);
@@ -142,9 +145,9 @@ impl Claims {
         self.barriers.acks(barrier, &self.peers) | NodeSet::of(self.config.me)
     }
 
-    /// Closes, and enters the next roster once the collection is complete.
+    /// Closes, and enters the next roster once the collection is complete. A node without a vote waits for a voter's snapshot.
     pub(crate) fn advance_succession(&mut self) {
-        let Some(next) = self.successor() else { return };
+        let Some(next) = self.successor().filter(|_| self.role() == Role::Voter) else { return };
         let barrier = *self.succession.collection.get_or_insert_with(|| {
             let chosen = self.tasks.get(ROSTER).chosen_fact().expect("a successor has been chosen");
             self.tasks.announce(ROSTER, chosen);
@@ -172,7 +175,7 @@ impl Claims {
         #[cfg(test)]
         let stays_recovered =
             stays_recovered || self.recovered && self.mistake == Some(Mistake::StayRecovered);
-        self.recovered = stays_recovered && self.may_vote();
+        self.recovered = stays_recovered && self.takes_part();
 
         self.calls.start_over(|| self.barriers.request());
         let is_made = |call: &mut ChangeCall| {
@@ -183,10 +186,10 @@ impl Claims {
         made.into_iter().for_each(|made| self.calls.answer(made.call, Outcome::Done));
     }
 
-    /// A node that has left the voters is retired in every answer that anybody gives to a later call.
+    /// A node that the roster has dropped is retired in every answer that anybody gives to a later call.
     pub(crate) fn answer_retirements(&mut self) {
         let has_left = |&mut (_, node): &mut (u64, NodeId)| {
-            self.roster.declares(node) && !self.roster.voters.contains(node)
+            self.roster.declares(node) && self.roster.retired.contains(node)
         };
         let done = self.calls.retirements.extract_if(.., has_left);
         self.calls.answers.extend(done.map(|(call, _)| Output::Answer(call, Outcome::Done)));

@@ -1,6 +1,6 @@
 //! The messages, and the encoding that they share with the saved state.
 
-use rille_types::{BootId, MAX_NODES, NodeId, NodeSet};
+use rille_types::{BootId, MAX_VOTERS, NodeId, NodeSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ pub struct Recovery {
 }
 
 // The byte has five bits for the disk faults, which can be half of the voters.
-const _: () = assert!(MAX_NODES / 2 < 31);
+const _: () = assert!(MAX_VOTERS / 2 < 31);
 
 impl From<u8> for Recovery {
     fn from(byte: u8) -> Self {

@@ -137,7 +137,11 @@ impl Client {
     /// Adds nodes to the team, or sets how many lost disks claims survive. Each node restarts when it learns of a
     /// new one. Cancelling the call does not withdraw the change.
     pub async fn change_team(&self, add: &[Newcomer], disk_faults: Option<u32>) -> Result<()> {
-        let request = &ChangeTeamRequest { add: add.into(), disk_faults };
+        self.change_team_with(&ChangeTeamRequest { add: add.into(), disk_faults, ..Default::default() }).await
+    }
+
+    /// The same with roles: that of the new nodes, and new ones for present nodes.
+    pub async fn change_team_with(&self, request: &ChangeTeamRequest) -> Result<()> {
         self.connection
             .call(Repeat::Safe, |mut node| async move { node.change_team(request.clone()).await })
             .await?;

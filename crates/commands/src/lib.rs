@@ -38,6 +38,9 @@ pub fn check_party(team: &Team, node: &Node, kind: TypeId, party: NodeId) -> Res
     if node.retired().contains(party) {
         return Err(Refusal::Invalid(format!("{name:?} has been retired from the team")));
     }
+    if !node.roles().readers().contains(party) {
+        return Err(Refusal::Invalid(format!("{name:?} is a relay, and has no application")));
+    }
     Ok(())
 }
 

@@ -14,7 +14,7 @@ pub struct Schema {
     pub team: Arc<Team>,
     pub types: Vec<TypeDef>,
     pub claims: TypeId,
-    /// Covers the founders' names in order.
+    /// Covers the founders' names in order, and their first roles.
     pub roster_digest: u32,
     /// Covers the type names in order with their fingerprints, and the radio.
     pub types_digest: u32,
@@ -42,7 +42,7 @@ impl Schema {
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         Self {
             claims: TypeId(team.types.len() as u8),
-            roster_digest: digest(&team.founders()),
+            roster_digest: digest(&(team.founders(), team.roles.first(team.founders().len()))),
             types_digest: digest(&(listed, team.radio.rate_bps, team.radio.mtu, team.radio.broadcast)),
             types,
             team,

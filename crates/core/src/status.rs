@@ -18,6 +18,10 @@ pub struct Status {
     pub in_step: bool,
     /// Whether this boot has finished recovery, and so votes on claims.
     pub voting: bool,
+    /// Whether enough voters have answered this boot. A relay asks none.
+    pub recovered: bool,
+    /// Each node's present role.
+    pub roles: rille_types::Roles,
     /// This node's claim requests without an answer.
     pub pending_claims: Vec<Pending>,
     /// The named cursors.

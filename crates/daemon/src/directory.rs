@@ -64,8 +64,9 @@ impl Identity {
     }
 
     fn new(files: TeamFiles, me: NodeId, key: TeamKey) -> Result<Self> {
-        let Deployment { team, transports } = files.check()?;
-        Ok(Self { team: Arc::new(team), me, key, transport: transports.into_iter().nth(me.index()), files })
+        let deployment = files.check()?;
+        let team = Arc::new(deployment.team_of(me));
+        Ok(Self { team, me, key, transport: deployment.transports.into_iter().nth(me.index()), files })
     }
 
     /// The same node in a team that has grown. Files that have been edited since wait for the next start.

@@ -36,10 +36,10 @@ pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>
     newcomers.nodes.extend(new);
     let grown = identity.with_newcomers(newcomers).map_err(without_place)?;
     // The team refuses another address for a node that it has. One that this node's team file gives is not the team's.
-    let newcomer = |NodeTable { name, .. }| {
+    let newcomer = |NodeTable { name, role, .. }| {
         let address =
             address_of(&grown, &name).filter(|address| Some(*address) != address_of(identity, &name));
-        Newcomer { name, address }
+        Newcomer { name, address, role }
     };
     Ok(nodes.into_iter().map(newcomer).collect())
 }
@@ -71,8 +71,9 @@ fn without_place(error: anyhow::Error) -> anyhow::Error {
 /// The newcomers in a node's directory, unless that list has been written or edited by hand.
 pub fn chosen(identity: &Identity) -> Option<Vec<Newcomer>> {
     let list = Some(&identity.files.newcomers).filter(|list| is_chosen(list))?;
-    let newcomer = |NodeTable { name, address, .. }: &NodeTable| {
-        Some(Newcomer { name: name.clone(), address: address.as_deref().map(str::parse).transpose().ok()? })
+    let newcomer = |NodeTable { name, address, role, .. }: &NodeTable| {
+        let address = address.as_deref().map(str::parse).transpose().ok()?;
+        Some(Newcomer { name: name.clone(), address, role: *role })
     };
     list.nodes.iter().map(newcomer).collect()
 }
@@ -108,12 +109,16 @@ pub fn is_place_known(Identity { team, files, .. }: &Identity, roster: &Roster, 
     }
 }
 
-fn table(Newcomer { name, address }: &Newcomer) -> NodeTable {
-    NodeTable { address: address.map(|address| address.to_string()), ..NodeTable::named(name) }
+fn table(Newcomer { name, address, role }: &Newcomer) -> NodeTable {
+    NodeTable { address: address.map(|address| address.to_string()), role: *role, ..NodeTable::named(name) }
 }
 
 fn checksum(nodes: &[NodeTable]) -> u32 {
-    let line = |node: &NodeTable| format!("{} {}\n", node.name, node.address.as_deref().unwrap_or_default());
+    let line = |NodeTable { name, address, role, .. }: &NodeTable| {
+        // A voter's line is as it was before there were roles.
+        let role = if role.is_default() { String::new() } else { format!(" {role}") };
+        format!("{name} {}{role}\n", address.as_deref().unwrap_or_default())
+    };
     crc32fast::hash(nodes.iter().map(line).collect::<String>().as_bytes())
 }
 

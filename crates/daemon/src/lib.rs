@@ -61,6 +61,8 @@ pub struct Options {
     pub metrics: Option<SocketAddr>,
     /// A socket to serve the API at, beside the one in the node's directory.
     pub socket: Option<PathBuf>,
+    /// Whether an observer starts at the present.
+    pub from_now: bool,
     /// For tests: how wrong the node's clocks are.
     pub skew: Skew,
 }
@@ -71,7 +73,7 @@ pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(dir, options))
 }
 
-async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
+async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
     let mut stop = pin!(stop_signal()?);
     let mut identity = Identity::read(dir)?;
     let _lock = directory::lock(dir)?;
@@ -84,7 +86,7 @@ async fn serve(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
             Ok(Exit::Stopped) => break,
             Ok(Exit::Outgrown(grown)) => {
                 tracing::info!("the team has grown, so the node starts a new boot");
-                (identity, has_grown) = (*grown, true);
+                (identity, has_grown, options.from_now) = (*grown, true, false);
             }
             Err(Failure::ToStart(error)) if has_grown => {
                 let error = format!("{error:#}");
@@ -153,6 +155,9 @@ async fn serve_team(
     let link = Link::new(&identity, clock);
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
     shared.start_boot().await?;
+    if options.from_now {
+        shared.with_boot(|boot, _| boot.node.start_at_present()).unwrap_or(Ok(())).context("--from-now")?;
+    }
 
     let mut tasks = JoinSet::new();
     if let Some(address) = options.metrics {

@@ -59,7 +59,7 @@ impl<'a> Ledger<'a> {
     /// Whether the node has never had a message of the topic, as in a team that was made anew.
     async fn is_foreign(&self) -> Result<bool, Error> {
         let status = self.client.status().await?;
-        if status.catching_up.contains(&self.route.kind) || self.route.has_backlog() && !status.voting {
+        if status.catching_up.contains(&self.route.kind) || self.route.has_backlog() && !status.recovered {
             return Ok(false);
         }
         let is_topic = |key: &str| latches::place(&self.route.topic, key).is_some();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use rille_content::Content;
 use rille_radio::Access;
-use rille_types::{DurationText, OffsetText, TypeTable, any_case};
+use rille_types::{DurationText, OffsetText, Role, TypeTable, any_case};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -136,7 +136,9 @@ pub enum Scope {
 pub struct NodeTable {
     pub name: String,
     pub count: Option<usize>,
-    pub role: Option<String>,
+    #[serde(default, deserialize_with = "any_case")]
+    pub role: Role,
+    pub disk_budget: Option<ByteSize>,
     pub sleep: Option<SleepTable>,
     #[serde(default)]
     pub clock: ClockTable,
@@ -284,6 +286,7 @@ pub struct FaultTable {
     pub by: Option<OffsetText>,
     pub sync: Option<DurationText>,
     pub free: Option<u64>,
+    pub role: Option<Role>,
     pub disk_faults: Option<usize>,
     pub disk_budget: Option<ByteSize>,
 }
@@ -309,9 +312,11 @@ pub enum FaultWord {
     Damage,
     Stall,
     Retire,
+    Leave,
     Join,
     Revoke,
     ChangeDiskFaults,
+    ChangeRole,
     SubscribeNow,
     LoseFloors,
     Delete,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rille_content::Content;
 use rille_radio::{Mischief, Settings, Speed};
-use rille_types::{NodeId, NodeSet, Team, TeamFile, TeamKey, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Role, Roles, Team, TeamFile, TeamKey, Time, TypeId};
 
 /// The most radios of a team.
 pub const MAX_RADIOS: usize = 8;
@@ -66,15 +66,37 @@ impl Scenario {
         self.team.everyone().iter()
     }
 
-    /// The team as it is once `size` nodes are in it.
-    pub fn team_of(&self, size: usize) -> Arc<Team> {
-        let (nodes, newcomers) = (self.team.nodes[..size].into(), size - self.team.founders().len());
-        Arc::new(Team { nodes, newcomers, ..(*self.team).clone() })
-    }
-
     /// The team that `node` knows of when it first starts.
     pub fn first_team(&self, node: NodeId) -> Arc<Team> {
-        self.team_of(self.team.founders().len().max(node.index() + 1))
+        let size = self.team.founders().len().max(node.index() + 1);
+        let (nodes, newcomers) = (self.team.nodes[..size].into(), size - self.team.founders().len());
+        let disk_budget = self.nodes[node.index()].disk_budget;
+        Arc::new(Team {
+            nodes,
+            newcomers,
+            disk_budget,
+            roles: self.team.roles.first(size),
+            ..(*self.team).clone()
+        })
+    }
+
+    /// The nodes that `those` counts under every role that the scenario gives them.
+    pub fn always(&self, those: fn(Roles) -> NodeSet) -> NodeSet {
+        let after = |fault: &Fault| {
+            let FaultKind::Trouble(Trouble::Role(role)) = fault.kind else { return None };
+            let mut roles = self.team.roles;
+            roles.set(fault.node, role);
+            Some(those(roles))
+        };
+        self.faults
+            .iter()
+            .filter_map(after)
+            .fold(self.team.everyone() & those(self.team.roles), |all, these| all & these)
+    }
+
+    /// The nodes that run an application: all that are never relays.
+    pub fn readers(&self) -> NodeSet {
+        self.always(Roles::readers)
     }
 
     /// The team's key. It follows from the seed, so it is no secret.
@@ -154,6 +176,8 @@ pub struct NodeSpec {
     pub clock_offset_ms: i64,
     /// How fast its clocks run.
     pub drift_ppm: f64,
+    /// Its own disk budget, or else the team's.
+    pub disk_budget: Option<u64>,
     /// Whether its application subscribes with a named cursor, not a token.
     pub cursor: bool,
     /// If set, its application gathers bulk records for this long, and writes them as a few concurrent batches.
@@ -351,12 +375,16 @@ pub enum Trouble {
     Stall,
     /// It dies for good, and a teammate's operator retires it.
     Retire,
+    /// A relay or an observer dies for good, and nobody is told.
+    Leave,
     /// A teammate's operator adds it to the team. Until then it has no power, and it starts on an empty disk.
     Join,
     /// A teammate's operator takes away the tasks that it holds, and one that it has completed.
     Revoke,
     /// Its operator sets the disk faults that the team survives.
     DiskFaults(usize),
+    /// A teammate's operator gives it this role.
+    Role(Role),
     /// It starts again with this disk budget.
     Budget(u64),
     /// From now on it must be within its budget, and have room for every write.

@@ -170,8 +170,10 @@ impl Scenario {
 
     /// The nodes that die for good.
     pub fn retired(&self) -> NodeSet {
-        let retirements =
-            self.faults.iter().filter(|fault| fault.kind == FaultKind::Trouble(Trouble::Retire));
+        let retirements = self
+            .faults
+            .iter()
+            .filter(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::Retire | Trouble::Leave)));
         retirements.filter(|fault| fault.at < self.end()).map(|fault| fault.node).collect()
     }
 }
@@ -253,7 +255,7 @@ impl Timeline {
             }
             FaultKind::Pause => state.pauses += 1,
             FaultKind::Cut => state.radio_cuts += 1,
-            FaultKind::Trouble(trouble) => state.dead |= trouble == Trouble::Retire,
+            FaultKind::Trouble(trouble) => state.dead |= matches!(trouble, Trouble::Retire | Trouble::Leave),
         });
         match fault.kind {
             FaultKind::Kill | FaultKind::Pause => {}

@@ -87,7 +87,11 @@ fn line_ends_a_byte_order_mark_and_letter_case_change_nothing() {
 fn a_mistake_after_a_counted_node_is_named_at_its_own_line() {
     let head = "name = \"test\"\nduration = \"1m\"\n[[node]]\nname = \"rover\"\ncount = 3\n[[node]]\n";
     for (tail, cause) in [
-        ("name = \"base\"\nrole = \"relay\"", "the role \"relay\""),
+        ("name = \"base\"\nrole = \"mule\"", "mule"),
+        (
+            "name = \"puck\"\nrole = \"relay\"\n[[claims]]\nevery = \"1s\"\ntasks = 1\nhold = \"1s\"\nnodes = [\"puck\"]",
+            "is a relay",
+        ),
         ("name = \"base\"\ncount = 0", "`count` cannot be 0"),
         ("name = \"rover-2\"", "rover-2"),
     ] {

@@ -85,6 +85,7 @@ mod tests {
     fn a_deadline_is_met_neither_early_nor_late() {
         for drift_ppm in [-100_000.0, -45.0, 0.0, 30.0, 100_000.0] {
             let mut clock = Clock::new(&NodeSpec {
+                disk_budget: None,
                 sleep: None,
                 clock_offset_ms: 0,
                 drift_ppm,

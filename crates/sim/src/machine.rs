@@ -267,7 +267,12 @@ impl Machine {
         {
             let nodes =
                 self.team.founders().iter().chain(newcomers.iter().map(|node| &node.name)).cloned().collect();
-            self.team = Arc::new(Team { nodes, newcomers: newcomers.len(), ..(*self.team).clone() });
+            let founders = self.team.everyone().iter().take(self.team.founders().len());
+            let roles = founders
+                .map(|node| self.team.roles.of(node))
+                .chain(newcomers.iter().map(|node| node.role))
+                .collect();
+            self.team = Arc::new(Team { nodes, roles, newcomers: newcomers.len(), ..(*self.team).clone() });
             self.recorder.count(Path::ReopenedForNewcomer);
             self.recorder.observe(now, Observation::TeamGrew(me, self.team.nodes.len()));
             self.reopen(now);
@@ -512,6 +517,7 @@ impl Machine {
                 self.tell(NodeChange::Damage, now);
             }
             Trouble::Stall => self.application.stalls += 1,
+            Trouble::Leave => self.tell(NodeChange::Retire, now),
             Trouble::Budget(bytes) => {
                 self.storage.allow(bytes);
                 self.team = Arc::new(Team { disk_budget: Some(bytes), ..(*self.team).clone() });
@@ -520,8 +526,12 @@ impl Machine {
                     self.power_on(now);
                 }
             }
-            Trouble::Compare | Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_) => {
-            }
+            Trouble::Compare
+            | Trouble::Retire
+            | Trouble::Join
+            | Trouble::Revoke
+            | Trouble::DiskFaults(_)
+            | Trouble::Role(_) => {}
             Trouble::Client(quirk) => {
                 self.application.quirks.push(quirk);
                 self.nudge(now);

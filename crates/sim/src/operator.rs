@@ -4,34 +4,43 @@ use std::cmp::Reverse;
 
 use rille_claims::{Change, Newcomer, Request, Revocation, TaskState, TaskView};
 use rille_scenario::{FaultKind, Scenario, Trouble};
-use rille_types::{NodeId, Team, Time};
+use rille_types::{NodeId, NodeSet, Team, Time};
 
 /// The node at which an operator brings `trouble` upon `node`: the first of those that live longest.
 pub fn place(scenario: &Scenario, node: NodeId, trouble: Trouble) -> NodeId {
     let death = |node| {
         let faults = scenario.faults.iter().filter(|fault| fault.node == node && fault.at < scenario.end());
-        let deaths = faults.filter(|fault| fault.kind == FaultKind::Trouble(Trouble::Retire));
+        let deaths =
+            faults.filter(|fault| matches!(fault.kind, FaultKind::Trouble(Trouble::Retire | Trouble::Leave)));
         deaths.map(|fault| fault.at).min().unwrap_or(Time::NEVER)
     };
     let candidates = match trouble {
-        Trouble::DiskFaults(_) => return node,
-        Trouble::Join => scenario.team.founders().len(),
+        Trouble::DiskFaults(_) if scenario.readers().contains(node) => return node,
+        Trouble::Join | Trouble::Role(_) => scenario.team.founders().len(),
         _ => scenario.nodes.len(),
     };
-    scenario.node_ids().take(candidates).min_by_key(|node| Reverse(death(*node))).unwrap_or(node)
+    (scenario.readers() & NodeSet::all(candidates))
+        .iter()
+        .min_by_key(|node| Reverse(death(*node)))
+        .unwrap_or(node)
 }
 
 /// What an operator who sees `tasks` asks for, to bring `trouble` upon `node`.
 pub fn orders(team: &Team, node: NodeId, trouble: Trouble, tasks: &[TaskView]) -> Vec<Request> {
-    let change = |add, disk_faults| vec![Request::Change(Change { add, disk_faults })];
+    let change = |change| vec![Request::Change(change)];
     match trouble {
         Trouble::Retire => vec![Request::Retire(node)],
         // With the newcomers before it, so that each gets its place whichever call comes first.
         Trouble::Join => {
-            let names = &team.nodes[team.founders().len()..=node.index()];
-            change(names.iter().map(|name| Newcomer { name: name.clone(), address: None }).collect(), None)
+            let places = (team.founders().len() as u8..=node.0).map(NodeId);
+            let newcomer = |node: NodeId| Newcomer {
+                role: team.roles.of(node),
+                ..Newcomer::named(&team.nodes[node.index()])
+            };
+            change(Change { add: places.map(newcomer).collect(), ..Change::default() })
         }
-        Trouble::DiskFaults(faults) => change(Vec::new(), Some(faults)),
+        Trouble::DiskFaults(faults) => change(Change { disk_faults: Some(faults), ..Change::default() }),
+        Trouble::Role(role) => change(Change { roles: vec![(node, role)], ..Change::default() }),
         Trouble::Revoke => {
             let held = tasks.iter().filter(|task| task.state == TaskState::Held(node));
             let completed = tasks.iter().find(|task| task.state == TaskState::Completed(node));

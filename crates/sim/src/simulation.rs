@@ -304,7 +304,7 @@ impl Simulation {
         if self.scenario.faults.is_empty() {
             return true;
         }
-        for node in self.alive().iter() {
+        for node in (self.alive() & self.scenario.readers()).iter() {
             self.crew.with(node, |machine| machine.record_holdings(self.now));
         }
         self.pass_on_effects();
@@ -339,7 +339,11 @@ impl Simulation {
             }
             Change::Trouble(
                 node,
-                trouble @ (Trouble::Retire | Trouble::Join | Trouble::Revoke | Trouble::DiskFaults(_)),
+                trouble @ (Trouble::Retire
+                | Trouble::Join
+                | Trouble::Revoke
+                | Trouble::DiskFaults(_)
+                | Trouble::Role(_)),
             ) => {
                 let operator = operator::place(&self.scenario, node, trouble);
                 crew.with(operator, |machine| {

@@ -5,6 +5,7 @@ mod newcomers;
 mod node_dir;
 mod node_set;
 mod per_node;
+mod roles;
 mod team;
 mod team_checks;
 mod team_file;
@@ -21,6 +22,7 @@ pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use node_set::NodeSet;
 pub use per_node::PerNode;
+pub use roles::{MAX_VOTERS, Role, Roles};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,
     TypeDef, Urgency, UrgentLimits,

@@ -39,20 +39,22 @@ impl NewcomerFile {
 impl TeamFile {
     /// Like [`check`](Self::check), for a team that has grown by `newcomers`.
     ///
-    /// A table of this file that names a newcomer gives its address and interface, and does not make it a founder.
+    /// A table of this file that names a newcomer gives its address, interface and budget. It neither makes it a founder
+    /// nor sets its role.
     pub fn check_with(&self, newcomers: &NewcomerFile) -> Result<Deployment, Mistake> {
         let mut file = self.clone();
         file.nodes.retain(|node| newcomers.nodes.iter().all(|newcomer| newcomer.name != node.name));
         check_nodes(&file.nodes.iter().map(|node| node.name.clone()).collect::<Vec<_>>())?;
+        file.roles()?;
         file.disk_faults = Some(file.disk_faults()?);
         // Where each founder names its own interface, the first one's is the best guess.
         let has_interface = self.transport.as_ref().is_some_and(|transport| transport.interface.is_some());
         let interface = file.nodes[0].interface.clone().filter(|_| !has_interface);
         for newcomer in &newcomers.nodes {
-            let NodeTable { name, address, interface: own } =
-                self.nodes.iter().find(|node| node.name == newcomer.name).unwrap_or(newcomer).clone();
-            let (address, interface) = (address.or(newcomer.address.clone()), own.or(interface.clone()));
-            file.nodes.push(NodeTable { name, address, interface });
+            let own = self.nodes.iter().find(|node| node.name == newcomer.name).unwrap_or(newcomer).clone();
+            let (address, interface) =
+                (own.address.or(newcomer.address.clone()), own.interface.or(interface.clone()));
+            file.nodes.push(NodeTable { role: newcomer.role, address, interface, ..own });
         }
         let mut deployment = file.check()?;
         deployment.team.newcomers = newcomers.nodes.len();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, NodeSet, TypeId};
+use crate::{NodeId, NodeSet, Roles, TypeId};
 
 /// The largest payload of a record.
 pub const MAX_RECORD_BYTES: usize = 16 << 20;
@@ -26,13 +26,15 @@ pub struct Team {
     pub nodes: Vec<String>,
     /// How many of the last of them were added to the running team.
     pub newcomers: usize,
+    /// The role with which each began. The claims' roster has the changes since.
+    pub roles: Roles,
     /// At most 100 types, whose names have at most 64 bytes.
     pub types: Vec<TypeDef>,
     /// The channel's nominal figures.
     pub radio: Radio,
     /// How many disks may be lost or rolled back at once without a double grant.
     pub disk_faults: usize,
-    /// The most that one node's directory may hold, in bytes.
+    /// The most that a node's directory may hold, in bytes. A node with a budget of its own is given that here.
     pub disk_budget: Option<u64>,
 }
 

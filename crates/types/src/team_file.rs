@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileError, Mistake, Radio, Team, TypeTable, any_case, check_nodes, check_radio, check_types,
-    default_disk_faults, parse_toml,
+    FileError, MAX_VOTERS, Mistake, NodeId, NodeSet, Radio, Role, Roles, Team, TypeTable, any_case,
+    check_nodes, check_radio, check_types, default_disk_faults, parse_toml,
 };
 
 /// The version of the team file's format.
@@ -80,6 +80,12 @@ impl From<Radio> for RadioTable {
 pub struct NodeTable {
     /// The node's name.
     pub name: String,
+    /// The role with which it begins.
+    #[serde(default, deserialize_with = "any_case", skip_serializing_if = "Role::is_default")]
+    pub role: Role,
+    /// Its own budget, in place of the team's.
+    #[serde(default, serialize_with = "exact_bytes")]
+    pub disk_budget: Option<ByteSize>,
     /// For unicast: its IPv4 address, with a port if that is not the transport's.
     pub address: Option<String>,
     /// Its network interfaces, if those are not the transport's.
@@ -153,6 +159,15 @@ pub struct Deployment {
     pub team: Team,
     /// For each node, how its frames travel. Empty if the file names no transport.
     pub transports: Vec<crate::Transport>,
+    /// For each node, its own disk budget or else the team's.
+    pub budgets: Vec<Option<u64>>,
+}
+
+impl Deployment {
+    /// The team as one of its nodes is told of it.
+    pub fn team_of(&self, node: NodeId) -> Team {
+        Team { disk_budget: self.budgets[node.index()], ..self.team.clone() }
+    }
 }
 
 impl TeamFile {
@@ -175,18 +190,43 @@ impl TeamFile {
         }
         let nodes: Vec<String> = self.nodes.iter().map(|node| node.name.clone()).collect();
         check_nodes(&nodes)?;
-        let radio = self.radio()?;
+        let (radio, roles) = (self.radio()?, self.roles()?);
         let team = Team {
             name: self.name.clone(),
             types: check_types(&self.types, &nodes, &radio)?,
             disk_faults: self.disk_faults()?,
-            disk_budget: self.disk_budget()?,
+            disk_budget: check_budget(self.disk_budget)?,
+            roles,
             nodes,
             newcomers: 0,
             radio,
         };
         let transports = self.transport.as_ref().map(|table| table.check(&self.nodes)).transpose()?;
-        Ok(Deployment { team, transports: transports.unwrap_or_default() })
+        let budget = |(index, node): (usize, &NodeTable)| {
+            check_budget(node.disk_budget.or(self.disk_budget))
+                .map_err(|mistake| mistake.within(format_args!("node.{index}")))
+        };
+        let budgets = self.nodes.iter().enumerate().map(budget).collect::<Result<_, _>>()?;
+        check_recipients(&team)?;
+        Ok(Deployment { team, transports: transports.unwrap_or_default(), budgets })
+    }
+
+    /// How many of its nodes vote.
+    pub fn voters(&self) -> usize {
+        self.nodes.iter().filter(|node| node.role == Role::Voter).count()
+    }
+
+    pub(crate) fn roles(&self) -> Result<Roles, Mistake> {
+        let cause = match self.voters() {
+            0 => "no node is a voter, so no claim or change could ever be decided".to_owned(),
+            1..=MAX_VOTERS => return Ok(self.nodes.iter().map(|node| node.role).collect()),
+            voters => format!("{voters} nodes are voters, and at most {MAX_VOTERS} can be"),
+        };
+        Err(Mistake::new(
+            "node.0.role",
+            cause,
+            "give role = \"voter\" to the few nodes that are most often in range",
+        ))
     }
 
     fn radio(&self) -> Result<Radio, Mistake> {
@@ -205,20 +245,33 @@ impl TeamFile {
     }
 
     pub(crate) fn disk_faults(&self) -> Result<usize, Mistake> {
-        let (size, most) = (self.nodes.len(), self.nodes.len() / 2);
+        let (size, most) = (self.voters(), self.voters() / 2);
         let faults = self.disk_faults.unwrap_or(default_disk_faults(size));
         if faults > most {
-            let cause = format!("a team of {size} cannot be set to survive {faults} lost disks");
+            let cause = format!("a team of {size} voters cannot be set to survive {faults} lost disks");
             return Err(Mistake::new("disk_faults", cause, format!("give 0 to {most}, or remove the line")));
         }
         Ok(faults)
     }
+}
 
-    fn disk_budget(&self) -> Result<Option<u64>, Mistake> {
-        if let Some(budget) = self.disk_budget.filter(|budget| *budget < LEAST_DISK_BUDGET) {
-            let cause = format!("a disk budget of {budget} is below the least, {LEAST_DISK_BUDGET}");
-            return Err(Mistake::new("disk_budget", cause, "give a larger size, such as \"20 GB\""));
-        }
-        Ok(self.disk_budget.map(|budget| budget.as_u64()))
+fn check_budget(budget: Option<ByteSize>) -> Result<Option<u64>, Mistake> {
+    if let Some(budget) = budget.filter(|budget| *budget < LEAST_DISK_BUDGET) {
+        let cause = format!("a disk budget of {budget} is below the least, {LEAST_DISK_BUDGET}");
+        return Err(Mistake::new("disk_budget", cause, "give a larger size, such as \"20 GB\""));
     }
+    Ok(budget.map(|budget| budget.as_u64()))
+}
+
+fn check_recipients(team: &Team) -> Result<(), Mistake> {
+    for (index, def) in team.types.iter().enumerate() {
+        if let Some(relay) = (def.to.unwrap_or(NodeSet::EMPTY) - team.roles.readers()).iter().next() {
+            let (name, relay) = (&def.name, &team.nodes[relay.index()]);
+            let cause =
+                format!("{name:?} is addressed to {relay:?}, which is a relay and has no application");
+            let fix = "leave it out: a relay carries every type without being named";
+            return Err(Mistake::new(format!("type.{index}.to"), cause, fix));
+        }
+    }
+    Ok(())
 }

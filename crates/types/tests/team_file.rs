@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rille_types::{
-    DurationText, FileError, NodeTable, OffsetText, Policy, TeamFile, Transport, TransportTable, TypeTable,
-    Urgency,
+    DurationText, FileError, NodeTable, OffsetText, Policy, Role, TeamFile, Transport, TransportTable,
+    TypeTable, Urgency,
 };
 
 const GOOD: &str = r#"name = "Équipe Kestrel"
@@ -169,5 +169,26 @@ fn durations_and_offsets() {
     assert_eq!("-3h".parse(), Ok(OffsetText { micros: -10_800_000_000 }));
     for text in ["", "5", "-1s", "1,5s", "soon"] {
         assert!(text.parse::<DurationText>().is_err(), "{text}");
+    }
+}
+
+#[test]
+fn a_node_has_a_role_and_a_budget_of_its_own() {
+    let with = |keys: &str| GOOD.replace("name = \"lander\"", &format!("name = \"lander\"\n{keys}"));
+    let deployment = TeamFile::parse(&with("role = \"Relay\"\ndisk_budget = \"8 MiB\"")).unwrap();
+    assert_eq!(deployment.team.roles, [Role::Relay, Role::Voter].into_iter().collect());
+    assert_eq!(
+        (deployment.team.disk_faults, deployment.budgets),
+        (0, vec![Some(8 << 20), Some(2_000_000_000)])
+    );
+    let relay = with("role = \"relay\"");
+    for (text, cause) in [
+        (with("role = \"mule\""), "observer"),
+        (with("disk_budget = 1"), "below the least"),
+        (relay.replace("interface = \"mesh0\"", "role = \"member\""), "no node is a voter"),
+        (format!("disk_faults = 1\n{relay}"), "cannot be set to survive"),
+        (format!("{relay}to = [\"lander\"]"), "is a relay"),
+    ] {
+        assert!(refusal(&text).to_string().contains(cause), "{}", refusal(&text));
     }
 }

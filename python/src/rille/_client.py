@@ -229,15 +229,18 @@ class AsyncClient:
         self,
         *,
         add: Mapping[str, str | None] | None = None,
+        role: str | None = None,
+        roles: Mapping[str, str] | None = None,
         disk_faults: int | None = None,
         timeout: float | None = None,
     ) -> None:
-        """Adds nodes, or sets how many lost disks claims survive. A timeout does not withdraw the change.
+        """Adds nodes, changes roles, or sets how many lost disks claims survive.
 
-        `add` gives each name its address, which only the unicast transport needs.
+        `add` gives each name its address, which only the unicast transport needs, and `role` is theirs.
+        `roles` gives present nodes new ones. A timeout does not withdraw the change.
         """
         nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
-        request = proto.ChangeTeamRequest(add=nodes, disk_faults=disk_faults)
+        request = proto.ChangeTeamRequest(add=nodes, role=role, roles=roles, disk_faults=disk_faults)
         await self._connection.call("ChangeTeam", request, proto.Empty, timeout=timeout)
 
     async def retire(self, dead: str, *, timeout: float | None = None) -> None:

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_client::proto::peer::Link;
 use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster, Waiting};
 use rille_client::{Policy, Status, Urgency};
-use rille_types::BootId;
+use rille_types::{BootId, Role};
 use serde_json::{Value, json};
 
 use super::Printable;
@@ -30,7 +30,7 @@ pub const PEER_HEADINGS: [&str; 11] = [
 pub fn peer_row(peer: &Peer) -> [String; 11] {
     let waiting = |cell: fn(Waiting) -> String| peer.waiting.map_or("-".into(), cell);
     [
-        safe(&peer.node),
+        safe(other_role(&peer.role).map_or(peer.node.clone(), |role| format!("{} ({role})", peer.node))),
         link(peer).into(),
         peer.last_heard_us.map_or("never".into(), |age| micros(age) + " ago"),
         peer.last_heard_us.map_or("-".into(), |_| percent(peer.loss)),
@@ -44,6 +44,11 @@ pub fn peer_row(peer: &Peer) -> [String; 11] {
     ]
 }
 
+/// A role that is worth a word, since it is not the usual one.
+fn other_role(role: &str) -> Option<&str> {
+    role.parse().is_ok_and(|role: Role| !role.is_default()).then_some(role)
+}
+
 /// Who the node is, and whether it is fit for work.
 pub fn headline(status: &Status) -> String {
     let reads = match status {
@@ -53,7 +58,7 @@ pub fn headline(status: &Status) -> String {
         Status { in_step: true, .. } => "in step".into(),
         _ => "not yet level with a peer".into(),
     };
-    let votes = if status.voting { "voting" } else { "not yet voting" };
+    let votes = other_role(&status.role).unwrap_or(if status.voting { "voting" } else { "not yet voting" });
     safe(format_args!("{} of team {}: {reads}, {votes}", status.node, status.team))
 }
 
@@ -128,6 +133,7 @@ impl Printable for Status {
         let peers = self.peers.iter().map(|peer| {
             json!({
                 "node": peer.node,
+                "role": peer.role,
                 "link": link(peer),
                 "last_heard_ms": peer.last_heard_us.map(millis),
                 "loss": peer.loss,
@@ -164,7 +170,9 @@ impl Printable for Status {
             "boot": BootId::from_u64(self.boot).to_string(),
             "in_step": self.in_step,
             "catching_up": self.catching_up,
+            "role": self.role,
             "voting": self.voting,
+            "recovered": self.recovered,
             "roster": self.roster,
             "problems": self.problems,
             "pending_claims": self.pending_claims,

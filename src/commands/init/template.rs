@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 
 use anyhow::{anyhow, ensure};
 use rille_types::{
-    Interfaces, NodeTable, RadioTable, TeamFile, TransportKind, TransportTable, default_disk_faults,
+    Interfaces, NodeTable, RadioTable, Role, TeamFile, TransportKind, TransportTable, default_disk_faults,
 };
 
 const DEFAULT_NODES: [&str; 3] = ["lander", "rover-1", "rover-2"];
@@ -21,6 +21,9 @@ pub struct Choices {
     /// The nodes' names, with commas between [default: lander,rover-1,rover-2]
     #[arg(long, value_delimiter = ',', value_name = "NAMES")]
     nodes: Vec<String>,
+    /// Give those of them another role than voter, as in puck-1=relay,laptop=observer
+    #[arg(long, value_delimiter = ',', value_name = "NAME=ROLE", value_parser = assignment)]
+    roles: Vec<(String, Role)>,
     /// Use multicast on this network interface
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
@@ -42,6 +45,11 @@ pub struct Choices {
     /// The largest IP packet [default: 1500]
     #[arg(long, value_name = "BYTES")]
     mtu: Option<usize>,
+}
+
+fn assignment(text: &str) -> Result<(String, Role), String> {
+    let (name, role) = text.rsplit_once('=').ok_or("expected a name and a role, such as puck-1=relay")?;
+    Ok((name.trim().to_owned(), role.parse()?))
 }
 
 impl Choices {
@@ -69,7 +77,7 @@ impl Choices {
         Ok(format!(
             include_str!("team.toml.in"),
             name = toml::Value::from(file.name.as_str()),
-            disk_faults = default_disk_faults(file.nodes.len()),
+            disk_faults = default_disk_faults(file.voters()),
             rate_bps = file.radio.rate_bps,
             mtu = file.radio.mtu,
             transport = transport,
@@ -105,6 +113,10 @@ impl Choices {
         );
         for (node, address) in nodes.iter_mut().zip(&self.addresses) {
             node.address = Some(address.trim().to_owned());
+        }
+        for (name, role) in &self.roles {
+            let node = nodes.iter_mut().find(|node| node.name == *name);
+            node.ok_or_else(|| anyhow!("--roles names {name:?}, which is not among --nodes"))?.role = *role;
         }
         Ok(nodes)
     }

@@ -69,7 +69,7 @@ pub fn count_claims(facts: &Facts, calls: &[Call], end: Time) -> ClaimTally {
         record(&mut tally.delays);
         let mut groups =
             facts.world.during(began, began + CONNECTED).iter().map(|at| at.places[call.node.index()].group);
-        if began + CONNECTED <= end && groups.all(|group| group.len() >= facts.majority()) {
+        if began + CONNECTED <= end && groups.all(|group| facts.is_majority(group)) {
             record(&mut tally.connected);
         }
     }

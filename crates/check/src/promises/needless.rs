@@ -56,8 +56,9 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     }
     let life = facts.world.during(called, called + expiry);
     let neighbours = life.iter().map(|moment| moment.places[origin.index()].neighbours);
-    let at_hand =
-        neighbours.reduce(|all, these| all & these).and_then(|nodes| (nodes & acquaintances).iter().next());
+    let at_hand = neighbours
+        .reduce(|all, these| all & these)
+        .and_then(|nodes| (nodes & acquaintances & facts.setup.cast.keepers).iter().next());
     let has_waited = !life[0].awake.contains(origin);
     let padding =
         if has_waited { (entry.write.saved().min(at) - called) / WAIT_DIVISOR } else { Duration::ZERO };
@@ -78,10 +79,13 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
     if !facts.setup.is_calm {
         return;
     }
-    let spans = facts.world.spans(end, |moment| is_together(facts, moment));
+    let spans_of = |node| facts.world.spans(end, |moment| is_together(facts, moment, node));
+    let spans: Vec<_> = facts.setup.team.everyone().iter().map(spans_of).collect();
     // One that is never answered breaks P7.
     for call in calls.iter().filter(|call| call.ended != Time::NEVER) {
-        let mut overlaps = spans.iter().map(|&(from, until)| (from.max(call.called), until.min(call.ended)));
+        let mut overlaps = spans[call.node.index()]
+            .iter()
+            .map(|&(from, until)| (from.max(call.called), until.min(call.ended)));
         if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + CLAIM_TIME) {
             violations.add(Promise::Service, until, call.node, || {
                 let (request, from) = (&call.request, seconds(from));
@@ -91,10 +95,11 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
     }
 }
 
-/// Whether all nodes are awake and each other's neighbours.
-fn is_together(facts: &Facts, moment: &Moment) -> bool {
-    let team = facts.setup.team.everyone();
-    team.iter().all(|node| moment.places[node.index()].neighbours.len() + 1 == team.len())
+/// Whether all but the guests are awake and each other's neighbours, with `node` among them.
+fn is_together(facts: &Facts, moment: &Moment, node: NodeId) -> bool {
+    let team = (facts.setup.team.everyone() - facts.setup.cast.guests) | NodeSet::of(node);
+    let hears_all = |node: NodeId| moment.places[node.index()].neighbours.covers(team - NodeSet::of(node));
+    moment.awake.covers(team) && team.iter().all(hears_all)
 }
 
 impl Refusals {
@@ -149,9 +154,16 @@ impl Refusals {
 
     /// A write that is still open is being refused for want of room.
     pub fn no_room(&mut self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
-        let Some(budget) = facts.setup.team.disk_budget.filter(|_| facts.setup.is_calm) else { return };
+        let Some(budget) = facts.setup.cast.budget(&facts.setup.team, node).filter(|_| facts.setup.is_calm)
+        else {
+            return;
+        };
         if at < self.next_count.max(self.backlog_moved + PRUNING_TIME)
-            || !facts.world.during(at - PRUNING_TIME, at).iter().all(|moment| is_together(facts, moment))
+            || !facts
+                .world
+                .during(at - PRUNING_TIME, at)
+                .iter()
+                .all(|moment| is_together(facts, moment, node))
         {
             return;
         }
@@ -159,7 +171,7 @@ impl Refusals {
         let may_be_held = |entry: &Entry| {
             !is_pruned_when_delivered(facts, entry.kind)
                 || at < entry.write.called + PRUNING_TIME * 2
-                || !entry.write.given.covers(facts.audience(entry.origin, entry.kind))
+                || !entry.write.given.covers(facts.keepers(entry.origin, entry.kind))
         };
         let held = facts.history.streams.iter().flat_map(|stream| stream.entries()).filter(may_be_held);
         let writes = held.map(|entry| entry.write).chain(facts.history.open.values().map(|call| call.write));

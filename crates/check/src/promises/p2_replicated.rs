@@ -7,14 +7,17 @@ use super::p4_latest::Latest;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
-use crate::{NodeChange, Phase, Promise, RecordId};
+use crate::{Cast, NodeChange, Phase, Promise, RecordId};
 
 /// A wait ended in "replicated".
 pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
+    let informed = facts.world.informed(entry.origin, entry.write.called, at) - NodeSet::of(entry.origin);
     let objection = if facts.def(entry.kind).policy == Policy::None {
         "its type is never sent"
-    } else if !facts.world.could_spread(entry.origin, entry.write.called, at, 2) {
+    } else if informed.is_empty() {
         "no other node has been in range since"
+    } else if facts.setup.cast.guests.covers(informed) {
+        "only relays and observers have been in range since"
     } else {
         return;
     };
@@ -46,6 +49,7 @@ pub fn demand_held(facts: &Facts, violations: &mut Violations, at: Time, id: Rec
     let (world, written) = (&facts.world, Some(entry.write.called));
     let may_have_had = |node| {
         entry.write.given.contains(node)
+            || !facts.setup.cast.readers.contains(node)
             || world.last_loss(node).max(world.last(node, NodeChange::Resume)) >= written
     };
     if !(nodes - NodeSet::of(entry.origin)).iter().any(may_have_had) {
@@ -58,7 +62,9 @@ pub fn demand_held(facts: &Facts, violations: &mut Violations, at: Time, id: Rec
 /// Whether one of `nodes` may have a `latest` value. An application that reads is given it, or what has replaced it.
 pub fn may_hold_value(facts: &Facts, latest: &Latest, entry: &Entry, nodes: NodeSet) -> bool {
     let world = &facts.world;
-    let may_hold = |node| !world.now().awake.contains(node) || latest.has_seen(facts, node, entry);
+    let may_hold = |node| {
+        !(world.now().awake & facts.setup.cast.readers).contains(node) || latest.has_seen(facts, node, entry)
+    };
     facts.setup.applications_may_lag
         || facts.expiry(entry.kind).is_some()
         || !world.losses.is_empty()
@@ -87,9 +93,11 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
     let may_have_lost = facts.def(entry.kind).policy == Policy::Latest
         && facts.history.life(entry.origin) > 0
         && !facts.history.conditions.are_met();
-    let is_owed =
-        !(facts.audience(entry.origin, entry.kind) - facts.world.retiring - NodeSet::of(entry.origin))
-            .is_empty();
+    let known = facts.world.acquaintances(&facts.setup.team, entry.origin, at);
+    let is_owed = !((facts.keepers(entry.origin, entry.kind) & known)
+        - facts.world.retiring
+        - NodeSet::of(entry.origin))
+    .is_empty();
     if is_owed && facts.expiry(entry.kind).is_none() && !p1_saved::left_origin(facts, entry) && !may_have_lost
     {
         violations.add(Promise::P2, at, entry.origin, || {
@@ -117,12 +125,15 @@ fn is_replicated(facts: &Facts, entry: &Entry) -> bool {
 
 /// Whether a copy must still exist, whatever became of the origin's.
 pub fn survives(facts: &Facts, entry: &Entry) -> bool {
-    let lost = facts.world.lost_disks(entry.write.called);
+    // A keeper that becomes a guest is no longer waited for, as if its disk were lost.
+    let Cast { keepers, guests, .. } = facts.setup.cast;
+    let lost = facts.world.lost_disks(entry.write.called) | (facts.setup.team.everyone() - keepers - guests);
+    let lost = lost - (guests - NodeSet::of(entry.origin));
     let holders = match entry.write.phase {
         Phase::History => facts.audience(entry.origin, entry.kind),
         Phase::Backlog | Phase::Run => entry.write.given,
     };
-    let held_by_a_peer = !(holders - lost - NodeSet::of(entry.origin)).is_empty();
+    let held_by_a_peer = !((holders & keepers) - lost - NodeSet::of(entry.origin)).is_empty();
     held_by_a_peer || lost.len() <= 1 && is_replicated(facts, entry)
 }
 

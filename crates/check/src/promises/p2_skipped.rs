@@ -20,14 +20,16 @@ enum Known {
     Denied(Time),
 }
 
-/// Whether a node was added, or has lost its disk, since a record was written that its teammates may prune.
+/// Whether a record may be pruned without a node: it is an observer, or was added or has lost its disk since the write.
 fn may_skip(facts: &Facts, entry: &Entry, node: NodeId) -> bool {
     let (team, kind, written) = (&facts.setup.team, entry.kind, entry.write.called);
     let is_newcomer = node.index() >= team.founders().len() && facts.world.added[node.index()] >= written;
     facts.setup.may_prune
         && facts.def(kind).policy == Policy::All
         && facts.expiry(kind).is_none()
-        && (is_newcomer || facts.world.last_loss(node).is_some_and(|lost| lost >= written))
+        && (is_newcomer
+            || !facts.setup.cast.keepers.contains(node)
+            || facts.world.last_loss(node).is_some_and(|lost| lost >= written))
 }
 
 impl Skips {

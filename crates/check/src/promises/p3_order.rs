@@ -209,9 +209,8 @@ impl Order {
         if run.is_none() && facts.expiry(place.kind).is_some() {
             step.reader().early_gaps.push(place);
         }
-        let has_cause = facts.expiry(place.kind).is_some()
-            || facts.setup.team.disk_budget.is_some()
-            || !facts.world.losses.is_empty();
+        let has_cause =
+            facts.expiry(place.kind).is_some() || facts.has_budget() || !facts.world.losses.is_empty();
         if run.is_none() && !has_cause {
             step.violations.add(Promise::P3, at, node, || {
                 let (origin, name) = (facts.name(place.origin), &facts.def(place.kind).name);
@@ -347,7 +346,7 @@ impl Step<'_> {
     fn may_be_pruned(&self, entry: &Entry) -> bool {
         // The subscriptions that started at the beginning show whether anything is pruned too early.
         let is_late = self.start != Start::Beginning;
-        if is_late && self.facts.setup.team.disk_budget.is_some() {
+        if is_late && self.facts.has_budget() {
             return true;
         }
         let progress = progress(self.facts, self.readers, entry, is_late);

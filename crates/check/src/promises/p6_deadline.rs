@@ -151,7 +151,7 @@ fn judge(
     let neighbours = throughout(DEADLINE, |neighbours, _| neighbours);
     let relayed = throughout(RELAY_WINDOW, |neighbours, group| group - neighbours);
 
-    for node in (neighbours | relayed).iter() {
+    for node in ((neighbours | relayed) & facts.setup.cast.readers).iter() {
         let (arrival, relayed) = (watch.arrivals[node.index()], relayed.contains(node));
         if arrival != Time::NEVER {
             tally.delays(relayed).add(arrival - watch.called);

@@ -270,10 +270,7 @@ impl Claims {
             Request::Change(change) => change.disk_faults,
             _ => None,
         });
-        asked.fold(
-            team.disk_faults.min(team.founders().len().saturating_sub(self.retiring.len()) / 2),
-            usize::min,
-        )
+        asked.fold(team.disk_faults.min(facts.setup.cast.least_majority(team, self.retiring) - 1), usize::min)
     }
 
     /// The most that it may survive, going by the changes that were done before `time`.
@@ -307,8 +304,9 @@ impl Claims {
         // A claim that was made before may have gathered its majority then.
         let is_first =
             self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called).count() == 1;
-        let least_majority = facts.setup.team.founders().len().saturating_sub(self.retiring.len()) / 2 + 1;
-        (is_first && !facts.world.could_spread(node, called, ended, least_majority))
+        let least_majority = facts.setup.cast.least_majority(&facts.setup.team, self.retiring);
+        let hearers = facts.world.informed(node, called, ended) & facts.setup.cast.possible_voters;
+        (is_first && hearers.len() < least_majority)
             .then(|| format!("was granted {title:?}, though no majority can have heard its claim"))
     }
 

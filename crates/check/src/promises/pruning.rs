@@ -1,4 +1,4 @@
-//! Nothing owed is dropped: a node prunes only what every teammate has acknowledged and its named cursors have passed.
+//! Nothing owed is dropped: a node prunes only what every voter and member has acknowledged and its named cursors have passed.
 //!
 //! The checker sees neither disks nor acknowledgements. It knows that a node had a record if its application was given
 //! it, and that an application which reads is given whatever its node has in order. So a node that prunes too early is
@@ -36,9 +36,13 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
     let newcomers = setup.team.everyone() - NodeSet::all(setup.team.founders().len());
     let added_later: NodeSet = newcomers.iter().filter(|node| world.added[node.index()] >= written).collect();
     let teammates =
-        facts.audience(entry.origin, entry.kind) - added_later - world.retiring - NodeSet::of(entry.origin);
+        facts.keepers(entry.origin, entry.kind) - added_later - world.retiring - NodeSet::of(entry.origin);
     let acknowledged = (teammates - entry.write.given - progress.passed).iter().all(held_unread);
     let pruned_here = !setup.named_cursors.contains(node) && held_unread(node);
     let pruned_by_peers = world.last_loss(node).is_some_and(|lost| lost >= written && had_by(node, lost));
-    acknowledged && (pruned_here || pruned_by_peers || added_later.contains(node))
+    acknowledged
+        && (pruned_here
+            || pruned_by_peers
+            || added_later.contains(node)
+            || !setup.cast.keepers.contains(node))
 }

@@ -55,11 +55,7 @@ impl Starvation {
         let bits = f64::from(class.largest_bytes) * (8 * facts.team_size() * copies) as f64;
         let limit =
             LEAST_WAIT + Duration::from_secs_f64(bits / (LEAST_SHARE * setup.team.radio.rate_bps as f64));
-        if at < since + limit
-            || !setup.is_calm
-            || setup.team.disk_budget.is_some()
-            || !world.losses.is_empty()
-        {
+        if at < since + limit || !setup.is_calm || facts.has_budget() || !world.losses.is_empty() {
             return;
         }
         let since = since.max(teammates_since(facts, at, entry.origin.min(node), entry.origin.max(node)));

@@ -43,7 +43,7 @@ impl Timeline {
                 name: facts.name(node).to_owned(),
                 awake: spans(&|moment| moment.awake.contains(node)),
                 linked: spans(&|moment| !moment.places[node.index()].neighbours.is_empty()),
-                in_majority: spans(&|moment| moment.places[node.index()].group.len() >= facts.majority()),
+                in_majority: spans(&|moment| facts.is_majority(moment.places[node.index()].group)),
                 faults: changes.filter_map(|&(at, _, change)| Some((seconds(at), fault(change)?))).collect(),
             }
         });

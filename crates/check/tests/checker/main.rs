@@ -14,4 +14,5 @@ mod p6_deadline;
 mod p7_claims;
 mod pruning;
 mod report;
+mod roles;
 mod story;

@@ -232,7 +232,7 @@ fn no_change_raises_the_disk_faults_above_the_team_files() {
     let mut story = Story::new();
     story.at(1.0).exchange(
         A,
-        Request::Change(Change { add: Vec::new(), disk_faults: Some(2) }),
+        Request::Change(Change { disk_faults: Some(2), ..Change::default() }),
         Outcome::Done,
     );
     story.breaks(Promise::P7, "was answered Done");
@@ -243,7 +243,7 @@ fn no_change_raises_the_disk_faults_above_an_earlier_change() {
     let done = |numbers: [usize; 2]| {
         let mut story = Story::new();
         for (at, number) in [1.0, 2.0].into_iter().zip(numbers) {
-            let change = Change { add: Vec::new(), disk_faults: Some(number) };
+            let change = Change { disk_faults: Some(number), ..Change::default() };
             story.at(at).exchange(A, Request::Change(change), Outcome::Done);
         }
         story
@@ -257,7 +257,7 @@ fn no_change_raises_the_disk_faults_above_an_earlier_change() {
 fn a_change_may_be_refused_only_if_it_raises_the_disk_faults() {
     let refused = |disk_faults| {
         let mut story = Story::new();
-        let change = Request::Change(Change { add: Vec::new(), disk_faults });
+        let change = Request::Change(Change { disk_faults, ..Change::default() });
         story.at(1.0).exchange(A, change, Outcome::Impossible(String::new()));
         story
     };

@@ -78,8 +78,8 @@ fn a_newcomer_is_owed_all_that_is_written_once_it_has_been_added() {
         let mut setup = budgeted();
         setup.team.newcomers = 1;
         let mut story = Story::with(setup);
-        let add = vec![Newcomer { name: "c".to_owned(), address: None }];
-        let call = story.ask(A, Request::Change(Change { add, disk_faults: None }));
+        let add = vec![Newcomer::named("c")];
+        let call = story.ask(A, Request::Change(Change { add, ..Change::default() }));
         story.at(1.0).answer(call, Outcome::Done);
         let record = story.at(seconds).write(A, FINDING);
         story.deliver(&record, &[A, B]);

@@ -46,6 +46,7 @@ pub fn setup() -> Setup {
         name: "test".to_owned(),
         nodes,
         newcomers: 0,
+        roles: Default::default(),
         types,
         radio,
         disk_faults: 1,
@@ -55,6 +56,7 @@ pub fn setup() -> Setup {
     Setup {
         name: "test".to_owned(),
         seed: 1,
+        cast: rille_check::Cast::fixed(&team),
         team,
         duration,
         settle: duration,

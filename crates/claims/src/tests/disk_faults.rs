@@ -12,7 +12,7 @@ use crate::{Claims, DiskState, Obstacle, Outcome, Request};
 /// The last voter is granted a task. As many `disks` as the team shows that it survives are then put in, and their nodes
 /// meet only each other, and then also a node that was away.
 fn assert_survives_what_it_shows(world: &mut World, disks: &[Disk], away: NodeId) {
-    let (voters, faults) = (world.roster.voters, world.claims(A).disk_faults());
+    let (voters, faults) = (world.roster.voters(), world.claims(A).disk_faults());
     let (holder, lost) = (voters.iter().last().unwrap(), NodeSet::all(faults));
     let granted = call_within(world, voters - NodeSet::of(away), holder, claim());
     assert_eq!(granted, Some(Outcome::Granted { fence: 1 }));
@@ -58,7 +58,7 @@ fn a_team_that_has_shrunk_to_two_and_grown_again_survives_what_two_do() {
     let backups = [A, B].map(|node| world.machine(node).disk.clone());
     for name in ["e", "f"] {
         assert_eq!(call(world, A, add(&[name])), Outcome::Done);
-        world.boot_all(world.roster.voters);
+        world.boot_all(world.roster.voters());
         world.settle(world.team());
     }
     assert_survives_what_it_shows(world, &backups, NodeId(4));
@@ -169,7 +169,7 @@ fn a_team_that_retired_a_node_under_version_0_3_goes_on_after_the_upgrade() {
         assert_eq!(call_within(&mut world, living - group([C]), A, claim()), None);
         world.settle(living);
         assert_eq!(world.answers[A.index()], Some(Outcome::Refused { holder: B }));
-        assert_eq!(world.roster.voters, living);
+        assert_eq!(world.roster.voters(), living);
     }
 }
 

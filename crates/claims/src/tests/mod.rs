@@ -7,6 +7,7 @@ mod model;
 mod oracle;
 mod places;
 mod random;
+mod roles;
 mod scripts;
 mod team_changes;
 mod world;

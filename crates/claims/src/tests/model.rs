@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Role};
 
 use super::world::{Disk, Mistake, StreamId, World};
 use crate::{Change, Newcomer, Request, Revocation};
@@ -29,7 +29,7 @@ enum Move {
 
 #[derive(Clone)]
 struct Model {
-    size: usize,
+    roles: Vec<Role>,
     disk_faults: usize,
     /// Moves before the search begins.
     opening: Vec<Move>,
@@ -136,7 +136,8 @@ impl Search {
 
     /// The number of distinct states, or a shortest counterexample.
     fn run(model: Model, mistake: Option<Mistake>) -> Result<usize, Counterexample> {
-        let world = World::settled(model.size, model.disk_faults, mistake);
+        let mut world = World::with_roles(&model.roles, model.disk_faults, mistake);
+        world.settle(world.team());
         let old_disks = world.team().iter().map(|node| world.machine(node).disk.clone()).collect();
         let start = State { world, asked: vec![0; model.scripts.len()], faults: 0 };
         let search = Self { model, old_disks };
@@ -181,7 +182,16 @@ fn contest(size: usize, disk_faults: usize) -> Model {
         (NodeId(size as u8 - 1), vec![Request::Claim(task())]),
     ];
     let (opening, faults) = (Vec::new(), disk_faults);
-    Model { size, disk_faults, opening, scripts, pile: 1, faults, by_groups: true, depth: 0 }
+    Model {
+        roles: vec![Role::Voter; size],
+        disk_faults,
+        opening,
+        scripts,
+        pile: 1,
+        faults,
+        by_groups: true,
+        depth: 0,
+    }
 }
 
 /// Three nodes. The first has two claims open and goes on asking, while the last is releasing the task. An ack from
@@ -223,8 +233,8 @@ fn change(size: usize, disk_faults: usize, order: Request, depth: usize) -> Mode
 
 /// Three nodes that become five. The first has got there alone, and is claiming the task.
 fn growth(depth: usize) -> Model {
-    let add = ["d", "e"].map(|name| Newcomer { name: name.into(), address: None }).into();
-    let model = change(3, 0, Request::Change(Change { add, disk_faults: None }), depth);
+    let add = ["d", "e"].map(Newcomer::named).into();
+    let model = change(3, 0, Request::Change(Change { add, ..Change::default() }), depth);
     Model { opening: vec![Move::Ask(0), Move::Lead(NodeId(0)), Move::Ask(0)], ..model }
 }
 
@@ -245,6 +255,36 @@ fn revocation(depth: usize) -> Model {
     ];
     let opening = vec![Move::Ask(0), Move::Settle(NodeSet::from_bits(0b111)), Move::Ask(1)];
     Model { opening, scripts, depth, ..contest(3, 1) }
+}
+
+/// Two members contest the task, around so many voters.
+fn members(voters: usize, depth: usize) -> Model {
+    let roles = [&[Role::Member][..], &vec![Role::Voter; voters], &[Role::Member]].concat();
+    Model { roles, depth, faults: 2, ..contest(voters + 2, voters / 2) }
+}
+
+/// The same, where each of two voters has promised the first member's intent, and has not heard the other do so.
+fn intent_in_flight(depth: usize) -> Model {
+    let hear = |voter| Move::Deliver(NodeId(voter), (NodeId(0), 1));
+    Model { opening: vec![Move::Ask(0), hear(1), hear(2)], ..members(3, depth) }
+}
+
+/// Three voters and a member. The first gives `node` another role, and claims the task, as does the third.
+fn change_of_role(node: u8, role: Role, depth: usize) -> Model {
+    let order = Request::Change(Change { roles: vec![(NodeId(node), role)], ..Change::default() });
+    Model { roles: vec![Role::Voter, Role::Voter, Role::Voter, Role::Member], ..change(4, 1, order, depth) }
+}
+
+/// A member has become the third voter, has helped the first to the task, and has gone back to its disk of before.
+fn forgotten_promotion(depth: usize) -> Model {
+    let (all, pair) = (NodeSet::all(3), NodeSet::all(2));
+    let opening =
+        vec![Move::Ask(0), Move::Settle(all), Move::Ask(0), Move::Settle(pair), Move::Rollback(NodeId(1))];
+    Model {
+        roles: vec![Role::Voter, Role::Member, Role::Voter],
+        opening,
+        ..change_of_role(1, Role::Voter, depth)
+    }
 }
 
 fn assert_safe(name: &str, model: Model) {
@@ -346,4 +386,34 @@ fn the_search_catches_a_bare_majority() {
 #[test]
 fn the_search_catches_a_missing_check_of_boots() {
     assert_double_grant(vote_forgotten(3), Mistake::NoBootCheck);
+}
+
+#[test]
+fn members_claim_through_restarts_and_lost_disks() {
+    assert_safe("2 members, 1 voter, single messages", Model { by_groups: false, ..members(1, 5) });
+    assert_safe("2 members, 3 voters, an intent in flight", intent_in_flight(2));
+    assert_safe("a member that has forgotten its promotion", forgotten_promotion(4));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_members() {
+    assert_safe("2 members, 2 voters, groups", members(2, 5));
+    assert_safe("2 members, 3 voters, an intent in flight", intent_in_flight(3));
+    assert_safe("the same, single messages", Model { by_groups: false, ..intent_in_flight(6) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_changes_of_role() {
+    assert_safe("a member becomes a voter", change_of_role(3, Role::Voter, 4));
+    assert_safe("a voter becomes an observer", change_of_role(2, Role::Observer, 4));
+    assert_safe("a voter becomes a relay", change_of_role(1, Role::Relay, 4));
+    assert_safe("a member that has forgotten its promotion", forgotten_promotion(7));
+}
+
+#[test]
+fn the_search_catches_each_mistake_of_a_member() {
+    assert_double_grant(Model { faults: 0, ..members(3, 4) }, Mistake::MemberVotes);
+    assert_double_grant(forgotten_promotion(3), Mistake::TrustMembersDisk);
 }

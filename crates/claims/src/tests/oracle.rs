@@ -51,6 +51,8 @@ pub struct Oracle {
     /// From the call to retire them, their tasks may go to others.
     pub leaving: NodeSet,
     retired: NodeSet,
+    /// The nodes that have been relays, whose calls may be turned away.
+    pub relays: NodeSet,
 }
 
 fn require(holds: bool, complaint: &str) -> Verdict {
@@ -164,6 +166,8 @@ impl Oracle {
                 Ok(())
             }
             (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
+            // Like a call that a crash cuts off, it may still take effect.
+            (_, Outcome::Impossible(_)) if self.relays.contains(node) => Ok(()),
             // A node that is being retired may lose its tasks at any moment.
             (_, outcome) if self.leaving.contains(node) => {
                 let is_grant = matches!(outcome, Outcome::Granted { .. });

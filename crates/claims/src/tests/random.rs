@@ -5,10 +5,14 @@ use std::ops::Range;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, Role};
 
 use super::world::{Disk, MISTAKES, Mistake, World};
 use crate::{Change, Newcomer, Outcome, Request, Revocation};
+
+/// The seeds from this one on draw roles too.
+const WITH_ROLES: u64 = 1 << 32;
+const ROLES: [Role; 5] = [Role::Voter, Role::Member, Role::Member, Role::Observer, Role::Relay];
 
 #[derive(Debug, Default)]
 struct Counts {
@@ -22,6 +26,7 @@ struct Counts {
     prunings: u64,
     retirements: u64,
     changes: u64,
+    changes_of_role: u64,
     revocations: u64,
     /// Runs that ended on a later roster, and on one with newcomers.
     changed_teams: u64,
@@ -43,6 +48,9 @@ struct Run<'a> {
     old_disks: Vec<(NodeId, Disk)>,
     /// Somebody has asked to change the team.
     has_changed: bool,
+    has_roles: bool,
+    /// The nodes for which somebody has asked for a role without a vote.
+    demoted: NodeSet,
     counts: &'a mut Counts,
 }
 
@@ -54,7 +62,13 @@ impl<'a> Run<'a> {
             _ => *[2, 3, 3, 4, 5, 5, 5, 5, 6, 7, 8].choose(&mut random).unwrap(),
         };
         let disk_faults = random.random_range(0..=5).min(size / 2).min(random.random_range(1..=3));
-        let mut world = World::new(size, disk_faults, mistake);
+        let (has_roles, mut roles) = (seed >= WITH_ROLES, vec![Role::Voter; size]);
+        if has_roles {
+            for _ in 0..random.random_range(1..=4).min(32 - size) {
+                roles.insert(random.random_range(0..=size), *ROLES[1..].choose(&mut random).unwrap());
+            }
+        }
+        let mut world = World::with_roles(&roles, disk_faults, mistake);
         if random.random_bool(0.8) {
             world.settle(world.team());
         }
@@ -79,7 +93,19 @@ impl<'a> Run<'a> {
         ];
         let pile = draw(&[1, 1, 4, 8]) as usize;
         let (group, old_disks) = (world.team(), Vec::new());
-        Self { random, group, world, tasks, weights, pile, old_disks, has_changed: false, counts }
+        Self {
+            random,
+            group,
+            world,
+            tasks,
+            weights,
+            pile,
+            old_disks,
+            has_changed: false,
+            has_roles,
+            demoted: NodeSet::EMPTY,
+            counts,
+        }
     }
 
     fn step(&mut self) {
@@ -272,21 +298,49 @@ impl<'a> Run<'a> {
     fn retire(&mut self, node: NodeId) {
         let dead = self.world.team().iter().choose(&mut self.random).unwrap();
         let request = Request::Retire(dead);
-        let left = self.world.team() - self.world.oracle.leaving - NodeSet::of(dead);
+        let left = self.lasting_voters() - NodeSet::of(dead);
         if left.len() >= 2 && self.world.oracle.may_ask(node, &request, 2) {
             (self.has_changed, self.counts.retirements) = (true, self.counts.retirements + 1);
             self.world.ask(node, request);
         }
     }
 
+    /// The voters that nobody has asked to retire, or to give another role.
+    fn lasting_voters(&self) -> NodeSet {
+        self.world.roster.voters() - self.world.oracle.leaving - self.demoted
+    }
+
+    fn change_role(&mut self, node: NodeId) {
+        let (other, role) = (
+            self.world.team().iter().choose(&mut self.random).unwrap(),
+            *ROLES.choose(&mut self.random).unwrap(),
+        );
+        let request = Request::Change(Change { roles: vec![(other, role)], ..Change::default() });
+        if (self.lasting_voters() - NodeSet::of(other)).len() >= 2
+            && self.world.oracle.may_ask(node, &request, 2)
+        {
+            self.demoted |= if role == Role::Voter { NodeSet::EMPTY } else { NodeSet::of(other) };
+            (self.has_changed, self.counts.changes_of_role) = (true, self.counts.changes_of_role + 1);
+            self.world.ask(node, request);
+        }
+    }
+
     fn change(&mut self, node: NodeId) {
+        if self.has_roles && self.random.random_bool(0.6) {
+            return self.change_role(node);
+        }
         let first = self.world.team().len();
         let count = self.random.random_range(0..=4).min(12usize.saturating_sub(first));
-        let newcomer = |place| Newcomer { name: format!("node-{place}"), address: None };
+        let roles = if self.has_roles { &ROLES[..] } else { &ROLES[..1] };
+        let newcomer =
+            |place| Newcomer { role: roles[place % roles.len()], ..Newcomer::named(format!("node-{place}")) };
         let disk_faults = Some(self.random.random_range(0..=3))
             .filter(|&faults| self.random.random_bool(0.3) && self.world.may_lower_faults(faults));
-        let request =
-            Request::Change(Change { add: (first..first + count).map(newcomer).collect(), disk_faults });
+        let request = Request::Change(Change {
+            add: (first..first + count).map(newcomer).collect(),
+            disk_faults,
+            ..Change::default()
+        });
         if self.world.oracle.may_ask(node, &request, 2) {
             (self.has_changed, self.counts.changes) = (true, self.counts.changes + 1);
             self.world.ask(node, request);
@@ -303,7 +357,7 @@ impl<'a> Run<'a> {
 
     /// Whether the other founders are a majority that can recover even if all of them have just restarted.
     fn can_spare(&self, absent: NodeSet) -> bool {
-        let (present, roster) = (self.world.team() - absent, &self.world.roster);
+        let (present, roster) = (self.world.roster.voters() - absent, &self.world.roster);
         let config = &self.world.claims(NodeId(0)).config;
         present.len() >= roster.majority() && present.len() > roster.replies_needed(config, roster.size)
     }
@@ -330,13 +384,20 @@ impl<'a> Run<'a> {
     fn hand_everything_back(&mut self) {
         let leaving = self.world.oracle.leaving;
         for dead in leaving.iter() {
-            let node = (self.world.team() - leaving).iter().next().unwrap();
+            let node = self.lasting_voters().iter().next().unwrap();
             self.world.ask(node, Request::Retire(dead));
             self.world.settle_all(false);
         }
         leaving.iter().for_each(|dead| self.world.crash(dead));
         let team = self.world.team();
         let living = team - leaving;
+        // A relay may hold tasks from before it was one.
+        let relays = living - self.world.roster.roles.readers();
+        if let Some(voter) = self.lasting_voters().iter().next().filter(|_| !relays.is_empty()) {
+            let roles = relays.iter().map(|relay| (relay, Role::Member)).collect();
+            self.world.ask(voter, Request::Change(Change { roles, ..Change::default() }));
+            self.world.demand_answers(team, false);
+        }
         living.iter().for_each(|node| self.world.ask(node, Request::Mine));
         self.world.demand_answers(team, false);
         for node in living.iter() {
@@ -417,6 +478,12 @@ fn random_faults_break_no_promise() {
     let changes = [counts.changes, counts.revocations, counts.changed_teams, counts.grown_teams];
     assert!(changes.iter().all(|&count| count > 100), "a kind of change is too rare: {counts:?}");
     assert!(counts.piled_calls > 1000, "calls hardly pile up: {counts:?}");
+}
+
+#[test]
+fn random_faults_break_no_promise_in_teams_with_roles() {
+    let counts = check_seeds(WITH_ROLES..WITH_ROLES + 500);
+    assert!(counts.changes_of_role > 100 && counts.wipes > 100, "a kind of event is too rare: {counts:?}");
 }
 
 #[test]

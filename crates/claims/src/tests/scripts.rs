@@ -38,7 +38,7 @@ pub fn call(world: &mut World, node: NodeId, request: Request) -> Outcome {
 }
 
 /// The one-way trips until the answer, then all the messages and bytes that the call causes.
-fn cost(world: &mut World, node: NodeId, request: Request) -> (usize, usize, usize) {
+pub fn cost(world: &mut World, node: NodeId, request: Request) -> (usize, usize, usize) {
     let before = world.air();
     world.ask(node, request);
     let mut trips = 0;
@@ -343,6 +343,7 @@ fn messages_and_saved_state_of_earlier_versions_are_read() {
         (vec![1, 4, 2], vec![1, 0b11]),
     ];
     let config = Config {
+        roles: Default::default(),
         me: B,
         boot: BootId::from_u64(8),
         founders: 3,

@@ -7,12 +7,12 @@ use super::world::{Disk, World};
 use crate::{Change, DiskState, Newcomer, Obstacle, Outcome, Request, Revocation, TaskState};
 
 pub fn add(names: &[&str]) -> Request {
-    let add = names.iter().map(|name| Newcomer { name: (*name).into(), address: None }).collect();
-    Request::Change(Change { add, disk_faults: None })
+    let add = names.iter().map(|name| Newcomer::named(*name)).collect();
+    Request::Change(Change { add, ..Change::default() })
 }
 
 pub fn survive(disk_faults: usize) -> Request {
-    Request::Change(Change { add: Vec::new(), disk_faults: Some(disk_faults) })
+    Request::Change(Change { disk_faults: Some(disk_faults), ..Change::default() })
 }
 
 pub fn assert_impossible(outcome: Outcome, words: &str) {
@@ -73,7 +73,7 @@ fn the_majority_shrinks_although_the_caller_dies() {
     world.ask(D, Request::Retire(E));
     world.trip(group([A, D]));
     world.settle(group([A, B, C]));
-    assert_eq!(world.claims(C).roster().voters, group([A, B, C, D]));
+    assert_eq!(world.claims(C).roster().voters(), group([A, B, C, D]));
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn a_team_that_cannot_recover_retires_the_dead_but_is_not_done_and_says_why() {
     world.disk_faults = 0;
     living.iter().for_each(|node| world.boot(node));
     assert_eq!(call_within(world, living, A, claim()), Some(Outcome::Granted { fence: 1 }));
-    assert_eq!(world.claims(B).roster().voters, living);
+    assert_eq!(world.claims(B).roster().voters(), living);
     assert_eq!(call_within(world, living, B, Request::Retire(C)), Some(Outcome::Done));
     assert_eq!((&world.answers[B.index()], world.claims(A).obstacle()), (&Some(Outcome::Done), None));
 }
@@ -191,8 +191,9 @@ fn a_repeated_addition_is_not_done_on_a_node_that_hears_nobody() {
 fn a_newcomer_is_not_added_again_at_another_address() {
     let world = &mut World::settled(3, 1, None);
     let add_at = |address: &str| {
-        let add = vec![Newcomer { name: "d".into(), address: address.parse().ok() }];
-        Request::Change(Change { add, disk_faults: None })
+        let add =
+            vec![Newcomer { role: Default::default(), name: "d".into(), address: address.parse().ok() }];
+        Request::Change(Change { add, ..Change::default() })
     };
     for address in ["10.0.0.1:1", "10.0.0.1:1", ""] {
         assert_eq!(call(world, A, add_at(address)), Outcome::Done);
@@ -220,22 +221,22 @@ fn two_nodes_that_retire_each_other_leave_a_team_of_two_that_can_grow() {
         world.ask(B, Request::Retire(A));
         world.settle(group([first, C]));
         world.settle(world.team());
-        let voters = world.roster.voters;
+        let voters = world.roster.voters();
         let stayer = (voters - group([C])).iter().next().expect("two voters are left");
         assert_eq!(call_within(world, voters, stayer, claim()), Some(Outcome::Granted { fence: 1 }));
         assert_eq!(call_within(world, voters, C, claim()), Some(Outcome::Refused { holder: stayer }));
         assert_eq!(call_within(world, voters, C, add(&["d"])), Some(Outcome::Done));
         world.settle_all(false);
-        assert_eq!((world.roster.voters, &world.verdict), (group([C, D]), &Ok(())));
+        assert_eq!((world.roster.voters(), &world.verdict), (group([C, D]), &Ok(())));
     }
 }
 
 #[test]
 fn an_addition_with_a_number_of_disk_faults_can_be_repeated_before_the_newcomer_runs() {
     let (world, founders) = (&mut World::settled(2, 1, None), group([A, B]));
-    let add = vec![Newcomer { name: "new".into(), address: None }];
+    let add = vec![Newcomer::named("new")];
     for _ in 0..2 {
-        let change = Request::Change(Change { add: add.clone(), disk_faults: Some(1) });
+        let change = Request::Change(Change { roles: Vec::new(), add: add.clone(), disk_faults: Some(1) });
         assert_eq!(call_within(world, founders, A, change), Some(Outcome::Done));
         founders.iter().for_each(|node| world.boot(node));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Role, Roles, Time};
 
 use super::oracle::{Oracle, Verdict};
 use crate::{Claims, Config, DiskState, Fingerprint, Outcome, Output, Request, Roster};
@@ -19,6 +19,10 @@ pub enum Mistake {
     VoteWhenClosed,
     /// Any recovery under one roster counts under the next.
     StayRecovered,
+    /// A node without a vote takes itself for recovered without asking anybody.
+    TrustMembersDisk,
+    /// It counts its own vote.
+    MemberVotes,
 }
 
 pub const MISTAKES: [Mistake; 6] = [
@@ -63,6 +67,9 @@ pub struct World {
     /// As in the team file.
     pub disk_faults: usize,
     founders: usize,
+    roles: Roles,
+    /// The nodes that have never been voters, nor been asked to be. They may lose any number of disks.
+    voteless: NodeSet,
     /// The latest that any node has entered. A machine is bought for each of its places.
     pub roster: Roster,
     /// The lowest number of disk faults that any roster survives, or has been asked to.
@@ -88,13 +95,22 @@ fn boot_id((node, count): StreamId) -> BootId {
 impl World {
     /// A team that has just been switched on.
     pub fn new(size: usize, disk_faults: usize, mistake: Option<Mistake>) -> Self {
+        Self::with_roles(&vec![Role::Voter; size], disk_faults, mistake)
+    }
+
+    /// The same with a role for each node.
+    pub fn with_roles(roles: &[Role], disk_faults: usize, mistake: Option<Mistake>) -> Self {
+        let (size, roles) = (roles.len(), roles.iter().copied().collect::<Roles>());
         let mut world = Self {
+            roles,
+            voteless: NodeSet::ANYBODY - roles.voters(),
             disk_faults,
             founders: size,
             roster: Roster::first(&Config {
                 me: NodeId(0),
                 boot: BootId::from_u64(0),
                 founders: size,
+                roles,
                 disk_faults,
                 disk: DiskState::Used,
                 fingerprint: Fingerprint::default(),
@@ -163,7 +179,10 @@ impl World {
 
     /// See [`run_until_crash`](Self::run_until_crash).
     pub fn boot_until_crash(&mut self, node: NodeId, limit: usize) {
-        let (founders, disk_faults, mistake) = (self.founders, self.disk_faults, self.mistake);
+        let Self { founders, mut roles, disk_faults, mistake, .. } = *self;
+        if let Some(place) = node.index().checked_sub(founders) {
+            roles.set(node, self.roster.newcomers[place].role);
+        }
         self.crash(node);
         let machine = self.machine_mut(node);
         machine.boots += 1;
@@ -173,6 +192,7 @@ impl World {
             me: node,
             boot: boot_id((node, machine.boots)),
             founders,
+            roles,
             disk_faults,
             disk,
             fingerprint: machine.fingerprint.clone(),
@@ -201,7 +221,7 @@ impl World {
 
     /// Whether losing this node's disk stays within what the team was set up to survive.
     pub fn may_lose_disk(&self, node: NodeId) -> bool {
-        (self.faulted | NodeSet::of(node)).len() <= self.least_faults
+        self.voteless.contains(node) || (self.faulted | NodeSet::of(node)).len() <= self.least_faults
     }
 
     /// Whether the disks that have been lost lately are within `disk_faults`.
@@ -213,8 +233,8 @@ impl World {
     pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
         self.crash(node);
         self.machine_mut(node).disk = disk;
-        self.faulted.insert(node);
-        self.recovering_from_fault.insert(node);
+        self.faulted |= NodeSet::of(node) - self.voteless;
+        self.recovering_from_fault |= NodeSet::of(node) - self.voteless;
     }
 
     /// Has the node's next boots run where they see these hashes, each with its source.
@@ -227,6 +247,8 @@ impl World {
     pub fn ask(&mut self, node: NodeId, request: Request) {
         if let Request::Change(change) = &request {
             self.least_faults = self.least_faults.min(change.disk_faults.unwrap_or(usize::MAX));
+            self.voteless -=
+                change.roles.iter().filter(|(_, role)| *role == Role::Voter).map(|(node, _)| *node).collect();
         }
         let machine = self.machine_mut(node);
         machine.calls += 1;
@@ -319,11 +341,14 @@ impl World {
         let Some(claims) = &mut machine.claims else { return };
         claims.tick(machine.clock);
         let outputs: Vec<Output> = std::iter::from_fn(|| claims.poll()).collect();
-        let has_left = claims.roster().declares(node) && !claims.roster().voters.contains(node);
+        let has_left = claims.roster().retired.contains(node);
         let (recovered, crashes) = (claims.recovered_while_open || has_left, outputs.len() > limit);
         self.least_faults = self.least_faults.min(claims.disk_faults());
         if claims.roster().number > self.roster.number {
             self.roster = claims.roster().clone();
+        }
+        if claims.role() == Role::Relay {
+            self.oracle.relays.insert(node);
         }
         for output in outputs.into_iter().take(limit) {
             match output {
@@ -404,7 +429,18 @@ impl World {
         self.settle_with(group, slow_mesh);
         let stuck = self.oracle.open_calls().map(|(node, _)| node).find(|&node| group.contains(node));
         if let Some(node) = stuck {
-            self.fail(format!("{node:?} still waits: {:?}", self.claims(node).pending()));
+            let running = self.machines.iter().filter_map(|machine| machine.claims.as_ref());
+            let state = |it: &Claims| {
+                format!(
+                    "\n{:?} in roster {} of {:?}: {:?}",
+                    it.config.me,
+                    it.roster.number,
+                    it.roster.voters(),
+                    it.obstacle()
+                )
+            };
+            let states: String = running.map(state).collect();
+            self.fail(format!("{node:?} still waits: {:?}{states}", self.claims(node).pending()));
         }
     }
 }

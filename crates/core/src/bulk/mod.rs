@@ -29,6 +29,7 @@ use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
 use self::recovery::holes::Holes;
 use self::recovery::inquiry::Inquiries;
+use self::recovery::present::Present;
 use self::recovery::probes::Probes;
 use self::recovery::queries::Queries;
 use self::recovery::standing::Standings;
@@ -79,6 +80,7 @@ pub struct Bulk {
     hearsay: RelayedAcks,
     holes: Holes,
     inquiries: Inquiries,
+    present: Option<Present>,
     transit: TransitNews,
     mix_cache: MixCache,
     reports: Vec<DropReport>,
@@ -172,6 +174,7 @@ impl Bulk {
             hearsay: RelayedAcks::new(&intervals, audiences.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
+            present: None,
             transit: TransitNews::default(),
             mix_cache: MixCache::default(),
             reports: Vec::new(),

@@ -31,6 +31,13 @@ impl Links {
         (hops < FAR).then(|| others.iter().filter(is_nearer).collect())
     }
 
+    /// Those of `nodes` to which no way is known, and whether the team reaches so far that there may be one all the same.
+    pub fn out_of_reach(&self, now: Time, nodes: NodeSet) -> (NodeSet, bool) {
+        let hops = (nodes - self.neighbours).iter().map(|node| (node, self.hops_to(now, node)));
+        let (unknown, known): (Vec<_>, Vec<_>) = hops.partition(|(_, hops)| *hops == FAR);
+        (unknown.into_iter().map(|(node, _)| node).collect(), known.iter().any(|(_, hops)| *hops > FAR / 2))
+    }
+
     pub(super) fn hops_to(&self, now: Time, target: NodeId) -> u8 {
         let is_linked = |node: &NodeId| {
             self.peer(*node).session.as_ref().is_some_and(|session| session.hears.contains(self.me))

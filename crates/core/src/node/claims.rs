@@ -11,14 +11,14 @@ use rille_claims::{
     TaskState, TaskView,
 };
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Role, Roles, Time};
 
 use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
 use crate::intervals::Class;
-use crate::store::{Section, Stage, Store, most_room_of_tasks};
+use crate::store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
 use crate::subscription::{Floors, RunCursor, cursors};
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
@@ -44,6 +44,7 @@ impl ClaimsHost {
             me: store.me,
             boot: store.boot,
             founders: team.founders().len(),
+            roles: team.roles,
             disk_faults: team.disk_faults,
             disk: match store.first_stage() {
                 Some(Stage::Behind) => DiskState::Behind,
@@ -91,6 +92,7 @@ impl ClaimsHost {
 impl Node {
     /// Answered by [`Notice::Claim`].
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
+        self.check_application()?;
         match (&request, request.task()) {
             (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
             (Request::Claim(task), _) if !self.claims.machine.has_task(task) => {
@@ -110,11 +112,22 @@ impl Node {
         Ok(call)
     }
 
-    /// Every node keeps a task's name for good, so each must have room for it.
+    /// Refuses the calls that a relay has nobody to make for.
+    pub(super) fn check_application(&self) -> Result<(), Refusal> {
+        match self.store.role() {
+            Role::Relay => Err(Refusal::Invalid(
+                "this node is a relay, which neither writes nor claims: use another node".into(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Every node keeps a task's name for good, so each voter and member must have room for it.
     fn check_room_for_task(&self) -> Result<(), Refusal> {
         let is_spent = |(_, capacity): &(_, _)| self.store.room_of_tasks() > most_room_of_tasks(*capacity);
         let spent: NodeSet =
             self.claims.machine.capacities().filter(is_spent).map(|(node, _)| node).collect();
+        let spent = spent & self.store.keeping_teammates();
         let why = match () {
             () if self.store.are_tasks_too_many() => self.why_full(),
             () if spent.is_empty() => return Ok(()),
@@ -124,6 +137,15 @@ impl Node {
             ),
         };
         Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")))
+    }
+
+    /// The largest payload that this node, and each voter and member, can still take when it is full.
+    pub(super) fn largest_shared_record(&self) -> u64 {
+        let keepers = self.store.keeping_teammates();
+        let capacities = self.claims.machine.capacities().filter(|(node, _)| keepers.contains(*node));
+        capacities
+            .filter_map(|(_, capacity)| capacity.budget.map(largest_in_budget))
+            .fold(self.store.largest_record(), u64::min)
     }
 
     /// Every task that this node has heard of.
@@ -196,7 +218,7 @@ impl Node {
             }
         }
         self.doubt_own_tasks(now);
-        self.store.retired = self.retired();
+        self.follow_roster();
         let budgets = self.claims.machine.capacities().filter_map(|(_, capacity)| capacity.budget);
         self.store.set_least_budget_of_others(budgets.min());
         self.store.set_outgrown(self.knows_of_growth());
@@ -273,6 +295,33 @@ impl Node {
     /// The nodes that the team has retired.
     pub fn retired(&self) -> NodeSet {
         self.claims.machine.retired() & self.schema.team.everyone()
+    }
+
+    /// Each node's present role, as far as this one knows.
+    pub fn roles(&self) -> Roles {
+        self.store.roles()
+    }
+
+    /// Has an observer decline the `all` records that its first neighbours hold. Call it before the first frame.
+    pub fn start_at_present(&mut self) -> Result<(), Refusal> {
+        let role = self.store.role();
+        if role != Role::Observer {
+            return Err(Refusal::Invalid(format!(
+                "only an observer can start at the present, and this node is a {role}"
+            )));
+        }
+        self.bulk.start_at_present();
+        Ok(())
+    }
+
+    /// Tells the store who is retired and who has which role, and so whose acknowledgements count.
+    pub(super) fn follow_roster(&mut self) {
+        let (team, machine) = (&self.schema.team, &self.claims.machine);
+        let (mut roles, known) = (machine.roster().roles, NodeSet::all(machine.roster().size));
+        (team.everyone() - known).iter().for_each(|node| roles.set(node, team.roles.of(node)));
+        let sure_guests = if machine.has_caught_up() { known - machine.keepers() } else { NodeSet::EMPTY };
+        self.store.retired = self.retired();
+        self.store.set_roles(roles, sure_guests);
     }
 
     pub(super) fn pending_claims(&self) -> Vec<Pending> {

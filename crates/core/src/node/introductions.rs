@@ -68,13 +68,14 @@ impl Node {
         let spare = draft.room().saturating_sub(MOST_BYTES);
         for _ in newcomers {
             let index = *next % newcomers.len();
-            let Newcomer { name, address } = &newcomers[index];
+            let Newcomer { name, address, role } = &newcomers[index];
             let line = Introduction {
                 roster_digest: self.schema.roster_digest,
                 last: NodeId(size as u8 - 1),
                 node: NodeId((founders + index) as u8),
                 name,
                 address: *address,
+                role: *role,
             };
             if !draft.push_sparing(&Item::Introduction(line), spare) {
                 break;
@@ -88,14 +89,15 @@ impl Node {
         let (team, introductions) = (&self.schema.team, &mut self.introductions);
         introductions.stranger_at = Some(now);
         for item in items {
-            let &Item::Introduction(Introduction { roster_digest, last, node, name, address }) = item else {
+            let &Item::Introduction(Introduction { roster_digest, last, node, role, name, address }) = item
+            else {
                 continue;
             };
             let contradicts = team.nodes.get(node.index()).is_some_and(|known| known != name);
             if roster_digest != self.schema.roster_digest || last.index() < team.nodes.len() || contradicts {
                 continue;
             }
-            introductions.lines.insert(node, Newcomer { name: name.into(), address });
+            introductions.lines.insert(node, Newcomer { name: name.into(), address, role });
             let places = (team.founders().len() as u8..=last.0).map(NodeId);
             let all: Option<Vec<_>> = places.map(|place| introductions.lines.get(&place).cloned()).collect();
             if all.as_ref().map(Vec::len) > introductions.heard.as_ref().map(Vec::len) {

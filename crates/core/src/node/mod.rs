@@ -172,8 +172,7 @@ impl Node {
             node.store.close_local_holes(no);
         }
         node.urgent.publish_survivors(now, &mut node.store);
-        // The claims say who is retired, and so whose acknowledgements count.
-        node.store.retired = node.retired();
+        node.follow_roster();
         node.apply(now, &runs, EntryBudget::UNLIMITED);
         node.runs_grew(now, &runs);
         node.store.finish_opening()?;

@@ -182,12 +182,14 @@ impl Node {
                 }
             }
             Item::Past(item) => self.urgent.take_past_item(now, &self.links, from, item),
+            Item::Save { .. } if !self.store.roles().readers().contains(me) => {}
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {
                 self.urgent.save(&mut self.store, &self.links, envelope, kind, seq);
             }
             Item::Saved { kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
                 let kind = self.links.session(from).kinds.ours(&self.schema, kind);
-                self.urgent.saved(from, kind, seq, |notice| self.notices.push_back(notice));
+                let is_keeper = self.store.roles().keepers().contains(from);
+                self.urgent.saved(from, is_keeper, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {
                 let mut cx = Context { now, store: &mut self.store, links: &self.links };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Radio, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Radio, Role, Time, TypeId};
 
 use super::Node;
 use crate::intervals::Class;
@@ -33,12 +33,14 @@ impl Node {
             catching_up: self.bulk.level.catching_up().to_vec(),
             in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, kind))
                 && self.counters.frames_received > 0,
-            voting: self.claims.machine.recovered(),
+            voting: self.claims.machine.votes(),
+            recovered: self.claims.machine.recovered(),
+            roles: self.roles(),
             pending_claims: self.pending_claims(),
             cursors: cursors::names(&self.store).into_iter().filter(|name| name != cursors::CLAIMS).collect(),
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
-            largest_record: self.schema.team.disk_budget.map(|_| self.store.largest_record()),
+            largest_record: self.schema.team.disk_budget.map(|_| self.largest_shared_record()),
             channel_share: self.scheduler.medium.share(),
             queue_delay: self.scheduler.medium.queue(now),
             counters: self.counters(),
@@ -156,7 +158,7 @@ impl Node {
         let (name, peer) = (&self.schema.team.nodes[node.index()], self.links.peer(node));
         if peer.other_roster {
             return Some(format!(
-                "The team file of {name:?} has another list of nodes, so nothing is exchanged with it. Give \
+                "The team file of {name:?} has another list of nodes or other roles, so nothing is exchanged with it. Give \
                  every node the same list, in the same order."
             ));
         }
@@ -168,7 +170,7 @@ impl Node {
                 differences.join("; ")
             ));
         }
-        if peer.full.is_some() && link == Link::Up {
+        if peer.full.is_some() && self.roles().keepers().contains(node) && link == Link::Up {
             return Some(format!(
                 "The disk of {name:?} is full, so what it is owed waits here. See `rille status` there."
             ));
@@ -207,6 +209,7 @@ impl Node {
             && unlisted.is_none()
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
         let capacity = self.scheduler.medium.capacity();
+        let is_relay = self.store.role() == Role::Relay;
         let problems = [
             (capacity < SLOW_CAPACITY && !self.links.neighbours.is_empty()).then(|| {
                 format!(
@@ -233,7 +236,8 @@ impl Node {
                     radio.mtu
                 )
             }),
-            (!self.store.has_room(Class::Key)).then(|| {
+            // A relay goes on forwarding when it is full, until its values leave no room for that.
+            (if is_relay { self.store.is_full(Class::Key) } else { !self.store.has_room(Class::Key) }).then(|| {
                 let refused = if self.store.has_room(Class::MissionCritical) { "key" } else { "key and mission-critical" };
                 format!("The disk or its budget is full, so {refused} records are refused. {}", self.why_full())
             }),

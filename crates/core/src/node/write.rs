@@ -233,6 +233,7 @@ impl Node {
     }
 
     fn check_record(&self, Write { kind, key, payload, after }: &Write) -> Result<(), Refusal> {
+        self.check_application()?;
         let def = self.type_def(*kind)?;
         check_name("a key", key)?;
         let limit = def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes);
@@ -307,10 +308,10 @@ impl Node {
 
     /// Refuses a record that could never reach a teammate whose disk is full.
     pub(super) fn check_transit(&self, Write { kind, payload, .. }: &Write) -> Result<(), Refusal> {
-        let largest = self.store.largest_record();
+        let largest = self.largest_shared_record();
         match self.schema.is_bulk(*kind) && payload.len() as u64 > largest {
             true => Err(Refusal::DiskFull(format!(
-                "a shared record may take {largest} bytes, and this has {}: a quarter of the `disk_budget`, or without \
+                "a shared record may take {largest} bytes, and this has {}: a quarter of the `disk_budget` here and on each voter and member, or without \
                  one an eighth of the disk",
                 payload.len()
             ))),

@@ -27,6 +27,7 @@ fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
         radio: Radio { rate_bps, mtu, broadcast: true },
         name: String::new(),
         newcomers: 0,
+        roles: Default::default(),
         types: Vec::new(),
         disk_faults: 1,
         disk_budget: None,

@@ -12,6 +12,7 @@ mod invariants;
 mod open;
 pub mod record;
 mod restore;
+mod roles;
 mod room;
 pub mod runs;
 mod table;
@@ -33,6 +34,7 @@ pub use open::{check_identity, format, has_place};
 pub use room::absent::AbsentReaders;
 pub use room::claims::most_room_of_tasks;
 pub use room::prune::Pruning;
+pub use room::shares::largest_in_budget;
 pub use room::transit::Transit;
 pub use runs::run::Run;
 pub use runs::seek::Presence;
@@ -62,6 +64,7 @@ pub struct Store {
     pub boot: BootId,
     /// The nodes that are owed nothing any more.
     pub retired: NodeSet,
+    cast: roles::Cast,
     runs: Runs,
     room: room::Room,
     /// For each type, its number on this disk.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rille_log::Log;
-use rille_types::{BootId, NodeId, NodeSet, Team, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Roles, Team, TypeId};
 
 use super::room::Room;
 use super::runs::Runs;
@@ -22,11 +22,13 @@ use crate::schema::Schema;
 
 /// Stages the mark that says whose log this is.
 pub fn format(log: &mut Log, team: &Team, me: NodeId) {
-    table::save(
-        log,
-        &[table::IDENTITY],
-        &Identity { format: table::FORMAT, nodes: team.founders().into(), me },
-    );
+    save_identity(log, team, me, None);
+}
+
+/// The founders' `roles` are noted only at the first start, so that the team file can be edited until then.
+fn save_identity(log: &mut Log, team: &Team, me: NodeId, roles: Option<Roles>) {
+    let identity = Identity { format: table::FORMAT, nodes: team.founders().into(), me };
+    table::save(log, &[table::IDENTITY], &(identity, roles));
 }
 
 impl Store {
@@ -35,7 +37,7 @@ impl Store {
         log.describe_runs_by(table::RUN);
         log.wait_for_reads(true);
         let blank = stored_format.is_none();
-        format(&mut log, &schema.team, me);
+        save_identity(&mut log, &schema.team, me, Some(schema.team.roles));
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
         let size = schema.team.nodes.len();
         super::runs::unfinished::discard(&mut log);
@@ -64,6 +66,7 @@ impl Store {
             me,
             boot,
             retired: NodeSet::EMPTY,
+            cast: Default::default(),
             events: BTreeSet::new(),
         };
         super::runs::written::review(&mut store.log);
@@ -111,7 +114,7 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
             table::FORMAT
         )));
     }
-    let identity: Identity = table::decode(bytes);
+    let (identity, roles): (Identity, Option<Roles>) = table::decode_extended(bytes);
     let origins =
         || table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
     // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. Only
@@ -131,6 +134,18 @@ pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>,
              restore it in its old order, and use `rille retire` or `rille team change`",
             identity.nodes.join(", "),
             team.founders().join(", ")
+        )));
+    }
+    // Formats up to 3 had only voters.
+    let has_run = format <= 3 && table::tagged(log, table::CLAIMS).next().is_some();
+    if let Some(roles) = roles.or(has_run.then(Roles::default))
+        && let Some(node) =
+            NodeSet::all(team.founders().len()).iter().find(|node| roles.of(*node) != team.roles.of(*node))
+    {
+        let (name, first, now) = (&team.nodes[node.index()], roles.of(node), team.roles.of(node));
+        return Err(OpenError::Mismatch(format!(
+            "the team began with the role {first} for {name:?}, but the team file says {now}. Majorities rest on that: \
+             put it back, and use `rille team change --set {name} --role {now}`"
         )));
     }
     if identity.me != me {

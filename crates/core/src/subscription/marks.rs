@@ -100,7 +100,7 @@ pub fn widely_known(store: &Store, no: RunNo, newer_boots: usize) -> u64 {
         });
     }
     // Whoever has acknowledged a byte knows the boots before it. This node is one more holder.
-    let mut acked: Vec<_> = store.teammates().iter().map(|node| run.ack(node).to).collect();
+    let mut acked: Vec<_> = store.keeping_teammates().iter().map(|node| run.ack(node).to).collect();
     acked.sort_unstable_by_key(|acked| Reverse(*acked));
     acked.into_iter().take(store.witnesses(run.name.kind) - 1).min().unwrap_or(u64::MAX)
 }

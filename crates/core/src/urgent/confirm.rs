@@ -246,11 +246,18 @@ impl Urgent {
     }
 
     /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
-    pub fn saved(&mut self, from: NodeId, kind: Option<TypeId>, seq: u64, mut notify: impl FnMut(Notice)) {
+    pub fn saved(
+        &mut self,
+        from: NodeId,
+        is_keeper: bool,
+        kind: Option<TypeId>,
+        seq: u64,
+        mut notify: impl FnMut(Notice),
+    ) {
         self.confirmations.waits.retain(|call, wait| {
             let answered = kind == Some(wait.receipt.id.kind)
                 && wait.asked.contains(&seq)
-                && wait.named.is_none_or(|node| node == from);
+                && wait.named.map_or(is_keeper, |node| node == from);
             if answered {
                 notify(Notice::Replicated(*call));
             }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use rille_types::NodeId;
+use rille_types::{NodeId, Role};
 
 use super::nodes::take_node;
 use super::tag::ItemKind;
@@ -16,13 +16,19 @@ pub struct Introduction<'a> {
     /// The last place in the list.
     pub last: NodeId,
     pub node: NodeId,
+    pub role: Role,
     pub name: &'a str,
     pub address: Option<SocketAddrV4>,
 }
 
 impl<'a> Introduction<'a> {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.extend([ItemKind::Introduction.tag(&[self.address.is_some()]), self.last.0, self.node.0]);
+        out.extend([
+            ItemKind::Introduction.tag(&[self.address.is_some()]),
+            self.last.0,
+            self.node.0,
+            self.role as u8,
+        ]);
         out.extend(self.roster_digest.to_le_bytes());
         out.put_sized(self.name.as_bytes());
         if let Some(address) = self.address {
@@ -35,6 +41,7 @@ impl<'a> Introduction<'a> {
         Some(Self {
             last: take_node(input)?,
             node: take_node(input)?,
+            role: Role::from_repr(input.byte()?)?,
             roster_digest: input.u32()?,
             name: input.text()?,
             address: match has_address {

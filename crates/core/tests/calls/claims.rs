@@ -79,9 +79,9 @@ fn a_dead_nodes_team_file_does_not_hide_the_way_out() {
 fn a_node_works_with_a_newcomer_once_it_has_been_opened_again() {
     let mut team = Script::new(3, None);
     team.write(0, ALL, "", b"early");
-    let add = vec![Newcomer { name: "n3".into(), address: None }];
+    let add = vec![Newcomer::named("n3")];
     assert_eq!(
-        answer(&mut team, 0, Request::Change(Change { add: add.clone(), disk_faults: None })),
+        answer(&mut team, 0, Request::Change(Change { add: add.clone(), ..Change::default() })),
         Some(Outcome::Done)
     );
     assert!(team.nodes.iter().all(|node| node.outgrown_by() == Some(&add[..])));
@@ -111,8 +111,11 @@ fn a_newcomer_gets_the_claims_from_snapshots_and_all_that_was_written_since_it_w
     team.write(0, ALL, "", b"pruned");
     assert_eq!(answer(&mut team, 1, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 1 }));
     (0..3).for_each(|node| team.prune(node));
-    let add = vec![Newcomer { name: "n3".into(), address: None }];
-    assert_eq!(answer(&mut team, 0, Request::Change(Change { add, disk_faults: None })), Some(Outcome::Done));
+    let add = vec![Newcomer::named("n3")];
+    assert_eq!(
+        answer(&mut team, 0, Request::Change(Change { add, ..Change::default() })),
+        Some(Outcome::Done)
+    );
     team.add_node(SimDisk::new(9));
     team.in_range[3] = false;
     (0..3).for_each(|node| team.restart(node));
@@ -221,8 +224,11 @@ fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_c
     let claim = || Request::Claim("pit".into());
     assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 1 }));
     team.in_range[3] = false;
-    let add = vec![Newcomer { name: "n4".into(), address: None }];
-    assert_eq!(answer(&mut team, 0, Request::Change(Change { add, disk_faults: None })), Some(Outcome::Done));
+    let add = vec![Newcomer::named("n4")];
+    assert_eq!(
+        answer(&mut team, 0, Request::Change(Change { add, ..Change::default() })),
+        Some(Outcome::Done)
+    );
     team.add_node(SimDisk::new(9));
     (0..3).for_each(|node| team.restart(node));
     answer(&mut team, 4, Request::Revoke("pit".into(), Default::default())).unwrap();

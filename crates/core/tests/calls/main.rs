@@ -30,6 +30,7 @@ mod reading;
 mod recipients;
 mod refill;
 mod retirement;
+mod roles;
 mod sleeps;
 mod status;
 mod subscribers;

@@ -30,8 +30,8 @@ fn first_log(team: &Script) -> SimDisk {
 
 /// Adds a fourth node, which starts out of range.
 fn grow(team: &mut Script) {
-    let add = vec![Newcomer { name: "n3".into(), address: None }];
-    team.nodes[0].claim(team.now, Request::Change(Change { add, disk_faults: None })).unwrap();
+    let add = vec![Newcomer::named("n3")];
+    team.nodes[0].claim(team.now, Request::Change(Change { add, ..Change::default() })).unwrap();
     team.run(3);
     team.add_node(first_log(team));
     (0..3).for_each(|node| team.restart(node));
@@ -207,9 +207,9 @@ fn a_node_that_has_slept_through_the_change_learns_of_it_from_the_newcomer() {
         team.run(7);
         team.in_range[4] = false;
         let address = (!is_broadcast).then(|| "10.0.0.9:7455".parse().unwrap());
-        let add = vec![Newcomer { name: "n5".into(), address }];
+        let add = vec![Newcomer { address, ..Newcomer::named("n5") }];
         team.nodes[0]
-            .claim(team.now, Request::Change(Change { add: add.clone(), disk_faults: None }))
+            .claim(team.now, Request::Change(Change { add: add.clone(), ..Change::default() }))
             .unwrap();
         team.run(3);
         team.add_node(SimDisk::new(8));
@@ -239,8 +239,8 @@ fn a_newcomer_with_the_chosen_list_need_not_have_met_the_team() {
         let mut team = if address.is_none() { team } else { team.without_broadcast() };
         team.run(7);
         team.in_range[4] = false;
-        let add = vec![Newcomer { name: "n5".into(), address }];
-        let change = Request::Change(Change { add: add.clone(), disk_faults: None });
+        let add = vec![Newcomer { address, ..Newcomer::named("n5") }];
+        let change = Request::Change(Change { add: add.clone(), ..Change::default() });
         assert_eq!(answer(&mut team, 0, change), Some(Outcome::Done));
         team.add_node(SimDisk::new(8));
         team.nodes[5].take_chosen_list(add.clone());
@@ -258,8 +258,8 @@ fn a_newcomer_with_the_chosen_list_need_not_have_met_the_team() {
 /// of them keep their lists of newcomers.
 fn wipe_founders(listing: usize) -> Script {
     let mut team = met();
-    let add = ["n3", "n4"].map(|name| Newcomer { name: name.into(), address: None }).to_vec();
-    team.nodes[0].claim(team.now, Request::Change(Change { add, disk_faults: None })).unwrap();
+    let add = ["n3", "n4"].map(Newcomer::named).to_vec();
+    team.nodes[0].claim(team.now, Request::Change(Change { add, ..Change::default() })).unwrap();
     team.run(3);
     let founding = team.team.clone();
     (8..10).for_each(|seed| team.add_node(SimDisk::new(seed)));

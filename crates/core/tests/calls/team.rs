@@ -59,6 +59,7 @@ impl Script {
             types: [("all", Policy::All), ("latest", Policy::Latest), ("none", Policy::None)].map(def).into(),
             radio: Radio { rate_bps: 20_000_000, mtu: 1500, broadcast: true },
             newcomers: 0,
+            roles: Default::default(),
             disk_faults: 1,
             disk_budget,
         };

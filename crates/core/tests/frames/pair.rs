@@ -40,7 +40,16 @@ fn team(broadcast: bool) -> Team {
     };
     let (nodes, types) =
         (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());
-    Team { name: "test".into(), nodes, newcomers: 0, types, radio, disk_faults: 1, disk_budget: None }
+    Team {
+        name: "test".into(),
+        nodes,
+        newcomers: 0,
+        roles: Default::default(),
+        types,
+        radio,
+        disk_faults: 1,
+        disk_budget: None,
+    }
 }
 
 impl Pair {

@@ -68,6 +68,18 @@ impl Calls {
         }
     }
 
+    /// A call about a teammate keeps only its place, and may be beyond undoing.
+    fn check_place(&self, node: rille_types::NodeId) -> tonic::Result<()> {
+        let identity = &self.shared.identity;
+        if !self.shared.with_boot(|boot, _| growth::is_place_known(identity, boot.node.roster(), node))? {
+            let name = &self.team().nodes[node.index()];
+            let cause =
+                format!("this node has yet to hear that the team has {name:?} where newcomers.toml lists it");
+            return Err(replies::refusal(Refusal::CatchingUp(cause)));
+        }
+        Ok(())
+    }
+
     fn team(&self) -> &Team {
         self.shared.team()
     }
@@ -264,14 +276,7 @@ impl node_server::Node for Calls {
 
     async fn retire(&self, request: Request<proto::RetireRequest>) -> Reply<Empty> {
         let node = requests::node(self.team(), &request.into_inner().node)?;
-        // The call keeps only a place, and cannot be undone.
-        let identity = &self.shared.identity;
-        if !self.shared.with_boot(|boot, _| growth::is_place_known(identity, boot.node.roster(), node))? {
-            let name = &self.team().nodes[node.index()];
-            let cause =
-                format!("this node has yet to hear that the team has {name:?} where newcomers.toml lists it");
-            return Err(replies::refusal(Refusal::CatchingUp(cause)));
-        }
+        self.check_place(node)?;
         match self.ask_majority(claims::Request::Retire(node)).await? {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),
@@ -286,6 +291,7 @@ impl node_server::Node for Calls {
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
         let change = requests::change(&self.shared.identity, request.into_inner())?;
+        change.roles.iter().try_for_each(|(node, _)| self.check_place(*node))?;
         if !change.add.is_empty() {
             growth::check_key(&self.shared)
                 .map_err(|error| replies::refusal(Refusal::Invalid(error.to_string())))?;

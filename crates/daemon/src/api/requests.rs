@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rille_claims::Change;
 use rille_client::proto::{self, subscribe_request};
 use rille_core::{Floor, Keys, Mark, Read, Receipt, RecordId, Start, Subscribe, Token, Write};
-use rille_types::{BootId, MAX_NAME_BYTES, MAX_NODES, NodeId, NodeTable, Team, TypeId};
+use rille_types::{BootId, MAX_NAME_BYTES, MAX_NODES, NodeId, NodeTable, Role, Team, TypeId};
 use tonic::{Result, Status};
 
 use crate::{Identity, growth};
@@ -33,10 +33,28 @@ pub fn change(identity: &Identity, request: proto::ChangeTeamRequest) -> Result<
     if request.add.len() > MAX_NODES {
         return Err(Status::invalid_argument(format!("a team has at most {MAX_NODES} nodes")));
     }
-    let table = |proto::Newcomer { name, address }| NodeTable { address, ..NodeTable::named(name) };
+    let team = &*identity.team;
+    let role = |word: &str| word.parse::<Role>().map_err(Status::invalid_argument);
+    let first_role = request.role.as_deref().map(role).transpose()?;
+    let table = |proto::Newcomer { name, address }| {
+        let role = first_role.or(team.node_id(&name).map(|known| team.roles.of(known))).unwrap_or_default();
+        NodeTable { address, role, ..NodeTable::named(name) }
+    };
+    let assignment = |(name, word): (&String, &String)| {
+        let (node, role) = (node(team, name)?, role(word)?);
+        match team.types.iter().find(|def| role == Role::Relay && def.to.is_some_and(|to| to.contains(node)))
+        {
+            Some(def) => Err(Status::invalid_argument(format!(
+                "{:?} is addressed to {name:?}, and a relay has no application: take it out of that `to` first",
+                def.name
+            ))),
+            None => Ok((node, role)),
+        }
+    };
+    let roles = request.roles.iter().map(assignment).collect::<Result<_>>()?;
     let add = growth::check(identity, request.add.into_iter().map(table).collect())
         .map_err(|error| Status::invalid_argument(format!("{error:#}")))?;
-    Ok(Change { add, disk_faults: request.disk_faults.map(|faults| faults as usize) })
+    Ok(Change { add, roles, disk_faults: request.disk_faults.map(|faults| faults as usize) })
 }
 
 pub fn record_count(request: &proto::WriteRequest) -> usize {

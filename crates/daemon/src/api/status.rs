@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
 use rille_core::{Counters, Link, Node, PeerStatus, Status, Waiting};
-use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Team, TypeId, Urgency};
+use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Roles, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
 use crate::directory::Identity;
@@ -23,10 +23,12 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
             .map(|kind| record_type(team, kind, &status))
             .collect(),
         rate_bps: team.radio.rate_bps,
-        peers: status.peers.iter().map(|each| peer(team, each)).collect(),
+        peers: status.peers.iter().map(|each| peer(team, status.roles, each)).collect(),
         catching_up: status.catching_up.iter().map(|kind| type_name(team, *kind)).collect(),
         in_step: status.in_step,
         voting: status.voting,
+        recovered: status.recovered,
+        role: status.roles.of(identity.me).to_string(),
         pending_claims: status.pending_claims.into_iter().map(|each| pending_claim(team, each)).collect(),
         cursors: status
             .cursors
@@ -46,12 +48,13 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
 pub fn roster(team: &Team, node: &Node) -> proto::Roster {
     let roster = node.roster();
     let names = team.founders().iter().chain(roster.newcomers.iter().map(|newcomer| &newcomer.name));
-    let voters = (0..).map(NodeId).zip(names).filter(|(place, _)| roster.voters.contains(*place));
+    let nodes = (0..).map(NodeId).zip(names).filter(|(place, _)| !roster.retired.contains(*place));
+    let voters = nodes.clone().filter(|(place, _)| roster.voters().contains(*place));
     let is_unstarted = |(place, _): &(NodeId, _)| {
         place.index() >= team.founders().len() && !node.have_met().contains(*place)
     };
     proto::Roster {
-        unstarted: voters.clone().filter(is_unstarted).map(|(_, name)| name.clone()).collect(),
+        unstarted: nodes.filter(is_unstarted).map(|(_, name)| name.clone()).collect(),
         number: roster.number,
         voters: voters.map(|(_, name)| name.clone()).collect(),
         majority: roster.majority() as u32,
@@ -86,7 +89,7 @@ fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType 
     }
 }
 
-fn peer(team: &Team, status: &PeerStatus) -> proto::Peer {
+fn peer(team: &Team, roles: Roles, status: &PeerStatus) -> proto::Peer {
     let link = match status.link {
         Link::Up => peer::Link::Up,
         Link::OneWay => peer::Link::OneWay,
@@ -96,6 +99,7 @@ fn peer(team: &Team, status: &PeerStatus) -> proto::Peer {
     proto::Peer {
         node: node_name(team, status.node),
         link: link.into(),
+        role: roles.of(status.node).to_string(),
         last_heard_us: status.last_heard.map(micros),
         loss: status.loss,
         owed_time_sensitive: status.owed_time_sensitive,

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rille_client::{Client, Record, check_file_name};
-use rille_types::{FILE_NOTES, Team, TypeDef};
+use rille_client::{Client, Record, Status, check_file_name};
+use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef};
 
 use super::notes::{FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
 
@@ -12,6 +12,8 @@ pub struct Catalog {
     pub client: Client,
     pub team: Arc<Team>,
     pub me: String,
+    /// As of the last status.
+    roles: Roles,
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
     /// By recipient. One may come before its manifest.
     progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
@@ -19,7 +21,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
-        Self { client, team, me, manifests: BTreeMap::new(), progress: BTreeMap::new() }
+        Self { client, roles: team.roles, team, me, manifests: BTreeMap::new(), progress: BTreeMap::new() }
     }
 
     /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.
@@ -65,10 +67,38 @@ impl Catalog {
 
     /// The nodes that are owed the files which `origin` sends as `kind`.
     pub fn recipients<'a>(&'a self, kind: &str, origin: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
-        let to = self.file_type(kind).map(|def| def.to.unwrap_or(self.team.everyone()));
+        self.recipients_among(kind, origin, self.team.everyone())
+    }
+
+    /// Those for which the origin keeps a file. An observer is one only if the type's `to` names it.
+    pub fn awaited<'a>(&'a self, file: &'a Manifest) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
+    }
+
+    /// `everyone`: the recipients of a type without a `to`.
+    fn recipients_among<'a>(
+        &'a self,
+        kind: &str,
+        origin: &'a str,
+        everyone: NodeSet,
+    ) -> impl Iterator<Item = &'a str> + use<'a> {
+        let to = self.file_type(kind).map(|def| def.to.unwrap_or(everyone) & self.roles.readers());
         let names =
             to.into_iter().flat_map(|to| to.iter()).map(|node| self.team.nodes[node.index()].as_str());
         names.filter(move |name| *name != origin)
+    }
+
+    pub fn note_roles(&mut self, status: &Status) {
+        let peers = status.peers.iter().map(|peer| (&peer.node, &peer.role));
+        for (name, role) in peers.chain([(&status.node, &status.role)]) {
+            if let Some((node, role)) = self.team.node_id(name).zip(role.parse().ok()) {
+                self.roles.set(node, role);
+            }
+        }
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.team.node_id(&self.me).is_some_and(|me| self.roles.of(me) == Role::Relay)
     }
 
     pub fn is_for_me(&self, manifest: &Manifest) -> bool {

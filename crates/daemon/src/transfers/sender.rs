@@ -123,19 +123,23 @@ impl Sender {
             let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
             let notes: Vec<_> = recipients
                 .filter(|node| !retired.contains(node))
-                .map(|node| catalog.progress(id, node))
+                .filter_map(|node| catalog.progress(id, node))
                 .collect();
             // A type that the team file has lost for now has no recipients, and its files wait.
             if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
                 continue;
             }
+            let is_done = |node| {
+                retired.contains(node) || catalog.progress(id, node).is_some_and(|it| it.stage.is_done())
+            };
+            // If all its recipients are observers, it would otherwise count as delivered before it is sent.
+            let is_taken =
+                catalog.awaited(&file.manifest).next().is_some() || notes.iter().any(|it| it.stage.is_done());
             let is_delivered =
-                !file.manifest.offered && notes.iter().all(|note| note.is_some_and(|it| it.stage.is_done()));
+                !file.manifest.offered && is_taken && catalog.awaited(&file.manifest).all(is_done);
             if file.queue.is_empty() {
-                let asks = notes
-                    .iter()
-                    .filter_map(|note| note.as_ref()?.ask.as_ref())
-                    .filter(|ask| ask.pass == file.pass);
+                let asks =
+                    notes.iter().filter_map(|note| note.ask.as_ref()).filter(|ask| ask.pass == file.pass);
                 let asked = asks
                     .flat_map(|ask| &ask.ranges)
                     .map(|range| range.start..range.end.min(file.manifest.size));
@@ -204,8 +208,7 @@ impl Sender {
     /// An absent recipient is owed every chunk, which must leave the disk to other records. A file of one chunk is like those.
     fn has_room(&self, catalog: &Catalog, file: &Manifest) -> bool {
         let is_key = catalog.file_type(&file.kind).is_some_and(|def| def.urgency == Urgency::Key);
-        let is_recipient =
-            |peer: &&Peer| catalog.recipients(&file.kind, &file.origin).any(|node| node == peer.node);
+        let is_recipient = |peer: &&Peer| catalog.awaited(file).any(|node| node == peer.node);
         let owed = |peer: &Peer| if is_key { peer.owed_key } else { peer.owed_mission_critical };
         let share = self.status.disk_used.saturating_add(self.status.disk_room) / 4;
         file.size <= *CHUNK_BYTES.end()

@@ -89,7 +89,7 @@ impl Worker {
             };
             self.note_outcome(outcome);
             self.answer_waiting();
-            if self.failure.is_none() {
+            if self.failure.is_none() && !self.catalog.is_relay() {
                 let sent = self.sender.settle(&mut self.catalog, &self.shelf).await;
                 let received = self.receiver.settle(&mut self.catalog, &self.shelf).await;
                 self.note_outcome(sent.and(received));
@@ -119,11 +119,13 @@ impl Worker {
         while let Some(note) = past.next().await? {
             self.take_note(note, false)?;
         }
+        let status = client.status().await?;
+        self.catalog.note_roles(&status);
         // Only now, since this node's note may say that it has had a file.
         for id in self.catalog.manifests.keys() {
             self.receiver.note_manifest(&self.catalog, &self.shelf, *id);
         }
-        self.sender.note_status(&self.catalog, client.status().await?);
+        self.sender.note_status(&self.catalog, status);
         Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
     }
 
@@ -172,13 +174,17 @@ impl Worker {
     }
 
     async fn tick(&mut self, chunks: &Subscription) -> Result<()> {
-        if self.failure.take().is_none() {
+        let has_failed = self.failure.take().is_some();
+        if !has_failed {
             self.last_logged = None;
         }
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
-        if !self.sender.files.is_empty() {
-            self.sender.note_status(&self.catalog, self.catalog.client.status().await?);
+        // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
+        if !self.sender.files.is_empty() || has_failed || self.catalog.is_relay() {
+            let status = self.catalog.client.status().await?;
+            self.catalog.note_roles(&status);
+            self.sender.note_status(&self.catalog, status);
         }
         freed
             .and(acknowledged)

@@ -75,6 +75,9 @@ impl<'a> Application<'a> {
     /// An error is an answer that the API does not allow.
     pub async fn run(&mut self, awake: watch::Receiver<bool>) -> Result<Infallible> {
         let session = &self.session;
+        if !session.scenario.readers().contains(session.node) {
+            return std::future::pending().await;
+        }
         tokio::select! {
             ended = session.subscribe(&mut self.subscription, &self.token) => ended,
             ended = session.read_back() => ended,

@@ -104,7 +104,7 @@ impl Session<'_> {
         match refusal {
             Error::TooLarge(_) => self.scenario.sets_max_bytes(kind),
             Error::OverRate(_) => true,
-            Error::DiskFull(_) => self.scenario.team.disk_budget.is_some(),
+            Error::DiskFull(_) => self.scenario.nodes[self.node.index()].disk_budget.is_some(),
             _ => false,
         }
     }

@@ -2,6 +2,7 @@
 
 mod counts;
 mod radios;
+mod roles;
 mod topology;
 mod values;
 
@@ -10,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rille_types::{FileError, MAX_RECORD_BYTES, Mistake, NewcomerFile, Team, TeamFile, Time, parse_toml};
+use rille_types::{
+    FileError, MAX_RECORD_BYTES, Mistake, NewcomerFile, Role, Team, TeamFile, Time, parse_toml,
+};
 
 use self::values::{each, instant, length, node, nodes, period, type_id, within};
 use crate::file::*;
@@ -43,7 +46,7 @@ impl ScenarioFile {
             ));
         }
         let entries = self.expand_counts()?;
-        self.check_expanded().map_err(|mistake| counts::locate(mistake, &entries))
+        self.check_expanded().and_then(roles::check).map_err(|mistake| counts::locate(mistake, &entries))
     }
 
     fn check_expanded(self) -> Result<Scenario, Mistake> {
@@ -52,7 +55,7 @@ impl ScenarioFile {
             disk_faults: self.disk_faults,
             disk_budget: self.disk_budget,
             radio: self.radio.told().map_err(|mistake| mistake.within("radio"))?.into(),
-            nodes: self.nodes.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect(),
+            nodes: self.nodes.iter().map(NodeTable::told).collect(),
             types: self.types.clone(),
             ..TeamFile::default()
         };
@@ -66,7 +69,7 @@ impl ScenarioFile {
             sync: length("disk.sync", self.disk.sync)?,
             frame_damage: within("damage", self.radio.damage, SHARE)
                 .map_err(|mistake| mistake.within("radio"))?,
-            nodes: each("node", &self.nodes, NodeTable::check)?,
+            nodes: each("node", &self.nodes, |node| node.check(&team))?,
             radios: self.radios(&team)?,
             loads: each("load", &self.loads, |load| load.check(&team, duration))?,
             claim_loads: each("claims", &self.claims, |claims| claims.check(&team))?,
@@ -84,14 +87,15 @@ impl ScenarioFile {
         };
         let founders = self.nodes.iter().take_while(|node| !joins(&node.name)).count();
         let later = &self.nodes[founders..];
+        let voters = |nodes: &[NodeTable]| nodes.iter().filter(|node| node.role == Role::Voter).count();
         let (key, cause, fix) = if !later.iter().all(|node| joins(&node.name)) {
             (
                 format!("node.{founders}"),
                 "a node that joins is listed before one that does not",
                 "list it last",
             )
-        } else if !later.is_empty() && later.len() >= founders {
-            (format!("node.{founders}"), "half of the nodes or more join later", "let fewer nodes join")
+        } else if voters(later) >= voters(&self.nodes[..founders]).max(1) {
+            (format!("node.{founders}"), "half of the voters or more join later", "let fewer voters join")
         } else if let Some(load) = self.loads.iter().position(|load| load.history > 0 && !later.is_empty()) {
             (format!("load.{load}.history"), "a team that grows can have no `history`", "remove the line")
         } else if let Some(kind) = self.types.iter().position(|kind| kind.to.iter().flatten().any(joins)) {
@@ -101,7 +105,7 @@ impl ScenarioFile {
                 "leave it out",
             )
         } else {
-            let nodes = later.iter().map(|node| rille_types::NodeTable::named(&node.name)).collect();
+            let nodes = later.iter().map(NodeTable::told).collect();
             return Ok(NewcomerFile::of(nodes));
         };
         Err(Mistake::new(key, cause, fix))
@@ -122,16 +126,19 @@ impl ScenarioFile {
 }
 
 impl NodeTable {
-    fn check(&self) -> Result<NodeSpec, Mistake> {
-        if let Some(role) = self.role.as_ref().filter(|role| !role.eq_ignore_ascii_case("voter")) {
-            let cause = format!("a node cannot have the role {role:?}: so far, all are voters");
-            return Err(Mistake::new("role", cause, "remove the key"));
-        }
+    /// Its table in the team file.
+    fn told(&self) -> rille_types::NodeTable {
+        let Self { role, disk_budget, .. } = *self;
+        rille_types::NodeTable { role, disk_budget, ..rille_types::NodeTable::named(&self.name) }
+    }
+
+    fn check(&self, team: &Team) -> Result<NodeSpec, Mistake> {
         let sleep = self.sleep.as_ref().map(SleepTable::check).transpose();
         Ok(NodeSpec {
             sleep: sleep.map_err(|mistake| mistake.within("sleep"))?,
             clock_offset_ms: self.clock.offset.micros / 1000,
             drift_ppm: within("clock.drift_ppm", self.clock.drift_ppm, -100_000.0..=100_000.0)?,
+            disk_budget: self.disk_budget.map(|budget| budget.as_u64()).or(team.disk_budget),
             cursor: self.cursor,
             batch_every: self.batch_every.map(|gap| period("batch_every", gap)).transpose()?,
         })
@@ -239,6 +246,7 @@ impl FaultTable {
             ("sync", self.sync.is_some(), self.kind == SlowSync),
             ("free", self.free.is_some(), self.kind == FullDisk),
             ("disk_faults", self.disk_faults.is_some(), self.kind == ChangeDiskFaults),
+            ("role", self.role.is_some(), self.kind == ChangeRole),
             ("disk_budget", self.disk_budget.is_some(), self.kind == Budget),
         ];
         if let Some((key, stated, _)) = keys.into_iter().find(|(_, stated, needed)| stated != needed) {
@@ -301,8 +309,10 @@ impl FaultTable {
             Damage => FaultKind::Trouble(Trouble::Damage),
             Stall => FaultKind::Trouble(Trouble::Stall),
             Retire => FaultKind::Trouble(Trouble::Retire),
+            Leave => FaultKind::Trouble(Trouble::Leave),
             Join => FaultKind::Trouble(Trouble::Join),
             Revoke => FaultKind::Trouble(Trouble::Revoke),
+            ChangeRole => FaultKind::Trouble(Trouble::Role(self.role.unwrap_or_default())),
             ChangeDiskFaults => {
                 let faults =
                     within("disk_faults", self.disk_faults.unwrap_or_default(), 0..=team.nodes.len() / 2)?;

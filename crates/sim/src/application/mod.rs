@@ -75,6 +75,8 @@ pub type Versions = BTreeMap<(TypeId, String, NodeId), u64>;
 type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
 
 pub struct Application {
+    /// A relay has none, so this one makes no call.
+    is_absent: bool,
     writes: Plan<PlannedWrite>,
     claims: Plan<PlannedClaim>,
     /// For each type, whether the scenario limits its size.
@@ -119,6 +121,7 @@ impl Application {
         let claims: Box<dyn Iterator<Item = _> + Send> = Box::new(scenario.claims(me));
         let named_cursor = scenario.nodes[me.index()].cursor;
         Self {
+            is_absent: !scenario.readers().contains(me),
             writes: writes.peekable(),
             claims: claims.peekable(),
             limited: scenario.team.type_ids().map(|kind| scenario.sets_max_bytes(kind)).collect(),
@@ -148,6 +151,9 @@ impl Application {
 
     /// A boot has started.
     pub fn connect(&mut self, cx: &mut Context) {
+        if self.is_absent {
+            return;
+        }
         // What was planned while there was no node to call is not made up for.
         while self.writes.next_if(|write| write.at < cx.now).is_some() {}
         if self.withholds_floors {
@@ -220,6 +226,9 @@ impl Application {
 
     /// Starts afresh, beside a node with an empty disk.
     pub fn wipe(&mut self) {
+        if self.is_absent {
+            return;
+        }
         self.memory = Memory::new(self.limited.len(), Token::default());
         self.subscriber.wipe();
         self.joiner = Joiner::default();
@@ -236,6 +245,9 @@ impl Application {
 
     /// When [`act`](Self::act) next has something to do. That may be in the past.
     pub fn poll_at(&mut self) -> Time {
+        if self.is_absent {
+            return Time::NEVER;
+        }
         let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
         let claim = self.claims.peek().map_or(Time::NEVER, |claim| claim.at);
         let tasks = if self.awake { self.tasks.poll_at() } else { Time::NEVER };

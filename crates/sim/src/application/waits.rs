@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rille_check::Observation;
 use rille_core::{CallId, Receipt};
 use rille_scenario::{Quirk, Scenario, Trouble};
-use rille_types::{NodeId, NodeSet, Policy};
+use rille_types::{NodeId, NodeSet, Policy, Roles};
 
 use super::Context;
 use crate::recorder::{self, Effect, Path};
@@ -28,8 +28,10 @@ pub struct Waits {
     cut: Vec<Wait>,
     /// The receipts of its bulk records, if the scenario has it wait for them again. They outlast a wipe.
     receipts: Option<Vec<Receipt>>,
-    /// The nodes that are never retired, for which it may wait by name.
+    /// The nodes that are never retired or relays, for which it may wait by name.
     lasting: NodeSet,
+    /// The nodes whose word also means "replicated".
+    keepers: NodeSet,
 }
 
 impl Waits {
@@ -38,7 +40,8 @@ impl Waits {
             open: BTreeMap::new(),
             cut: Vec::new(),
             receipts: scenario.has(Trouble::Client(Quirk::WaitAgain)).then(Vec::new),
-            lasting: scenario.team.everyone() - scenario.retired(),
+            keepers: scenario.always(Roles::keepers),
+            lasting: scenario.readers() - scenario.retired(),
         }
     }
 
@@ -66,7 +69,10 @@ impl Waits {
     pub fn saved(&mut self, receipt: Receipt, rng: &mut impl Rng, cx: &mut Context) {
         let definition = &cx.team.types[receipt.id.kind.index()];
         let is_bulk = definition.limits.is_none();
-        if definition.policy == Policy::None {
+        // A wait for a time-sensitive record would stay open for as long as that lives.
+        let has_only_guests = !self.keepers.covers(cx.team.everyone())
+            && NodeSet::of(cx.me).covers(self.keepers & self.lasting);
+        if definition.policy == Policy::None || !is_bulk && has_only_guests {
             return;
         }
         self.receipts.iter_mut().filter(|_| is_bulk).for_each(|receipts| receipts.push(receipt.clone()));
@@ -119,7 +125,9 @@ impl Waits {
                     cx.recorder.record(cx.now, Effect::Trust(node, receipt));
                 }
             }
-            cx.observe(Observation::Replicated(id));
+            if named.is_none_or(|node| self.keepers.contains(node)) {
+                cx.observe(Observation::Replicated(id));
+            }
         } else {
             cx.recorder.count(Path::WaitExpired);
             cx.observe(named.map_or(Observation::Expired(id), |node| Observation::NotReceived(id, node)));

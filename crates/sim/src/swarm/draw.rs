@@ -18,6 +18,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
         Focus::Everything | Focus::Disks => draw.anything(),
         Focus::Contacts | Focus::Room => draw.calm_team(),
         Focus::Restarts => draw.restarts(),
+        Focus::Roles => return draw.case_with_roles(seed),
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
@@ -59,7 +60,7 @@ pub(super) struct Draw {
     broadcast: bool,
     /// The payload bytes of bulk records that the loads add up to.
     pub bulk_bytes: f64,
-    tables: String,
+    pub tables: String,
 }
 
 /// A duration as a scenario file spells it.

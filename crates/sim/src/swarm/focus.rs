@@ -15,6 +15,8 @@ pub enum Focus {
     Room,
     /// Small teams that write long-lived time-sensitive records through many power cuts and restarts, also over relays.
     Restarts,
+    /// A case of any other focus, in which some nodes are members, observers and relays.
+    Roles,
 }
 
 impl Focus {
@@ -22,7 +24,7 @@ impl Focus {
     pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks | Self::Contacts | Self::Room | Self::Restarts => small,
+            Self::Disks | Self::Contacts | Self::Room | Self::Restarts | Self::Roles => small,
         }
     }
 

@@ -8,6 +8,7 @@ mod faults;
 mod focus;
 mod report;
 mod restarts;
+mod roles;
 mod room;
 mod skipped;
 mod traffic;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::Time;
+use rille_types::{NodeId, Role, Time};
 
 use crate::bulk::{Bulk, Context};
 use crate::wire::{Ancestry, RunName};
@@ -95,9 +95,10 @@ impl Bulk {
             return false;
         }
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
-        let is_patient = cx.now < self.holes.stuck[&no].since + ABSENCE;
+        // The others prune without regard to an observer, which would lose more for each moment that it waits.
+        let is_patient = cx.store.role() != Role::Observer && cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
-            true => (cx.store.teammates() | cx.links.neighbours, cx.store.teammates()),
+            true => (cx.store.teammates() | cx.links.neighbours, cx.store.awaited()),
             false => (cx.store.teammates() & cx.links.neighbours, cx.suppliers(no)),
         };
         let holders = view.spread.at(run.prefix()).done & asked;
@@ -139,7 +140,9 @@ impl Bulk {
                 && !cx.store.held(no).overlapping(0..skipped.start).any(is_to_carry)
         };
         let skipped = cx.store.skipped_as_pruned(no).into_iter().take_while(is_next);
-        skipped.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)
+        // Nobody may have pruned what this node has declined, and a keeper must not follow it there.
+        let most = if cx.store.has_declined(no) { cx.store.acked_by_all(no) } else { u64::MAX };
+        skipped.map(|skipped| skipped.end.min(most)).fold(cx.store[no].pruned, u64::max)
     }
 
     pub(super) fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
@@ -155,7 +158,10 @@ impl Bulk {
     fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
         let origin = cx.store[no].name.origin;
         let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
-        holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
+        let has_declined = |node: NodeId| {
+            cx.store.roles().of(node) == Role::Observer && offset < cx.store[no].ack(node).from
+        };
+        holders.iter().all(has_declined) && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
 }
 
@@ -177,6 +183,7 @@ fn is_worth_waiting(cx: &mut Context, no: RunNo, since: Time) -> bool {
         && kind != cx.store.schema.claims
         && cx.store.end_when_found_pruned(no) >= cx.store[no].end
         && cx.store[no].children.is_empty()
-        && (cx.store.teammates() - cx.links.neighbours).contains(origin)
+        && !cx.store.is_guest()
+        && (cx.store.keeping_teammates() - cx.links.neighbours).contains(origin)
         && (cx.now < since + FORGOTTEN || cx.links.nearer_to(cx.now, origin).is_none())
 }

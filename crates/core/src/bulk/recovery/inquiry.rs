@@ -12,6 +12,8 @@
 //! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
 //! pledge not to take the bytes from them.
 //!
+//! Relays and observers sign like the others, but a node that is sure of their roles goes on without those that are out of reach.
+//!
 //! Newcomers sign before those who were there first, so that a node which does not know of them gives nothing up.
 //!
 //! A complete inquiry is kept on disk and told on until everybody is past the hole, even by a restored backup that has
@@ -81,12 +83,20 @@ fn is_valid(cx: &Context, no: RunNo, terms: Terms) -> bool {
     terms.excused.covers(cx.store.retired) && !terms.boot.is_some_and(is_disowned)
 }
 
-fn is_complete(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
-    terms.is_second && have_all_signed(cx, terms, signed)
+fn is_complete(cx: &Context, no: RunNo, terms: Terms, signed: NodeSet) -> bool {
+    terms.is_second && have_all_signed(cx, no, terms, signed)
 }
 
-fn have_all_signed(cx: &Context, terms: Terms, signed: NodeSet) -> bool {
-    (signed | terms.excused).covers(cx.store.schema.team.everyone())
+fn have_all_signed(cx: &Context, no: RunNo, terms: Terms, signed: NodeSet) -> bool {
+    // Only the origin can tell that no backup of its disk has the bytes, whatever its role.
+    let absent = cx.store.excusable() - NodeSet::of(cx.store[no].name.origin);
+    (signed | terms.excused | absent).covers(cx.store.schema.team.everyone())
+}
+
+/// The first byte of a hole that this node does not lack. What it has declined may have been lost since.
+fn first_filled(store: &Store, no: RunNo, hole: Range<u64>) -> Option<u64> {
+    let filled = if store.has_declined(no) { store.held(no) } else { &store[no].done };
+    filled.overlapping(hole).next().map(|bytes| bytes.start)
 }
 
 impl Bulk {
@@ -109,7 +119,7 @@ impl Bulk {
                 cx.store.forget_outcome(no, start);
                 false
             }
-            false => is_valid(cx, no, terms) && !cx.store[no].done.contains(&start),
+            false => is_valid(cx, no, terms) && first_filled(cx.store, no, start..start + 1).is_none(),
         });
         let is_unsigned = |inquiry: &Inquiry| !inquiry.is_complete && !inquiry.signed.contains(cx.store.me);
         let unsigned = self.inquiries.0.range(..).filter(|(_, inquiry)| is_unsigned(&inquiry.fact));
@@ -126,7 +136,7 @@ impl Bulk {
         terms: Terms,
         signed: NodeSet,
     ) {
-        let (key, is_final) = ((no, range.start, terms), is_complete(cx, terms, signed));
+        let (key, is_final) = ((no, range.start, terms), is_complete(cx, no, terms, signed));
         let of_hole = (no, range.start, Terms::default())..(no, range.start + 1, Terms::default());
         let is_next_round = |other: Terms| !terms.is_second && other == Terms { is_second: true, ..terms };
         if let Some((_, further)) = self
@@ -166,9 +176,7 @@ impl Bulk {
         let Some(rumour) = self.inquiries.0.get_mut(&key) else { return };
         let inquiry = &mut rumour.fact;
         let before = (inquiry.end, inquiry.signed);
-        if let Some(done) = cx.store[no].done.overlapping(start..inquiry.end).next() {
-            inquiry.end = done.start;
-        }
+        inquiry.end = first_filled(cx.store, no, start..inquiry.end).unwrap_or(inquiry.end);
         if inquiry.end <= start {
             self.inquiries.0.remove(&key);
             return;
@@ -177,21 +185,21 @@ impl Bulk {
         let is_turn = match terms.boot.filter(|_| origin == me) {
             // If this disk is a restored one, those who bring the signatures must have time to show that.
             Some(boot) => {
-                is_complete(cx, terms, inquiry.signed | NodeSet::of(me))
+                is_complete(cx, no, terms, inquiry.signed | NodeSet::of(me))
                     && (boot == cx.store.boot || has_waited(inquiry.grown))
             }
             None => cx.store.may_sign_after(inquiry.signed | terms.excused | NodeSet::of(origin)),
         };
-        if is_turn && cx.store.pledge(no, inquiry.end, terms.excused) {
+        if is_turn && cx.store.pledge(no, start..inquiry.end, terms) {
             inquiry.signed.insert(me);
         }
         let (end, signed) = (inquiry.end, inquiry.signed);
         if (end, signed) != before {
             rumour.retell();
         }
-        if is_complete(cx, terms, signed) {
+        if is_complete(cx, no, terms, signed) {
             self.conclude(cx, key);
-        } else if !terms.is_second && have_all_signed(cx, terms, signed | NodeSet::of(origin)) {
+        } else if !terms.is_second && have_all_signed(cx, no, terms, signed | NodeSet::of(origin)) {
             self.take_lack(cx, no, start..end, Terms { is_second: true, ..terms }, NodeSet::EMPTY);
         }
     }
@@ -199,6 +207,8 @@ impl Bulk {
     fn conclude(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
         let inquiry = self.inquiries.0.get_mut(&key).expect("an open inquiry");
         inquiry.fact.is_complete = true;
+        // It is then complete also for a node that would have waited for an absent guest.
+        inquiry.fact.signed |= cx.store.excusable();
         inquiry.retell();
         let lost = start..inquiry.fact.end;
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);

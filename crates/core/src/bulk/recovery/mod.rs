@@ -3,6 +3,7 @@
 pub(super) mod gossip;
 pub(super) mod holes;
 pub(super) mod inquiry;
+pub(super) mod present;
 pub(super) mod probes;
 pub(super) mod queries;
 pub(super) mod standing;

@@ -38,6 +38,11 @@ impl Merge for Query {
     }
 }
 
+/// The teammates whose signatures end a query of this node.
+fn awaited(store: &Store) -> NodeSet {
+    store.teammates() - store.excusable()
+}
+
 impl Bulk {
     pub(in crate::bulk) fn take_query(
         &mut self,
@@ -64,7 +69,7 @@ impl Bulk {
 
     /// Starts this node's queries, and ends those that have their answers.
     pub(in crate::bulk) fn tend_queries(&mut self, cx: &mut Context) {
-        let teammates = cx.store.teammates();
+        let (teammates, awaited) = (cx.store.teammates(), awaited(cx.store));
         let is_found = |(place, _): &(RecordId, BootId)| cx.store.locate(*place).is_some();
         for key in self.queries.known.range(..).map(|(key, _)| *key).filter(is_found).collect::<Vec<_>>() {
             self.take_query(cx, key, NodeSet::EMPTY);
@@ -73,7 +78,7 @@ impl Bulk {
         found.into_iter().for_each(|(place, _)| cx.store.end_query(place));
         for key in open.into_iter().take(MOST_OWN) {
             match self.queries.known.get(&key) {
-                Some(query) if query.fact.signed.covers(teammates) => cx.store.end_query(key.0),
+                Some(query) if query.fact.signed.covers(awaited) => cx.store.end_query(key.0),
                 Some(query) => cx.store.note_denials(key.0, query.fact.signed),
                 None => self.take_query(cx, key, NodeSet::EMPTY),
             }
@@ -81,7 +86,7 @@ impl Bulk {
         let Queries { known, repeated_at } = &mut self.queries;
         known.retain(|_, query| !query.is_old(cx.now));
         if known.len() >= MOST_OWN * teammates.len() {
-            known.retain(|_, query| !query.fact.signed.covers(teammates));
+            known.retain(|_, query| !query.fact.signed.covers(cx.store.awaited()));
         }
         if *repeated_at + PATIENCE <= cx.now {
             *repeated_at = cx.now;
@@ -89,7 +94,7 @@ impl Bulk {
                 query.untold.add((teammates & cx.links.neighbours) - query.fact.signed);
             }
             // A neighbour that has signed may have more signatures by now.
-            let open = known.range(..).filter(|(_, query)| !query.fact.signed.covers(teammates));
+            let open = known.range(..).filter(|(_, query)| !query.fact.signed.covers(cx.store.awaited()));
             if let Some((_, query)) = open.min_by_key(|(_, query)| query.told_at) {
                 query.untold.add(teammates);
             }
@@ -100,7 +105,7 @@ impl Bulk {
     pub fn awaited_by_queries(&self, store: &Store, now: Time) -> NodeSet {
         let own = store.queries().filter_map(|key| self.queries.known.get(&key));
         let overdue = own.filter(|query| query.heard_at + PATIENCE * 2 < now);
-        overdue.fold(NodeSet::EMPTY, |nodes, query| nodes | (store.teammates() - query.fact.signed))
+        overdue.fold(NodeSet::EMPTY, |nodes, query| nodes | (awaited(store) - query.fact.signed))
     }
 
     /// Has the open queries told to nodes that have come into range.

@@ -2,7 +2,7 @@
 //!
 //! A node without room proposes one when the last is over. Each node keeps, signs and passes on the greatest that it
 //! has heard of. So the greatest proposal of a round collects every signature, and no other can: its proposer signs no
-//! lesser one. A signature is told only once it is fsynced. This needs the whole team, but so does pruning. A node that has lost
+//! lesser one. A signature is told only once it is fsynced. This needs every voter and member, but so does pruning. A node that has lost
 //! its disk may propose twice in a round, and whoever sees both starts the next.
 //!
 //! A node does not sign one that a neighbour cannot take part in, or that a cursor here would keep in its room. Nobody has
@@ -49,7 +49,10 @@ impl Bulk {
         if agreed.is_some() {
             self.transit.objections = 0;
         }
-        let is_blocked = agreed.is_some_and(|last| store.blocks_transit(last.run, last.end));
+        // A guest replaces none that a keeper is still in.
+        let may_replace = |last: &Transit| !store.is_guest() || store.acked_by_all(last.run) >= last.end;
+        let is_blocked =
+            agreed.filter(may_replace).is_some_and(|last| store.blocks_transit(last.run, last.end));
         self.transit.blocked_since = is_blocked.then(|| self.transit.blocked_since.unwrap_or(cx.now));
         if let Some(last) = last.filter(|last| !store.is_over(last)) {
             if self.transit.repeat_at <= cx.now {
@@ -92,7 +95,7 @@ impl Bulk {
         let is_unfit = !can_spread(cx, heard.run) || cx.store.would_keep_transit(heard.run, heard.end);
         let is_too_full =
             self.transit.objections < MOST_OBJECTIONS && cx.store.is_too_full_for(heard.run, heard.end);
-        if !is_unfit && !is_too_full {
+        if !is_unfit && !is_too_full || cx.store.is_guest() {
             return false;
         } else if cx.now < self.transit.object_at {
             return true;
@@ -172,10 +175,11 @@ impl Bulk {
     }
 }
 
-/// Whether every teammate that has been met has the run's type.
+/// Whether every teammate that has been met has the run's type, and no absent guest may have the only copy of its bytes.
 fn can_spread(cx: &Context, no: RunNo) -> bool {
-    let mut sessions = cx.store.teammates().iter().flat_map(|node| &cx.links.peer(node).session);
+    let mut sessions = cx.store.awaited().iter().flat_map(|node| &cx.links.peer(node).session);
     sessions.all(|session| session.kinds.shares(cx.store[no].name.kind))
+        && !cx.store.absent_guests().contains(cx.store[no].name.origin)
 }
 
 fn fits(store: &Store, no: RunNo) -> bool {

@@ -42,15 +42,19 @@ impl Bulk {
         let faint = cx.links.neighbours - cx.links.earshot(store.me);
         let direct = everyone - faint.iter().filter(has_way).collect();
         let mut routes = Routes { takers: direct, owed: everyone, ways: Vec::new(), scale: 1.0 };
-        let Some(to) = store.schema[store[no].name.kind].to else { return routes };
+        let readers = everyone & store.roles().readers();
+        let to = store.schema[store[no].name.kind].to;
+        let Some(to) = to.or((store.has_carriers(no) && readers != everyone).then_some(readers)) else {
+            return routes;
+        };
         // By its listeners alone a type for few would lose to every type for all. The full ratio would undo priorities.
-        routes.scale = ((everyone.len() - 1) as f32 / to.len() as f32).sqrt().max(1.0);
-        routes.owed = store.owed_to(no);
+        routes.scale = ((readers.len() - 1) as f32 / to.len() as f32).sqrt().max(1.0);
+        routes.owed = store.owed_to(no) | store.targets(no);
         if store.has_carriers(no) {
             routes.takers &= routes.owed;
         }
         let lacks = |node: &NodeId| store[no].ack(*node).to < store[no].top();
-        for target in (routes.owed & store.teammates()).iter().filter(lacks) {
+        for target in store.targets(no).iter().filter(lacks) {
             match cx.links.nearer_to(cx.now, target).map(|nearer| nearer & carriers) {
                 None => routes.takers = direct,
                 Some(nodes) if nodes.is_empty() => {}

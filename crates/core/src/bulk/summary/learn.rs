@@ -212,6 +212,7 @@ impl Bulk {
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
+        self.find_present(cx, no, summary.prefix);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
         if summary.ack.is_rooted {
             self.take_ancestors(cx, from, no);

@@ -88,7 +88,7 @@ impl RelayedAcks {
 
     /// Plans to tell all of a run to a node that may have forgotten it, or of which this boot knows nothing.
     pub fn retell(&mut self, store: &Store, no: RunNo, listener: NodeId) {
-        for node in store.keepers(no).iter().filter(|node| says_something(store, (no, *node))) {
+        for node in store.followed(no).iter().filter(|node| says_something(store, (no, *node))) {
             self.plan((no, node), NodeSet::of(listener));
         }
     }
@@ -150,7 +150,7 @@ impl Bulk {
     /// Takes a node's own word for what it has fsynced. That may be less than before.
     pub(super) fn acknowledge(&mut self, cx: &mut Context, no: RunNo, node: NodeId, mut ack: Ack) {
         let (run, is_counted) =
-            (&cx.store[no], cx.store.has_carriers(no) && cx.store.keepers(no).contains(node));
+            (&cx.store[no], cx.store.has_carriers(no) && cx.store.followed(no).contains(node));
         // An origin that has all of its run will have whatever it adds.
         if is_counted && node == run.name.origin && ack.to >= run.end {
             ack = Ack::WRITER;
@@ -195,7 +195,7 @@ impl Bulk {
         setbacks: u64,
     ) {
         let (no, ours) = (stretch.no, cx.store.setbacks(stretch.no, node));
-        if !cx.store.keepers(no).contains(node) {
+        if !cx.store.followed(no).contains(node) {
             return;
         } else if setbacks < ours {
             return self.hearsay.disputed.entry((no, node)).or_default().insert(from);
@@ -244,6 +244,9 @@ impl Bulk {
             let prefix = cx.store[no].prefix();
             if cx.store.is_carried(no) {
                 cx.store.follow_keepers(no);
+            } else {
+                // It may have been a relay until now.
+                cx.store.forget_delivered(no);
             }
             match cx.store[no].prefix().cmp(&prefix) {
                 Ordering::Less => self.introduce(cx, no),
@@ -372,7 +375,7 @@ fn stream_of(store: &Store, no: RunNo) -> Vec<RunNo> {
 fn says_something(store: &Store, (no, node): Pair) -> bool {
     let has_figure = |run: &Run| (1..u64::MAX).contains(&run.ack(node).to) || store.setbacks(no, node) > 0;
     store.get(no).is_some_and(|run| store.schema.is_bulk(run.name.kind) && has_figure(run))
-        && store.keepers(no).contains(node)
+        && store.followed(no).contains(node)
 }
 
 /// Those of `listeners` whose next frame is not overdue.

@@ -48,7 +48,7 @@ impl Answers {
     /// may lack any value, and an emptied node may hear of the retirement only after the answer.
     fn suffice(&self, nodes: NodeSet, store: &Store) -> bool {
         !(nodes & self.sound & store.teammates()).is_empty()
-            || !nodes.is_empty() && nodes.covers(store.teammates())
+            || !nodes.is_empty() && nodes.covers(store.awaited())
     }
 
     /// The neighbours whose values have yet to be matched.

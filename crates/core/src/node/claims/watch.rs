@@ -25,6 +25,9 @@ impl Watch {
 impl Node {
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
         self.store.set_in_range(self.links.neighbours);
+        let sought = if self.store.has_guests() { self.store.teammates() } else { NodeSet::EMPTY };
+        let (out_of_reach, is_far_flung) = self.links.out_of_reach(now, sought);
+        self.store.set_out_of_reach(out_of_reach, is_far_flung);
         self.claims.machine.set_capacity(self.store.capacity(self.claims.machine.capacity()));
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
@@ -51,7 +54,7 @@ impl Node {
 
     pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
         let machine = &self.claims.machine;
-        let (voters, names) = (machine.roster().voters.len(), |nodes| self.schema.names(nodes));
+        let (voters, names) = (machine.roster().voters().len(), |nodes| self.schema.names(nodes));
         let first = if machine.has_ruled_out_copy() { "restart this node and " } else { "" };
         // A dead node's file cannot be edited, and its old messages must not hide what else would help.
         let at_odds = machine.at_odds();
@@ -113,7 +116,7 @@ impl Node {
 
     fn explain_stall(&self, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
         let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
-        let (voters, majority) = (machine.roster().voters.len(), machine.roster().majority());
+        let (voters, majority) = (machine.roster().voters().len(), machine.roster().majority());
         let (near, absent) = (missing & self.in_range(), missing - self.in_range());
         let recovering = near & machine.recovering();
         // A minority can retire nobody, and its request would stand when it meets the others again.

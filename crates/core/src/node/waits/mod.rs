@@ -73,7 +73,8 @@ impl Node {
     /// The same, until `node` has the record. Of a `latest` type, that is its value or a newer one.
     pub fn wait_received(&mut self, now: Time, receipt: Receipt, node: NodeId) -> Result<CallId, Refusal> {
         let def = self.type_def(receipt.id.kind)?;
-        if node == self.store.me || !def.to.unwrap_or(self.schema.team.everyone()).contains(node) {
+        let recipients = def.to.unwrap_or(self.schema.team.everyone()) & self.store.roles().readers();
+        if node == self.store.me || !recipients.contains(node) {
             return Err(Refusal::Invalid(format!(
                 "that node is not a teammate to which {:?} is addressed",
                 def.name
@@ -151,7 +152,8 @@ impl Node {
 
     /// Answers the waits that were held up by anything but their own streams.
     pub(super) fn check_all_waits(&mut self) {
-        let is_vain = |(call, node): (&CallId, &NodeId)| self.store.retired.contains(*node).then_some(*call);
+        let readers = self.store.teammates() & self.store.roles().readers();
+        let is_vain = |(call, node): (&CallId, &NodeId)| (!readers.contains(*node)).then_some(*call);
         for call in self.waits.named.iter().filter_map(is_vain).collect::<Vec<_>>() {
             self.cancel_wait(call);
             self.notices.push_back(Notice::Unconfirmed(call));
@@ -200,8 +202,9 @@ impl Node {
         let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
         let verdict = match self.store.is_ordered(no) {
             // The next tick ends a wait for a node that has been retired.
+            _ if nodes.is_empty() && !is_named && self.store.has_guests() => Verdict::OnlyGuests,
             _ if nodes.is_empty() && !is_named => Verdict::Lost,
-            _ if is_named && acknowledged(&self.store, no, nodes) < end => Verdict::Open,
+            _ if acknowledged(&self.store, no, nodes) < end => Verdict::Open,
             true => self.judge_record(no, end, call),
             false => self.judge_value(no, end, call),
         };
@@ -213,6 +216,7 @@ impl Node {
         match &verdict {
             Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
             Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
+            Verdict::OnlyGuests => self.end_wait(call, Notice::Unconfirmed(call)),
             Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
             Verdict::Doubtful(subject) => {
                 self.waits
@@ -286,11 +290,12 @@ impl Node {
         let tombstone = store.tombstone(kind, key).filter(deletes);
         // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
         let is_copied = own.is_some_and(|value| epoch_of(value.version) > epoch_of(*version));
-        // The teammate that has deleted the value has a newer version. A named one may not have that yet.
+        // The teammate that has deleted the value has a newer version. A named one may not have that yet, and a guest's
+        // disk does not count.
         if let Some(theirs) = tombstone.filter(|theirs| store[theirs.run].name.origin != origin && !is_copied)
         {
             let subject = value_subject(key, theirs, true);
-            return match is_named {
+            return match is_named || store.roles().guests().contains(store[theirs.run].name.origin) {
                 true if (theirs.run, theirs.end) != (no, end) => Verdict::Moved(theirs, subject),
                 true if !self.is_vouched_for(call, no, end) => Verdict::Doubtful(subject),
                 _ => Verdict::Replicated,
@@ -318,9 +323,9 @@ impl Node {
         let (has_moved, subject) =
             ((value.run, value.end) != (no, end), value_subject(key, value, own.is_none()));
         // A node may have passed the place for a successor that it has yet to get. Only the boot that wrote the value is sure
-        // to know of those, and a named node must get the successor itself.
+        // to know of those, and a named node must get the successor itself. So must any, if only a guest may have it.
         let may_trust = is_whole
-            && !(is_named && has_moved)
+            && !(has_moved && (is_named || store.has_guests()))
             && (store.is_of_this_boot(no, end) || self.was_vouched_for(call, no, end));
         match may_trust && self.is_vouched_for(call, no, end) || self.is_said_to_be_held(call, no, end) {
             true => Verdict::Replicated,
@@ -371,6 +376,8 @@ impl Node {
 enum Verdict {
     Replicated,
     Lost,
+    /// It may reach observers, but no node that counts as a second disk.
+    OnlyGuests,
     /// A peer holds the record, but the team has given up an earlier one of this retired node.
     AfterGap,
     /// The wait goes on for a newer value or a copy.
@@ -383,7 +390,8 @@ enum Verdict {
 
 /// How far the waits on a run can be judged.
 fn judged_end(store: &Store, no: RunNo) -> u64 {
-    replicated(store, no).min(store[no].durable())
+    let observed = acknowledged(store, no, store.followed(no) & store.roles().guests());
+    replicated(store, no).max(observed).min(store[no].durable())
 }
 
 /// How far the waits on an own run may be over. With no keeper left, all are.

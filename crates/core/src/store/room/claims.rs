@@ -125,11 +125,7 @@ impl Store {
     }
 
     fn acked_in_range(&self, no: RunNo) -> u64 {
-        (self.keepers(no) & self.room.in_range)
-            .iter()
-            .map(|node| self[no].ack(node).to)
-            .min()
-            .unwrap_or(u64::MAX)
+        self.acked_by(no, self.teammates() & self.room.in_range)
     }
 
     fn claims_window(&self) -> u64 {

@@ -28,10 +28,14 @@ impl Store {
             Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
-        match has_room && self[no].rooted && !self.is_kept_unread(no) {
-            true => self.acked_by_all(no).min(self[no].prefix()) + self.step_room() / WINDOWS,
+        match has_room && self[no].rooted && !self.is_kept_unread(no) && !self.is_dead_end(no) {
+            true => self.acked_by_all(no).max(self[no].delivered).min(self[no].prefix()) + self.step_window(),
             false => 0,
         }
+    }
+
+    pub(super) fn step_window(&self) -> u64 {
+        self.step_room() / WINDOWS
     }
 
     /// What is worth room although an absent teammate keeps the run from moving in step.

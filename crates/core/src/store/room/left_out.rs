@@ -107,7 +107,7 @@ impl Store {
     }
 
     fn is_everywhere(&self, no: RunNo, run: &Run) -> bool {
-        self.teammates().iter().all(|node| run.ack(node).to >= self.held_end(no))
+        self.keeping_teammates().iter().all(|node| run.ack(node).to >= self.held_end(no))
     }
 
     /// Where the first record starts that has yet to arrive whole, or that such a one may be a delta on.

@@ -15,8 +15,9 @@ pub(super) mod living;
 mod loans;
 mod obstacles;
 mod overdraft;
+mod passing;
 pub(super) mod prune;
-mod shares;
+pub(super) mod shares;
 pub(super) mod transit;
 mod unentered;
 

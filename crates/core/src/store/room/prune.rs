@@ -40,7 +40,15 @@ impl Store {
     pub fn holds_spent_chunks(&self) -> bool {
         let mut runs =
             self.schema.ids().filter(|kind| self.schema[*kind].files).flat_map(|kind| self.runs_of(kind));
-        runs.any(|(no, run)| self.unowed_end(no).min(run.durable()) >= run.pruned + STEP_BYTES)
+        runs.any(|(no, run)| {
+            !self.is_carried(no) && self.unwanted_end(no, Pruning::Chunks) >= run.pruned + STEP_BYTES
+        })
+    }
+
+    /// How much of a run no teammate needs from this node. An observer in reach is waited for until room is short.
+    fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
+        let observed = if what == Pruning::Chunks { self.acked_by(no, self.targets(no)) } else { u64::MAX };
+        self.unowed_end(no).min(observed).min(self[no].durable())
     }
 
     /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
@@ -54,7 +62,7 @@ impl Store {
         // What only this node has any use for goes first.
         runs.sort();
         self.room.obstacles.start_count();
-        let limit = |store: &Self, no| passed(store, no).min(store.unowed_end(no)).min(store[no].durable());
+        let limit = |store: &Self, no| passed(store, no).min(store.unwanted_end(no, what));
         for (shared, no) in runs {
             let run = &self[no];
             let has_freed = match shared {

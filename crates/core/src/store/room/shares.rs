@@ -14,6 +14,11 @@ use crate::store::Store;
 /// Pruning starts when a quarter of a budget is left, or this much, so that writes seldom have to wait for it.
 const MOST_HEADROOM: u64 = 256 << 20;
 
+/// The largest payload that a node with this budget can still take when it is full.
+pub fn largest_in_budget(budget: u64) -> u64 {
+    budget / 4
+}
+
 impl Store {
     /// The room that writes of a class must leave.
     pub fn room_kept_from(&self, class: Class) -> u64 {
@@ -46,7 +51,7 @@ impl Store {
     /// Without a budget nobody has agreed to set much room aside, so a small disk keeps half as much.
     pub fn largest_record(&self) -> u64 {
         let of_disk = || self.disk_bytes() / 8;
-        self.schema.team.disk_budget.map_or_else(of_disk, |budget| budget / 4).min(MAX_RECORD_BYTES as u64)
+        self.schema.team.disk_budget.map_or_else(of_disk, largest_in_budget).min(MAX_RECORD_BYTES as u64)
     }
 
     /// Whether records of a class may be written.
@@ -71,6 +76,10 @@ impl Store {
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.repay_overdraft();
         self.log.want_room(self.room_kept_from(Class::Key) + refused);
+        self.is_tight(refused)
+    }
+
+    pub(super) fn is_tight(&self, refused: u64) -> bool {
         self.log.room() < self.room_kept_from(Class::Key) + self.headroom().max(refused)
     }
 

@@ -37,9 +37,9 @@ impl Store {
         self.room.transit.filter(|transit| self.get(transit.run).is_some())
     }
 
-    /// Whether the whole team has signed.
+    /// Whether all voters and members have signed.
     pub fn is_agreed(&self, transit: &Transit) -> bool {
-        transit.signed.covers(self.schema.team.everyone() - self.retired)
+        transit.signed.covers((self.schema.team.everyone() & self.roles().keepers()) - self.retired)
     }
 
     /// Whether it has reached everybody, so that the next may start.

@@ -23,7 +23,11 @@ impl Run {
 
     /// What this node acknowledges.
     pub fn own_ack(&self) -> Ack {
-        Ack { from: self.skipped.min(self.durable()), to: self.durable(), is_rooted: self.rooted }
+        Ack {
+            from: self.skipped.max(self.delivered).min(self.durable()),
+            to: self.durable(),
+            is_rooted: self.rooted,
+        }
     }
 }
 
@@ -187,7 +191,12 @@ impl Store {
 
     /// The prefix of a run that every keeper has acknowledged.
     pub fn acked_by_all(&self, no: RunNo) -> u64 {
-        self.keepers(no).iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
+        self.acked_by(no, self.keepers(no))
+    }
+
+    /// The same for other nodes.
+    pub(in crate::store) fn acked_by(&self, no: RunNo, nodes: NodeSet) -> u64 {
+        nodes.iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
     }
 
     /// The longest prefix of a run that a keeper has acknowledged.

@@ -1,21 +1,25 @@
 //! Who keeps a run, and who only carries it.
 //!
-//! An `all` type with recipients is kept by those and by each run's origin. Any other node is a *carrier*: it holds bytes
-//! only until every keeper has acknowledged them, and shows none to its applications.
+//! An `all` type is owed to its recipients and to each run's origin, of which the voters and members are its *keepers*. Any
+//! other node is a *carrier*, as a relay is for every such type. It holds bytes only until the keepers and the observers in
+//! reach have acknowledged them, and shows none to its applications.
 //!
 //! Invariants:
 //! - A carrier counts what it has let go as done, so that it asks for none of it. That is never saved, and ends when a
 //!   keeper turns out to lack the bytes again.
-//! - So a carrier's acknowledgement proves nothing, and no wait or pruning rests on one. It could pass for a keeper's once
-//!   the type's `to` has changed, so a change voids all that was acknowledged.
+//! - So a carrier's acknowledgement does not vouch for what it has let go. Pruning could take it for a keeper's once the
+//!   type's `to` has changed, so a change voids all that was acknowledged.
 //! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
 //!   would take it. The file may be wrong.
 //! - What it may have held as either is *disputed*. That stays too, and is given to nobody until an operator has said which.
 
+use std::ops::Range;
+
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Policy, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Role, TypeId};
 
 use crate::store::{Store, table};
+use crate::wire::RunName;
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
@@ -25,18 +29,35 @@ impl Store {
     pub fn owed_to(&self, no: RunNo) -> NodeSet {
         let name = self[no].name;
         let recipients = self.schema[name.kind].to.unwrap_or(self.schema.team.everyone());
-        (recipients | NodeSet::of(name.origin)) - self.retired
+        // Relays read claim messages too, for the roster.
+        let readers = if name.kind == self.schema.claims { NodeSet::ANYBODY } else { self.roles().readers() };
+        ((recipients | NodeSet::of(name.origin)) & readers) - self.retired
     }
 
     /// Whether some nodes may be only carriers of a run. Every node keeps `latest` values, which take bounded room.
     pub fn has_carriers(&self, no: RunNo) -> bool {
         let (kind, schema) = (self[no].name.kind, &self.schema);
-        schema[kind].to.is_some() && schema[kind].policy == Policy::All && schema.is_bulk(kind)
+        let is_for_some = schema[kind].to.is_some() || self.has_guests() && kind != schema.claims;
+        is_for_some && schema[kind].policy == Policy::All && schema.is_bulk(kind)
     }
 
     /// The teammates whose acknowledgements of a run count.
     pub fn keepers(&self, no: RunNo) -> NodeSet {
-        if self.has_carriers(no) { self.teammates() & self.owed_to(no) } else { self.teammates() }
+        self.keeping_teammates() & if self.has_carriers(no) { self.owed_to(no) } else { NodeSet::ANYBODY }
+    }
+
+    /// The teammates whose acknowledgements of a run are passed on: its keepers, its origin, and the observers that read it.
+    pub fn followed(&self, no: RunNo) -> NodeSet {
+        let RunName { kind, origin, .. } = self[no].name;
+        let others =
+            if kind == self.schema.claims { NodeSet::EMPTY } else { self.owed_to(no) | NodeSet::of(origin) };
+        self.keepers(no) | (others & self.teammates())
+    }
+
+    /// The teammates for whose sake carriers take a run.
+    pub fn targets(&self, no: RunNo) -> NodeSet {
+        let nodes = self.owed_to(no) | NodeSet::of(self[no].name.origin);
+        (nodes & self.teammates()) - (self.roles().guests() & self.cut_off())
     }
 
     /// Whether this node is only a carrier of a run.
@@ -44,7 +65,8 @@ impl Store {
         let name = self[no].name;
         self.has_carriers(no)
             && name.origin != self.me
-            && self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me))
+            && (self.role() == Role::Relay
+                || self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me)))
     }
 
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note
@@ -175,15 +197,24 @@ impl Store {
 
     /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
-        let delivered = self.presumed_by_all(no).unwrap_or(self.acked_by_all(no)).min(self[no].end);
+        let by_all =
+            self.presumed_by_all(no).unwrap_or(self.acked_by(no, self.targets(no))).min(self[no].end);
+        self.let_go(no, 0..by_all);
+        let delivered = self.pass_on(no).unwrap_or(by_all).max(by_all);
         let before = std::mem::replace(&mut self.runs.get_mut(no).delivered, delivered);
         if delivered > before {
-            self.log.discard(no, self.kept(no).min(delivered)..delivered);
             self.runs.get_mut(no).done.insert(0..delivered);
             self.runs.get_mut(no).settled.insert(0..delivered);
             self.update_rooted(no);
         } else if delivered < before {
             self.recount(no);
+        }
+    }
+
+    pub(in crate::store) fn let_go(&mut self, no: RunNo, bytes: Range<u64>) {
+        let bytes = bytes.start.max(self.kept(no))..bytes.end;
+        if !bytes.is_empty() && self.held(no).overlaps(&bytes) {
+            self.log.discard(no, bytes);
         }
     }
 }

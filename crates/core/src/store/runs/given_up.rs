@@ -73,6 +73,15 @@ impl Store {
         })
     }
 
+    /// Whether this node has ever skipped bytes of a run by its own choice.
+    pub fn has_declined(&self, no: RunNo) -> bool {
+        self.log.get(&declined_key(no)).is_some()
+    }
+
+    pub fn note_declined(&mut self, no: RunNo) {
+        self.log.put(&declined_key(no), &[]);
+    }
+
     /// The voids of a run that stand for records which this node has skipped as pruned. Another node may hold those.
     pub fn skipped_as_pruned(&self, no: RunNo) -> RangeSet<u64> {
         let voids = self.log.voids(no);
@@ -158,4 +167,8 @@ impl Store {
 
 fn key(no: RunNo) -> Vec<u8> {
     table::key(table::GIVEN_UP, &no.to_be_bytes())
+}
+
+fn declined_key(no: RunNo) -> Vec<u8> {
+    [key(no), vec![2]].concat()
 }

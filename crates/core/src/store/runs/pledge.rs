@@ -2,6 +2,9 @@
 //!
 //! The team gives up a hole without asking its retired nodes, but one of those may be running after all. If a node
 //! that had signed then took the bytes from it, it would deliver a record that is a gap to its teammates.
+//!
+//! The same holds for absent guests. But a keeper's bytes may have no other way than through a relay, so the pledge against
+//! guests does not hold for what a keeper or the origin acknowledges. That one will not sign, so nothing is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,10 +13,11 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet};
 
 use crate::store::{Store, table};
+use crate::wire::Terms;
 
 pub struct Pledges {
-    /// For each run: before which offset, and from which nodes.
-    given: BTreeMap<RunNo, (u64, NodeSet)>,
+    /// For each run: before which offset, and from which nodes. Then the offset for guests.
+    given: BTreeMap<RunNo, ((u64, NodeSet), u64)>,
     /// The runs whose pledges wait for the next commit, and for the running one.
     staged: BTreeSet<RunNo>,
     committing: BTreeSet<RunNo>,
@@ -24,7 +28,7 @@ pub struct Pledges {
 impl Pledges {
     pub fn load(log: &Log) -> Self {
         let given = table::tagged(log, table::PLEDGE).filter_map(|(key, value)| {
-            Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode(value)))
+            Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode_extended(value)))
         });
         Self {
             given: given.collect(),
@@ -54,7 +58,8 @@ impl Store {
     /// signatures for the whole team's, and this keeps it from getting those.
     pub fn may_sign_after(&self, others: NodeSet) -> bool {
         let team = &self.schema.team;
-        let later = team.everyone() - NodeSet::all(team.founders().len().max(self.me.index() + 1));
+        let later = (team.everyone() & self.roles().keepers())
+            - NodeSet::all(team.founders().len().max(self.me.index() + 1));
         !self.runs.pledges.is_outgrown && others.covers(later)
     }
 
@@ -94,11 +99,19 @@ impl Store {
         self.log.delete(&outcome_key(no, start));
     }
 
-    /// Refuses what `nodes` send of a run before `end`. Returns whether a restart would keep that pledge.
-    pub fn pledge(&mut self, no: RunNo, end: u64, nodes: NodeSet) -> bool {
-        let before = self.runs.pledges.given.get(&no).copied().unwrap_or_default();
-        let after = (end.max(before.0), nodes | before.1);
-        if !nodes.is_empty() && after != before {
+    /// Refuses what the excused send of a run up to the end of a hole, and in the second round what guests send. Returns
+    /// whether the pledge holds, and a restart would keep it.
+    pub fn pledge(&mut self, no: RunNo, hole: Range<u64>, terms: Terms) -> bool {
+        let bars_guests = terms.is_second && self.has_guests() && !self.is_guest() && self.is_ordered(no);
+        if bars_guests && self.vouched_end(no) > hole.start {
+            return false;
+        }
+        let before @ ((end, nodes), guests_end) =
+            self.runs.pledges.given.get(&no).copied().unwrap_or_default();
+        let reach = |end: u64, is_raised| if is_raised { end.max(hole.end) } else { end };
+        let after =
+            ((reach(end, !terms.excused.is_empty()), nodes | terms.excused), reach(guests_end, bars_guests));
+        if after != before {
             self.runs.pledges.given.insert(no, after);
             table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &after);
             self.stage_pledge(no);
@@ -119,7 +132,17 @@ impl Store {
 
     /// Whether this node has pledged not to take the byte at `offset` from `node`.
     pub fn refuses(&self, no: RunNo, offset: u64, node: NodeId) -> bool {
-        self.runs.pledges.given.get(&no).is_some_and(|(end, nodes)| offset < *end && nodes.contains(node))
+        self.runs.pledges.given.get(&no).is_some_and(|&((end, nodes), guests_end)| {
+            let is_guest = self.roles().guests().contains(node);
+            offset < end && nodes.contains(node)
+                || is_guest && (self.vouched_end(no)..guests_end).contains(&offset)
+        })
+    }
+
+    /// The longest prefix of a run that a keeper or its origin has acknowledged.
+    fn vouched_end(&self, no: RunNo) -> u64 {
+        let origin = Some(self[no].name.origin).filter(|origin| self.teammates().contains(*origin));
+        self.acked_by_any(no).max(origin.map_or(0, |origin| self[no].ack(origin).to))
     }
 }
 

@@ -221,6 +221,7 @@ mod tests {
             name: "test".into(),
             nodes,
             newcomers: 0,
+            roles: Default::default(),
             types: Vec::new(),
             radio,
             disk_faults: 1,

@@ -34,7 +34,7 @@ pub struct Run {
     pub rooted: bool,
     /// Everybody had acknowledged the bytes before this, and they are dropped.
     pub pruned: u64,
-    /// On a [carrier](crate::store::Store::is_carried): the keepers have the bytes before this, and they are dropped here.
+    /// On a [carrier](crate::store::Store::is_carried): the bytes before this are not to be sent here, as their recipients have them.
     pub delivered: u64,
     /// The records before this have been entered in the table of current values.
     pub applied: u64,
@@ -87,7 +87,7 @@ impl Run {
         prefix(&self.done)
     }
 
-    /// No byte before this is held any more.
+    /// No byte before this is needed, whether or not it is still held.
     pub fn dropped(&self) -> u64 {
         self.pruned.max(self.delivered)
     }

@@ -128,8 +128,10 @@ impl Store {
         let has_spare = self.schema[place.kind].policy == Policy::All
             && self.runs.spare_witness.is_team_known
             && self.retired.is_empty()
-            && self.schema.team.founders().len() >= self.witnesses(place.kind);
-        if has_spare && (self.teammates() - signed).len() == 1 {
+            && self.roles() == self.schema.team.roles
+            && (NodeSet::all(self.schema.team.founders().len()) & self.roles().keepers()).len()
+                >= self.witnesses(place.kind);
+        if has_spare && (self.keeping_teammates() - signed).len() == 1 {
             self.runs.spare_witness.needless.insert(place.into());
         }
     }

@@ -297,7 +297,7 @@ impl Store {
         }
         hold.answered.insert(from);
         // A retired node has been in none of the team's meetings since, so it may know an old epoch.
-        let is_enough = !answer.is_behind && teammates.contains(from) || hold.answered.covers(teammates);
+        let is_enough = !answer.is_behind && teammates.contains(from) || hold.answered.covers(self.awaited());
         self.hold = Some(hold);
         match is_enough {
             true => drop(self.release_hold()),

@@ -57,6 +57,7 @@ fn every_tag_is_read_as_it_was_written_and_never_from_less() {
 #[test]
 fn fields_that_a_later_release_adds_to_a_skippable_item_are_passed_over() {
     let line = Item::Introduction(Introduction {
+        role: rille_types::Role::Relay,
         roster_digest: 5,
         last: NodeId(127),
         node: NodeId(100),

@@ -1,0 +1,231 @@
+//! Members, observers and relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_claims::{Change, Outcome, Request};
+use rille_core::{Node, Notice, Refusal, Start};
+use rille_log::SimDisk;
+use rille_types::Role::{self, Member, Observer, Relay, Voter};
+use rille_types::{NodeId, Policy};
+
+use crate::claims::answer;
+use crate::team::*;
+
+/// A team that has met, with a budget for every node.
+fn team_of(roles: &[Role], disk_budget: Option<u64>) -> Script {
+    let mut team = Script::new(roles.len(), disk_budget);
+    team.team.roles = roles.iter().copied().collect();
+    for node in 0..roles.len() {
+        let disk = SimDisk::new(node as u64);
+        Node::format(&team.team, NodeId(node as u8), Arc::new(disk.clone())).unwrap();
+        team.replace_disk(node, disk);
+    }
+    team.run(3);
+    team
+}
+
+/// Has each node hear only the one before it and the one after it.
+fn line_up(team: &mut Script) {
+    let size = team.nodes.len();
+    team.cut =
+        (0..size).flat_map(|a| (0..size).map(move |b| (a, b))).filter(|(a, b)| a.abs_diff(*b) > 1).collect();
+    team.run(10);
+}
+
+fn give_budget(team: &mut Script, node: usize) {
+    team.team.disk_budget = BUDGET;
+    team.restart(node);
+    team.team.disk_budget = None;
+    team.run(3);
+}
+
+fn give_role(team: &mut Script, node: u8, role: Role) {
+    let change = Change { roles: vec![(NodeId(node), role)], ..Change::default() };
+    assert_eq!(answer(team, 0, Request::Change(change)), Some(Outcome::Done));
+}
+
+/// Writes 10 MB, which is more than twice the [`BUDGET`].
+fn write_much(team: &mut Script) {
+    for _ in 0..40 {
+        team.write_all(0, ALL, &[("", &[1; 50_000][..]); 5]).unwrap();
+        team.run(1);
+    }
+}
+
+fn count_records(team: &mut Script, node: usize) -> usize {
+    team.history(node, ALL).into_iter().flatten().count()
+}
+
+#[test]
+fn only_a_voter_or_a_member_makes_a_record_replicated() {
+    let mut team = team_of(&[Voter, Relay, Observer, Member], None);
+    let urgent = team.add_urgent_type(Policy::All, Duration::from_secs(60));
+    for kind in [ALL, LATEST, urgent] {
+        team.group(&[0, 1, 2]);
+        let receipt = team.write(0, kind, "key", b"sample");
+        let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+        assert!(team.nodes[0].wait_received(team.now, receipt.clone(), NodeId(1)).is_err());
+        let named = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        team.run(10);
+        assert_eq!(std::mem::take(&mut team.notices[0]), [Notice::Replicated(named)]);
+        team.group(&[0, 3]);
+        team.run(5);
+        assert_eq!(std::mem::take(&mut team.notices[0]), [Notice::Replicated(any)]);
+    }
+}
+
+#[test]
+fn a_relay_neither_writes_nor_claims_nor_shows_what_it_carries() {
+    let mut team = team_of(&[Voter, Relay, Member], None);
+    assert!(
+        matches!(team.call_write(1, ALL, &[("", b"")]), Err(Refusal::Invalid(why)) if why.contains("relay"))
+    );
+    assert!(team.nodes[1].claim(team.now, Request::Claim("task".into())).is_err());
+    team.group(&[0, 1]);
+    team.write(0, ALL, "", b"record");
+    team.write(0, LATEST, "key", b"value");
+    team.run(60);
+    assert_eq!(team.history(1, ALL), []);
+    team.restart(1);
+    team.group(&[1, 2]);
+    team.run(10);
+    assert_eq!(
+        (team.history(2, ALL), team.get(2, LATEST, "key")),
+        (records(["record"]), Some(b"value".into()))
+    );
+    assert!(team.export(1, ALL).iter().all(Option::is_none));
+}
+
+#[test]
+fn absent_guests_hold_up_no_pruning_and_an_observer_is_told_of_the_gap() {
+    let mut team = team_of(&[Voter, Member, Relay, Observer], BUDGET);
+    team.group(&[0, 1]);
+    write_much(&mut team);
+    team.write(0, ALL, "", b"the last");
+    team.group(&[0, 1, 2, 3]);
+    line_up(&mut team);
+    team.run(60);
+    let history = team.history(3, ALL);
+    assert_eq!((&history[0], history.last().unwrap()), (&None, &Some(b"the last".into())));
+    assert_eq!(count_records(&mut team, 3), count_records(&mut team, 1));
+}
+
+#[test]
+fn a_full_relay_goes_on_forwarding_and_keeps_what_it_holds_for_an_absent_node() {
+    let mut team = team_of(&[Voter, Relay, Member, Member], None);
+    give_budget(&mut team, 1);
+    team.group(&[0, 1, 2]);
+    line_up(&mut team);
+    write_much(&mut team);
+    team.run(60);
+    assert_eq!(count_records(&mut team, 2), 200);
+    team.cut.clear();
+    team.group(&[1, 3]);
+    team.run(20);
+    assert!(count_records(&mut team, 3) > 10 && !team.history(3, ALL).contains(&None));
+    team.cut = vec![(0, 3), (3, 0)];
+    team.group(&[0, 1, 3]);
+    team.run(90);
+    assert_eq!(count_records(&mut team, 3), 200);
+}
+
+#[test]
+fn a_record_may_be_too_large_for_a_relay_but_not_for_a_member() {
+    let mut team = team_of(&[Voter, Relay, Member], None);
+    give_budget(&mut team, 1);
+    line_up(&mut team);
+    team.write(0, ALL, "", &vec![1; 6 << 20]);
+    team.run(60);
+    assert_eq!(count_records(&mut team, 2), 1);
+    let mut team = team_of(&[Voter, Relay, Member], None);
+    give_budget(&mut team, 2);
+    assert!(matches!(team.call_write(0, ALL, &[("", &vec![1; 2 << 20])]), Err(Refusal::DiskFull(_))));
+}
+
+/// The writer has lost a record that the member has heard of. Only the relay has it.
+fn hole_that_a_relay_can_fill() -> Script {
+    let mut team = team_of(&[Member, Voter, Relay, Observer], None);
+    team.group(&[0, 2]);
+    team.write(0, ALL, "", b"the only copy");
+    team.run(60);
+    team.cut = vec![(2, 0), (2, 1), (2, 3)];
+    team.announce(b"the only copy");
+    team.cut.clear();
+    team.replace_disk(0, SimDisk::new(9));
+    team
+}
+
+#[test]
+fn a_hole_waits_for_a_relay_only_while_that_is_in_reach() {
+    for (group, expected) in [(&[0, 1, 2][..], records(["the only copy"])), (&[0, 1], vec![None])] {
+        let mut team = hole_that_a_relay_can_fill();
+        team.group(group);
+        team.run(90);
+        assert_eq!(team.history(1, ALL), expected);
+        team.group(&[0, 1, 2]);
+        team.run(10);
+        assert_eq!([0, 1].map(|node| team.history(node, ALL)), [expected.clone(), expected]);
+    }
+}
+
+#[test]
+fn an_observer_that_starts_at_the_present_leads_no_member_into_its_gap() {
+    let mut team = team_of(&[Voter, Observer, Member], None);
+    assert!(team.nodes[2].start_at_present().is_err());
+    team.group(&[0]);
+    team.write(0, ALL, "", b"old");
+    team.write(0, LATEST, "key", b"value");
+    team.restart(0);
+    team.restart(1);
+    team.nodes[1].start_at_present().unwrap();
+    let (subscription, _) = team.subscribe(1, ALL, Start::Now);
+    team.group(&[0, 1]);
+    team.run(3);
+    team.write(0, ALL, "", b"new");
+    team.run(3);
+    assert_eq!(team.drain(1, subscription).into_iter().filter_map(|event| event.record).count(), 1);
+    assert_eq!(
+        (team.history(1, ALL), team.get(1, LATEST, "key")),
+        (vec![None, Some(b"new".into())], Some(b"value".into()))
+    );
+    team.restart(1);
+    team.group(&[1, 2]);
+    team.run(60);
+    team.group(&[0, 2]);
+    team.run(5);
+    assert_eq!(team.history(2, ALL), records(["old", "new"]));
+}
+
+#[test]
+fn an_absent_voter_that_becomes_an_observer_frees_the_disks() {
+    let mut team = team_of(&[Voter; 3], BUDGET);
+    team.group(&[0, 1]);
+    team.fill(0);
+    give_role(&mut team, 2, Observer);
+    team.run(20);
+    write_much(&mut team);
+}
+
+#[test]
+fn a_relay_that_becomes_a_member_gets_what_it_has_let_go() {
+    let mut team = team_of(&[Voter, Relay, Member], None);
+    team.write(0, ALL, "", b"sample");
+    team.run(10);
+    give_role(&mut team, 1, Member);
+    team.run(10);
+    assert_eq!(team.history(1, ALL), records(["sample"]));
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(20);
+    assert_eq!(team.history(1, ALL), records(["sample"]));
+}
+
+#[test]
+fn a_team_file_cannot_change_the_role_of_a_node_that_has_run() {
+    let mut team = team_of(&[Voter; 3], None);
+    team.team.roles.set(NodeId(2), Member);
+    assert!(team.try_open(0).err().unwrap().to_string().contains("--set n2 --role member"));
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(5);
+    assert!(team.nodes[0].problems(team.now).iter().any(|problem| problem.contains("other roles")));
+}
