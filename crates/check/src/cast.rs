@@ -17,6 +17,8 @@ pub struct Cast {
     pub keepers: NodeSet,
     /// Their disks never count for "replicated".
     pub guests: NodeSet,
+    /// They write nothing that a disk fault could make them forget.
+    pub relays: NodeSet,
     /// They have applications.
     pub readers: NodeSet,
     /// For each node, its disk budget if that is not the team's.
@@ -41,6 +43,7 @@ impl Cast {
             possible_voters: team.everyone() - always(|roles| NodeSet::ANYBODY - roles.voters()),
             keepers: always(Roles::keepers),
             guests: always(Roles::guests),
+            relays: always(|roles| NodeSet::ANYBODY - roles.readers()),
             readers: always(Roles::readers),
             budgets: vec![None; team.nodes.len()],
         }

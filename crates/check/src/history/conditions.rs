@@ -6,6 +6,7 @@
 //! - (c) no backup is restored that was taken between a fault, or the team's start, and that connection.
 //!
 //! The first fault needs only (a). If all clocks are right, it may also be a silent restore that meets (c).
+//! A fault of a relay that knows of it counts for nothing.
 //! Where the checker cannot tell whether a condition is met, it counts as broken.
 
 use std::time::Duration;
@@ -34,6 +35,9 @@ impl Conditions {
     }
 
     pub fn disk_fault(&mut self, setup: &Setup, world: &World, at: Time, node: NodeId, fault: NodeChange) {
+        if setup.cast.relays.contains(node) && matches!(fault, NodeChange::Wipe | NodeChange::Restore(_)) {
+            return;
+        }
         let team = setup.team.everyone() - world.retired;
         let is_whole = |moment: &Moment| moment.places.iter().any(|place| place.group.covers(team));
         let spans = world.spans(at, is_whole);

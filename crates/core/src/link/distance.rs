@@ -10,6 +10,9 @@ use super::Links;
 /// No way is known.
 pub const FAR: u8 = 15;
 
+/// What a link counts for that delivers a quarter of its frames. A way that is longer than [`FAR`] passes a node this near to it.
+const FAINT_HOPS: u8 = 4;
+
 impl Links {
     /// The neighbours that are nearer to `target` than this node is, if a way to it is known.
     pub fn nearer_to(&self, now: Time, target: NodeId) -> Option<NodeSet> {
@@ -35,7 +38,10 @@ impl Links {
     pub fn out_of_reach(&self, now: Time, nodes: NodeSet) -> (NodeSet, bool) {
         let hops = (nodes - self.neighbours).iter().map(|node| (node, self.hops_to(now, node)));
         let (unknown, known): (Vec<_>, Vec<_>) = hops.partition(|(_, hops)| *hops == FAR);
-        (unknown.into_iter().map(|(node, _)| node).collect(), known.iter().any(|(_, hops)| *hops > FAR / 2))
+        (
+            unknown.into_iter().map(|(node, _)| node).collect(),
+            known.iter().any(|(_, hops)| *hops >= FAR - FAINT_HOPS),
+        )
     }
 
     pub(super) fn hops_to(&self, now: Time, target: NodeId) -> u8 {

@@ -30,7 +30,12 @@ impl Store {
 
     /// Takes the roles of the claims' roster. That may be an old one, except about the `sure_guests`.
     pub fn set_roles(&mut self, roles: Roles, sure_guests: NodeSet) {
+        let was_relay = self.role() == Role::Relay;
         (self.cast.roles, self.cast.sure_guests) = (roles, sure_guests);
+        // It has started no epoch for its disk's faults.
+        if was_relay && self.role() != Role::Relay && self.incarnation() != 0 {
+            self.fall_behind();
+        }
     }
 
     pub fn set_out_of_reach(&mut self, nodes: NodeSet, is_far_flung: bool) {

@@ -7,7 +7,7 @@ use rille_claims::{Change, Outcome, Request};
 use rille_core::{Node, Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::Role::{self, Member, Observer, Relay, Voter};
-use rille_types::{NodeId, Policy};
+use rille_types::{NodeId, Policy, VERSIONS_PER_EPOCH};
 
 use crate::claims::answer;
 use crate::team::*;
@@ -228,4 +228,22 @@ fn a_team_file_cannot_change_the_role_of_a_node_that_has_run() {
     team.replace_disk(0, SimDisk::new(9));
     team.run(5);
     assert!(team.nodes[0].problems(team.now).iter().any(|problem| problem.contains("other roles")));
+}
+
+#[test]
+fn a_relays_lost_disk_starts_an_epoch_only_once_the_node_may_write() {
+    let mut team = team_of(&[Voter, Relay, Member], None);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(5);
+    assert_eq!(team.write(0, LATEST, "other", b"").version / VERSIONS_PER_EPOCH, 0);
+    give_role(&mut team, 1, Member);
+    team.wall_ms = 1_000_000;
+    team.write(1, LATEST, "key", b"earlier");
+    team.run(5);
+    team.wall_ms = 1;
+    team.replace_disk(1, SimDisk::new(8));
+    team.run(5);
+    let version = team.write(1, LATEST, "key", b"later").version;
+    team.run(5);
+    assert_eq!((version / VERSIONS_PER_EPOCH, team.get(2, LATEST, "key")), (2, Some(b"later".into())));
 }

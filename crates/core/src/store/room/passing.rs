@@ -20,7 +20,9 @@ impl Store {
         let keepers = place_of(in_reach & self.keepers(no)).unwrap_or(slowest);
         // This much is kept ready for an observer that lags, and then the keepers have their turn.
         let ready = slowest..keepers.min(slowest + self.step_window());
-        let passed = if ready.is_empty() || self.holds(no, &ready) { keepers } else { slowest };
+        let is_void = |bytes| self.voids(no).gaps(&bytes).next().is_none();
+        let passed =
+            if ready.is_empty() || self.held(no).gaps(&ready).all(is_void) { keepers } else { slowest };
         if !self.has_room_to_spare() {
             let stride = self.step_room();
             self.let_go(no, slowest.saturating_sub(stride)..slowest);

@@ -102,7 +102,7 @@ impl Store {
     }
 
     /// Notes a sign that this node has used versions which its disk does not know.
-    pub(super) fn fall_behind(&mut self) {
+    pub(in crate::store) fn fall_behind(&mut self) {
         if self.first_stage.is_some() {
             return;
         }
@@ -269,8 +269,10 @@ impl Store {
 
     /// Starts the hold's epoch, unless the team is still in one that this boot has started for it. Returns its first version.
     fn start_epoch(&mut self) -> u64 {
+        // A relay has no write to put above its past, and one with no lasting disk would use up the epochs.
+        let writes = self.roles().readers().contains(self.me);
         let hold = self.hold.as_mut().expect("a hold");
-        if hold.epoch != Some(self.versions.standing().epoch) {
+        if writes && hold.epoch != Some(self.versions.standing().epoch) {
             self.versions.start_epoch(self.me);
             hold.epoch = Some(self.versions.standing().epoch);
             tracing::info!(epoch = hold.epoch, "starting a new epoch");
