@@ -104,6 +104,19 @@ impl Links {
         }
     }
 
+    /// Notes that a fresh frame of `from` has an echo for `node`.
+    pub fn overhear_echo(&mut self, now: Time, from: NodeId, node: NodeId) {
+        if !self.session(from).hears.contains(node) {
+            self.peers[from.index()].strangers = (self.strangers(now, from) | NodeSet::of(node), now);
+        }
+    }
+
+    /// The nodes whose frames reach `listener`, which cannot use them until its greetings are answered.
+    pub fn strangers(&self, now: Time, listener: NodeId) -> NodeSet {
+        let (nodes, greeted_at) = self.peer(listener).strangers;
+        if now < greeted_at + PRESSED_TIME { nodes - self.session(listener).hears } else { NodeSet::EMPTY }
+    }
+
     /// Whether a node has just been heard that is not known to hear this one.
     pub fn is_greeting(&self, now: Time) -> bool {
         let others = self.schema.team.everyone() - self.neighbours;

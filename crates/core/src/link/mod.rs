@@ -87,6 +87,8 @@ pub struct Peer {
     pressed_until: Time,
     /// Until when it is taken to wait for an echo that it has asked for.
     asked_until: Time,
+    /// The nodes that it has been greeting without a session, and when it last greeted one.
+    strangers: (NodeSet, Time),
     /// Its team file lists other nodes.
     pub other_roster: bool,
     /// The first class that its disk has no room for.

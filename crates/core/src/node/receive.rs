@@ -119,7 +119,8 @@ impl Node {
         for item in items {
             match item {
                 Item::Feedback(Feedback::More) => self.make_way(now),
-                Item::Echo(_) | Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
+                Item::Echo(echo) => self.links.overhear_echo(now, from, echo.node),
+                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, envelope, item),

@@ -206,9 +206,15 @@ impl Urgent {
             }
         }
         picks.sort_unstable();
+        // Greetings that fail have spare parts make way, though only those can then bring the records in time.
+        let is_stuck = self.budget.open_at(Purpose::Spare) > now
+            && links.strangers(now, node).contains(feed.origin)
+            && !links.is_thronged(now);
         for (waits_since, part) in picks.into_iter().take(WINDOW) {
             if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
-                pick(Pick { waits_since, ..Pick::new(Purpose::Spare, index, part, now) });
+                let is_help = is_stuck && feed.parts[part].bytes.len() <= self.intervals.frame_bytes / 4;
+                let purpose = if is_help { Purpose::Help } else { Purpose::Spare };
+                pick(Pick { waits_since, ..Pick::new(purpose, index, part, now) });
             }
         }
     }

@@ -166,3 +166,15 @@ fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pr
     assert!(outcome.report.violations.is_empty(), "{}", outcome.report);
     assert!(outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream), "nothing was pruned");
 }
+
+/// Until its greeting is answered, `c` can use none of `a`'s frames. On a lossy link that can take longer than the deadline.
+#[test]
+fn a_common_neighbour_passes_records_on_while_greetings_fail() {
+    let body = r#"
+        duration = "6s"
+        radio = { loss = 0.0 }
+        load = [{ type = "warning", nodes = ["a"], every = "100ms", arrivals = "periodic", bytes = 40, from = "2s" }]
+        topology = [{ groups = [["a"], ["b", "c"]] }, { at = "2s", block = [{ from = "c", to = "a" }] }]"#;
+    let report = play(&scenario("abc", body));
+    assert!(report.urgent.relayed_delay_ms.max.is_some_and(|ms| ms < 500.0), "{report}");
+}
