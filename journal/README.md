@@ -48,7 +48,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [wire-format-6](wire-format-6.md) | How do frames get room for new items, 128 nodes and fast links, at no cost? | A range of tags for each kind, a key for each sender, and sets that are sized by their members. |
 | [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |
 | [failed-greetings](failed-greetings.md) | Who brings records while a greeting is lost? | The common neighbours, as help. |
-| [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. Built, and not in the product yet. |
+| [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. |
 | [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |
 
 ## Claims

@@ -36,17 +36,11 @@ Means of seeds 9101 to 9112, as `picture_share` / `delivered_share`. Each later 
 
 `patchy-short` had 2, 2, 3 and 1 late records in all its seeds, and the others none. No other share of the bytes or patience was tried.
 
-Swarm seed 18 has one late record with turns, at a first meeting over a link that loses 60%. Its scenario is late there in 1 of seeds 1 to 18
-with turns, and in another one without.
+Swarm seed 18 had one late record with turns, at a first meeting over a link that loses 60%. Its scenario was late there in 1 of seeds 1 to 18
+with turns, and in another one without. The turns stayed out until [that was mended](failed-greetings.md).
 
 A large record that only turns carry moves at a thirty-second of its sender's rate.
 
 ## Tests
 
 `crates/core/tests/calls/backlogs.rs`.
-
-## Not in the product yet
-
-With the turns, one record of the swarm's seed 18 is late: 623 ms, at a first meeting over a link that loses 60% of its frames. That scenario is late at the same meeting in 1 of
-18 seeds without them too, so the fault lies in the greetings. A test's seed is not changed, so the commit "Give turns to the bytes that never make the best mix"
-was reverted by the next one. Mend first meetings, and then revert that.

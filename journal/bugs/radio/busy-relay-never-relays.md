@@ -1,4 +1,6 @@
-# A relay with a busy key passes on none of its teammates' values (open)
+# A relay with a busy key passes on none of its teammates' values
+
+[Turns](../../turns.md) have since fixed this. What follows is the first attempt.
 
 **Found by** a model tester of the record of clients' requests.
 
@@ -33,4 +35,4 @@ The fault is older than turns, which only move frames. Of seeds 1 to 40 of that 
 - Neighbours' slot clocks are up to 2 ms apart, and the guard is 0.15 ms. I guessed that the cause was a clock's time in flight, which is taken at the declared rate. Taking it at the measured
   rate gained nothing: 11 of 40 seeds over the limit, and a mean of 9.2%.
 
-**Tests.** Three expected failures in `crates/core/tests/calls/backlogs.rs`.
+**Tests.** `crates/core/tests/calls/backlogs.rs`.

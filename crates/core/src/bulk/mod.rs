@@ -39,6 +39,7 @@ use self::send::large::LargeFrames;
 pub use self::send::offer::Offers;
 use self::send::survey::Survey;
 use self::send::tries::Tries;
+use self::send::turns::TurnWait;
 use self::send::weights::Weights;
 use self::summary::ask::FollowUps;
 use self::summary::drain::Progress;
@@ -95,6 +96,10 @@ pub struct Bulk {
     news: bool,
     /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.
     ahead_of_key: usize,
+    /// Negative while the best mixes have yet to make up for the last [turn](send::turns), in bytes.
+    turn_credit: i64,
+    /// For each type, the run that is offered beside the oldest.
+    guests: Vec<Option<RunNo>>,
     pub large_frames: LargeFrames,
 }
 
@@ -116,6 +121,8 @@ struct View {
     repeated: (u64, u8),
     /// When neighbours were last reminded of a hole in it.
     reminded_at: Option<Time>,
+    /// When some of it was last sent, or it was offered as a guest and nobody wanted it.
+    guest_at: Time,
 }
 
 impl View {
@@ -148,6 +155,7 @@ struct NodeView {
     /// When it last had bytes that no node in hearing had sent it.
     fed_at: Time,
     tries: Tries,
+    wait: Option<TurnWait>,
 }
 
 /// What the parts of this module work on.
@@ -187,6 +195,8 @@ impl Bulk {
             progress: BTreeMap::new(),
             news: false,
             ahead_of_key: 0,
+            turn_credit: 0,
+            guests: vec![None; store.schema.types.len()],
             large_frames: LargeFrames::default(),
             intervals,
         }
@@ -211,6 +221,7 @@ impl Bulk {
                 growing: Time::ZERO..Time::ZERO,
                 repeated: (0, 0),
                 reminded_at: None,
+                guest_at: Time::ZERO,
             });
             if cx.store.get(no).is_some_and(|run| cx.store.schema.is_bulk(run.name.kind)) {
                 self.presume_all(cx, no);

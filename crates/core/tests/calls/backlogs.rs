@@ -32,16 +32,15 @@ fn rewrite(script: &mut Script, writer: usize) {
     }
 }
 
-/// Known issue: the best mix serves the most listeners, and both neighbours always lack the relay's own value.
+/// The best mix serves the most listeners, and both neighbours always lack the relay's own value.
 #[test]
-#[should_panic(expected = "held up")]
-fn a_relay_with_a_busy_key_still_holds_up_a_teammates_value() {
+fn a_relay_with_a_busy_key_passes_on_a_teammates_value() {
     let mut script = chain(|_| ());
     (0..60).for_each(|_| rewrite(&mut script, 1));
     script.write(0, LATEST, "route", b"shut");
     (0..300).for_each(|_| rewrite(&mut script, 1));
     assert!(script.get(1, LATEST, "route").is_some());
-    assert!(script.get(2, LATEST, "route").is_some(), "held up");
+    assert!(script.get(2, LATEST, "route").is_some());
 }
 
 /// Whether the last node has a value that it has missed `seconds` after its return, while all the others have backlogs.
@@ -62,11 +61,10 @@ fn reaches_sleeper(size: usize, priority: i32, seconds: u64) -> bool {
     script.get(sleeper, LATEST, "route").is_some()
 }
 
-/// Known issue: a light type counts five times at most, which is less than seven listeners.
+/// A light type counts five times at most, which is less than seven listeners.
 #[test]
-#[should_panic(expected = "held up")]
-fn a_node_that_was_away_still_waits_while_seven_others_want_a_backlog() {
-    assert!(reaches_sleeper(9, 0, 15), "held up");
+fn a_node_that_was_away_gets_a_value_while_seven_others_want_a_backlog() {
+    assert!(reaches_sleeper(9, 0, 15));
 }
 
 #[test]
@@ -97,11 +95,12 @@ fn a_relay_passes_on_a_value_beside_the_busy_keys_of_seven_teammates() {
     assert!(passes_busy_teammates(7));
 }
 
-/// Known issue: a listener is offered the eight oldest runs of a type, and these never end.
+/// A listener is offered the eight oldest runs of a type, and these never end.
 #[test]
-#[should_panic(expected = "held up")]
-fn the_busy_keys_of_eight_teammates_still_hold_up_a_ninth_at_a_relay() {
-    assert!(passes_busy_teammates(8), "held up");
+fn a_relay_passes_on_a_value_beside_more_busy_keys_than_are_on_offer() {
+    for busy in [8, 10, 12] {
+        assert!(passes_busy_teammates(busy), "{busy}");
+    }
 }
 
 #[test]

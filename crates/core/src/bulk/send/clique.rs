@@ -4,7 +4,7 @@
 //! Somebody is always asleep, so nearly every byte is missed by someone, and one frame can repair a different loss
 //! for each listener.
 
-use rille_types::{NodeSet, PerNode};
+use rille_types::{NodeId, NodeSet, PerNode};
 
 use super::offer::Offer;
 
@@ -23,8 +23,18 @@ pub struct Lane {
 /// The best lanes that a greedy search finds, from a few different first offers.
 pub fn choose(offers: &[Offer]) -> Vec<Lane> {
     let mut candidates = Vec::with_capacity(offers.len());
-    let grown = seeds(offers).into_iter().map(|seed| grow(offers, seed, &mut candidates));
+    let grown = seeds(offers)
+        .into_iter()
+        .map(|seed| grow(offers, Lane { offer: seed, served: offers[seed].want }, &mut candidates));
     grown.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, lanes)| lanes).unwrap_or_default()
+}
+
+/// The best lanes beside an offer that must serve `node`.
+pub fn choose_around(offers: &[Offer], offer: usize, node: NodeId) -> Vec<Lane> {
+    let (_, mut lanes) = grow(offers, Lane { offer, served: NodeSet::of(node) }, &mut Vec::new());
+    lanes[0].served =
+        lanes[1..].iter().fold(offers[offer].want, |nodes, lane| nodes & offers[lane.offer].have);
+    lanes
 }
 
 /// The offer that is best alone, and for each listener its best of those that others could be mixed with.
@@ -56,10 +66,10 @@ fn seeds(offers: &[Offer]) -> Vec<usize> {
 }
 
 /// Adds the offer that gains most, until none gains.
-fn grow(offers: &[Offer], seed: usize, candidates: &mut Vec<usize>) -> (f32, Vec<Lane>) {
-    let first = &offers[seed];
-    let mut lanes = vec![Lane { offer: seed, served: first.want }];
-    let (mut value, mut have_all) = (first.worth(first.want), first.have);
+fn grow(offers: &[Offer], seed: Lane, candidates: &mut Vec<usize>) -> (f32, Vec<Lane>) {
+    let first = &offers[seed.offer];
+    let mut lanes = vec![seed];
+    let (mut value, mut have_all) = (first.worth(seed.served), first.have);
     candidates.clear();
     candidates.extend((0..offers.len()).filter(|index| !offers[*index].range.is_empty()));
     while lanes.len() < MAX_LANES {
@@ -102,6 +112,7 @@ mod tests {
             want,
             have,
             leads: true,
+            first_for: want,
             weight: 1.0,
             gains: PerNode::filled(1000),
         }

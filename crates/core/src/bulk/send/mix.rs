@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 use super::clique::{self, Lane};
 use super::large::Watched;
@@ -80,10 +80,16 @@ impl Bulk {
         }
         let mut value = 0.0;
         while frame.draft.room() >= LEAST_BYTES
-            && let Some(pieces) = self.plan_mix(cx, offers, &frame)
+            && let turn = self.next_turn(cx, offers)
+            && let Some(pieces) = self.plan_mix(cx, offers, turn, &frame)
             && let Some(added) = self.add_mix(cx, offers, &pieces, &mut frame)
         {
             value += added;
+            for Piece { offer, served, place } in &pieces {
+                let Offer { run, first_for, .. } = offers[*offer];
+                self.note_first_sent(cx.now, run, first_for & *served, place.len(), turn.is_some());
+            }
+            self.count_mix(pieces.iter().map(|piece| piece.place.end).max().unwrap_or(0), turn.is_some());
             let bytes_of = |class| -> usize {
                 let pieces = pieces.iter().filter(|piece| offers[piece.offer].class == class);
                 pieces.map(|piece| piece.place.len()).sum()
@@ -95,9 +101,18 @@ impl Bulk {
         value
     }
 
-    /// The pieces of the best mix that fits.
-    fn plan_mix(&mut self, cx: &Context, offers: &[Offer], frame: &Filling) -> Option<Vec<Piece>> {
-        let mut lanes = clique::choose(offers);
+    /// The pieces of the best mix that fits, or of the best around the offer whose `turn` it is.
+    fn plan_mix(
+        &mut self,
+        cx: &Context,
+        offers: &[Offer],
+        turn: Option<(usize, NodeId)>,
+        frame: &Filling,
+    ) -> Option<Vec<Piece>> {
+        let mut lanes = match turn {
+            Some((offer, node)) => clique::choose_around(offers, offer, node),
+            None => clique::choose(offers),
+        };
         while !lanes.is_empty() {
             let tracks = lay_tracks(offers, &lanes, frame.draft.room());
             let label = |index: &usize| {
@@ -240,7 +255,17 @@ mod tests {
     fn offer(wanting: u32, len: u64, weight: f32) -> Offer {
         let want = NodeSet::from_bits(1 << wanting);
         let (have, gains) = (NodeSet::from_bits(0b11) - want, PerNode::filled(1000));
-        Offer { run: 0, range: 0..len, class: Class::Key, want, have, leads: true, weight, gains }
+        Offer {
+            run: 0,
+            range: 0..len,
+            class: Class::Key,
+            want,
+            have,
+            leads: true,
+            first_for: want,
+            weight,
+            gains,
+        }
     }
 
     fn places(offers: &[Offer]) -> Vec<(usize, Range<usize>)> {

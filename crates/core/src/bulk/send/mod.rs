@@ -9,5 +9,6 @@ pub(super) mod offer;
 pub(super) mod route;
 pub(super) mod survey;
 pub(super) mod tries;
+pub(super) mod turns;
 pub(super) mod weights;
 pub(super) mod worth;

@@ -1,6 +1,5 @@
 //! Gathers the bytes that this node could send, from the runs that matter most.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -25,6 +24,8 @@ pub struct Offer {
     pub have: NodeSet,
     /// Whether it is worth air of its own, and not just a place in a mix.
     pub leads: bool,
+    /// The listeners for which it is the run's first offer that leads.
+    pub first_for: NodeSet,
     /// What a byte of its type is worth.
     pub weight: f32,
     /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
@@ -76,47 +77,50 @@ impl Bulk {
             Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), ..Offers::default() };
         let setting = setting(cx, listeners);
         for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
-            let mut active = std::mem::take(&mut self.active[kind.index()]);
-            self.gather(cx, &mut active, listeners, setting, &mut offers);
-            self.active[kind.index()] = active;
+            self.gather(cx, kind.index(), listeners, setting, &mut offers);
         }
         offers
     }
 
-    /// Adds the offers of one type's `active` runs, oldest first, until every listener has enough to choose from.
-    fn gather(
-        &mut self,
-        cx: &Context,
-        active: &mut BTreeSet<RunNo>,
-        listeners: NodeSet,
-        setting: u64,
-        offers: &mut Offers,
-    ) {
+    /// Adds the offers of one type's active runs, oldest first, until every listener has enough to choose from.
+    ///
+    /// Those may never end. So the other runs take turns as a *guest*, which stays on offer until some of it has been sent.
+    fn gather(&mut self, cx: &Context, kind: usize, listeners: NodeSet, setting: u64, offers: &mut Offers) {
+        let mut active = std::mem::take(&mut self.active[kind]);
         let (mut open, mut runs, mut finished) = (listeners, PerNode::filled(0), Vec::new());
+        let (guest, mut next_guest, mut is_guest_wanted) = (self.guests[kind], None, false);
         for &no in active.iter() {
-            if open.is_empty() {
-                break;
+            let is_guest = open != listeners && guest == Some(no);
+            if open != listeners {
+                let turn = (self.views[no as usize].guest_rank(cx.store[no].top(), listeners - open), no);
+                next_guest = next_guest.into_iter().chain([turn]).min();
             }
-            if cx.store.has_failed_reads(no) {
-                // It would spoil every mix that it is in.
+            if open.is_empty() && !is_guest || cx.store.has_failed_reads(no) {
+                // A run that cannot be read would spoil every mix that it is in.
                 continue;
             }
+            let (passed_over, audience) =
+                if is_guest { (listeners - open, listeners) } else { (NodeSet::EMPTY, open) };
             let view = &self.views[no as usize];
             if !view.survey.is_fresh(cx.now, setting) {
                 let lacking = self.lacking(cx, no);
                 if lacking.is_empty() {
                     finished.push(no);
                     self.views[no as usize].survey = Default::default();
+                    self.views[no as usize].note_waiting(cx.now, listeners, false);
                 }
-                if (lacking & open).is_empty() {
+                if (lacking & audience).is_empty() {
                     continue;
                 }
                 self.survey(cx, no, lacking, listeners, setting);
+                self.views[no as usize].note_waiting(cx.now, listeners, false);
             }
+            self.views[no as usize].note_waiting(cx.now, passed_over, true);
             let survey = &self.views[no as usize].survey;
-            offers
-                .bytes
-                .extend(survey.offers.bytes.iter().filter(|offer| !(offer.want & open).is_empty()).cloned());
+            offers.bytes.extend(
+                survey.offers.bytes.iter().filter(|offer| !(offer.want & audience).is_empty()).cloned(),
+            );
+            is_guest_wanted |= !(survey.served & passed_over).is_empty();
             offers.unsurveyed += survey.offers.unsurveyed;
             offers.voids.extend_from_slice(&survey.offers.voids);
             for node in (survey.served & open).iter() {
@@ -126,9 +130,16 @@ impl Bulk {
                 }
             }
         }
+        if let Some((_, next)) = next_guest {
+            self.guests[kind] = Some(next);
+            if guest == Some(next) && !is_guest_wanted {
+                self.views[next as usize].guest_at = cx.now;
+            }
+        }
         for no in finished {
             active.remove(&no);
         }
+        self.active[kind] = active;
     }
 
     /// The neighbours that lack part of a run, up to where this node has it.

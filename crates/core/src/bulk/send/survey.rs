@@ -314,6 +314,7 @@ impl Surveyor<'_> {
         }
         let is_lost = span.flying.covers(want);
         let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
+        let first_for = if leads { want - duties.theirs - self.survey.served } else { NodeSet::EMPTY };
         if leads {
             self.survey.served |= want - duties.theirs;
             self.count_lead(want - duties.theirs);
@@ -327,7 +328,17 @@ impl Surveyor<'_> {
         // No more than this of it goes into the next frame.
         let have = have - self.view.dropped.by(&(range.start..range.end.min(range.start + SHORT_BYTES)));
         let (run, class, weight) = (self.no, self.class, self.weight);
-        self.survey.offers.bytes.push(Offer { run, range, class, want, have, leads, weight, gains });
+        self.survey.offers.bytes.push(Offer {
+            run,
+            range,
+            class,
+            want,
+            have,
+            leads,
+            first_for,
+            weight,
+            gains,
+        });
     }
 }
 
