@@ -37,6 +37,7 @@ use self::recovery::transit::TransitNews;
 use self::send::fairness::Fairness;
 use self::send::large::LargeFrames;
 pub use self::send::offer::Offers;
+use self::send::sources::Sources;
 use self::send::survey::Survey;
 use self::send::tries::Tries;
 use self::send::turns::TurnWait;
@@ -73,6 +74,7 @@ pub struct Bulk {
     neighbours: NodeSet,
     weights: Weights,
     fairness: Fairness,
+    sources: Sources,
     names: Names,
     lineage: Lineage,
     queries: Queries,
@@ -174,6 +176,7 @@ impl Bulk {
             neighbours: NodeSet::EMPTY,
             weights: Weights::new(&store.schema, intervals.frame_bytes),
             fairness: Fairness::new(intervals.base_rate.bytes_a_second()),
+            sources: Sources::default(),
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),
@@ -275,6 +278,12 @@ impl Bulk {
         }
     }
 
+    /// Notes bytes of a run that this node has sent or heard.
+    fn note_aired(&mut self, cx: &Context, no: RunNo, bytes: u64) {
+        self.weights.note_aired(cx.store[no].name.kind, bytes);
+        self.sources.note_aired(cx.store[no].name.origin, bytes);
+    }
+
     fn wake(&mut self, no: RunNo) {
         let view = &mut self.views[no as usize];
         view.survey.expire();
@@ -313,6 +322,7 @@ impl Bulk {
             let reception =
                 |node| (team - NodeSet::of(node)).iter().map(|from| cx.links.delivery(from, node)).sum();
             self.fairness.update(cx.store.me, cx.links.neighbours, lag, reception);
+            self.sources.update(team, self.intervals.frame_bytes);
         }
         let heard_at = cx.store.teammates().iter().filter_map(|node| cx.links.last_heard(node)).max();
         if heard_at.is_some_and(|at| at + ALONE <= cx.now) {

@@ -62,7 +62,7 @@ impl Bulk {
         }
         for (no, range) in resolved(&terms) {
             self.overhear(cx, from, no, range);
-            self.weights.note_aired(cx.store[no].name.kind, range.end - range.start);
+            self.note_aired(cx, no, range.end - range.start);
             if cx.store[no].done.gaps(range).next().is_none() {
                 self.count_repeat(cx, no, range);
             }

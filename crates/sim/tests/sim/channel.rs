@@ -99,3 +99,14 @@ fn a_poor_radio_still_carries_bulk() {
         assert!(report.air.account.useful > 0.4, "{report}");
     }
 }
+
+#[test]
+fn a_lone_sender_among_idle_teammates_keeps_a_fast_lossy_channel_busy() {
+    let body = r#"
+        duration = "10s"
+        settle = "0s"
+        radio = { rate_bps = 20000000, frame_overhead_us = 100 }
+        load = [{ type = "tile", nodes = ["b"], bytes = 20000, backlog = 1200 }]"#;
+    let report = play(&scenario("abcdefgh", body));
+    assert!(report.air.busy_share > 0.75, "{report}");
+}

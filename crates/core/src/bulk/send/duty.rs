@@ -4,7 +4,7 @@
 //! run falls to one of the holders that it hears, by a lottery that every node can work out alone.
 //!
 //! Without broadcast, holders do not hear each other send, and disagree for longer on who holds what. There the run's
-//! origin goes first, wherever it reaches the listener well.
+//! origin goes first, wherever it reaches the listener well. So does a [sole source](super::sources), with its lost frames.
 //!
 //! A summary does not tell bytes that are held from those that are void. So the lottery leaves a [spared](crate::store) record
 //! only to its origin, and a relay does not void what a listener is in the middle of getting from others.
@@ -14,6 +14,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
+use super::sources::Sources;
 use crate::bulk::summary::spread::SpreadSpan;
 use crate::bulk::{Context, View};
 
@@ -59,6 +60,8 @@ pub struct Lottery<'a> {
     seed: u64,
     /// The node that goes before all others, if any.
     first: Option<NodeId>,
+    /// The same for bytes that were lost on their way.
+    repairer: Option<NodeId>,
     /// Nobody else can have the bytes from here on.
     unsent: u64,
     /// How long a listener waits for a stripe's owner before the others step in.
@@ -70,14 +73,26 @@ pub struct Lottery<'a> {
 }
 
 impl<'a> Lottery<'a> {
-    pub fn new(cx: &'a Context, no: RunNo, view: &'a View, patience: Duration) -> Self {
+    pub fn new(cx: &'a Context, no: RunNo, view: &'a View, sources: &Sources, patience: Duration) -> Self {
         let run = &cx.store[no];
         let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
-        let first = Some(run.name.origin)
-            .filter(|origin| !cx.store.schema.team.radio.broadcast && !cx.store.retired.contains(*origin));
-        Self { cx, no, view, seed, first, unsent, patience, pruners, drawn: (u64::MAX, NodeSet::EMPTY) }
+        let origin = Some(run.name.origin).filter(|origin| !cx.store.retired.contains(*origin));
+        let first = origin.filter(|_| !cx.store.schema.team.radio.broadcast);
+        let repairer = origin.filter(|_| sources.sole == origin);
+        Self {
+            cx,
+            no,
+            view,
+            seed,
+            first,
+            repairer,
+            unsent,
+            patience,
+            pruners,
+            drawn: (u64::MAX, NodeSet::EMPTY),
+        }
     }
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
@@ -102,6 +117,7 @@ impl<'a> Lottery<'a> {
             // An origin leaves a listener that hears it faintly to the relays.
             let me = self.cx.store.me;
             let is_good = |first| links.delivery(first, node) >= links.delivery(me, node) * FIRST_DELIVERY;
+            let first = first.or(self.repairer.filter(|_| span.flying.contains(node)));
             let first = first.filter(|first| *first == me || near.contains(*first) && is_good(*first));
             if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);

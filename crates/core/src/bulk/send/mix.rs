@@ -161,7 +161,7 @@ impl Bulk {
             let (offer, len) = (&mut offers[piece.offer], piece.place.len());
             let sent = offer.range.start..offer.range.start + len as u64;
             offer.range.start = sent.end;
-            self.weights.note_aired(cx.store[offer.run].name.kind, len as u64);
+            self.note_aired(cx, offer.run, len as u64);
             let to = if pieces.len() == 1 { frame.listeners & (near | piece.served) } else { piece.served };
             let needing = to - self.views[offer.run as usize].spread.at(sent.start).done;
             frame.segments.push(Watched { run: offer.run, range: sent.clone(), needing });

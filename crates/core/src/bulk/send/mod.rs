@@ -7,6 +7,7 @@ pub(super) mod large;
 pub(super) mod mix;
 pub(super) mod offer;
 pub(super) mod route;
+pub(super) mod sources;
 pub(super) mod survey;
 pub(super) mod tries;
 pub(super) mod turns;

@@ -1,7 +1,8 @@
 //! Finds the offers in one run.
 //!
 //! A run may have thousands of holes, and a frame has room for a few. So a survey takes only the first few of each
-//! listener, which are the ones that hold up its records, and is kept until something changes.
+//! listener, which are the ones that hold up its records, and is kept until something changes. Losses that are too new to repair
+//! do not count among those few, or a sender would stop after a few of them in each round trip.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -56,7 +57,7 @@ struct Search {
     reached: u64,
     /// The steps that gave an offer that leads.
     leads: u64,
-    /// The bytes offered that are this node's duty, and those that are not.
+    /// The bytes offered that are this node's to send now, and the others.
     mine: u64,
     others: u64,
 }
@@ -116,7 +117,7 @@ impl Bulk {
             cx,
             no,
             view,
-            lottery: Lottery::new(cx, no, view, (flight_time + round_trip) * 2),
+            lottery: Lottery::new(cx, no, view, &self.sources, (flight_time + round_trip) * 2),
             class,
             weight: self.weights.of(run.name.kind),
             fairness: &self.fairness,
@@ -159,7 +160,7 @@ impl Surveyor<'_> {
             };
             let (start, end) = (span.start.max(from), end.min(top));
             let (bytes, void) = (held.from(start), voids.from(start));
-            let next = bytes.start.min(void.start);
+            let (next, mut is_step) = (bytes.start.min(void.start), true);
             if next >= top {
                 return top;
             } else if next >= end {
@@ -175,9 +176,13 @@ impl Surveyor<'_> {
             } else {
                 let range = bytes.start..bytes.end.min(end);
                 at = range.end.min(duty::stripe_end(range.start));
-                self.offer_bytes(span, want - self.full(span), range, at);
+                let want = want - self.full(span);
+                is_step = !self.is_gathering(span, want);
+                self.offer_bytes(span, want, range, at);
             }
-            self.count_step(want, at);
+            if is_step {
+                self.count_step(want, at);
+            }
         }
         at
     }
@@ -247,6 +252,11 @@ impl Surveyor<'_> {
         is_ahead
     }
 
+    /// Whether `want` have lost a span so lately that its repair waits for the other listeners' summaries.
+    fn is_gathering(&mut self, span: &SpreadSpan, want: NodeSet) -> bool {
+        span.flying.covers(want) && self.awaits(span.flown + self.gather_time)
+    }
+
     fn count_step(&mut self, nodes: NodeSet, reached: u64) {
         for node in (nodes & self.open).iter() {
             let search = &mut self.searches[node];
@@ -271,11 +281,12 @@ impl Surveyor<'_> {
     /// Offers `range`, if a listener is short of such offers. Its first stripe ends at `stripe_end`.
     fn offer_bytes(&mut self, span: &SpreadSpan, want: NodeSet, range: Range<u64>, stripe_end: u64) {
         let duties = self.draw(span, want, range.start);
-        let bytes = stripe_end - range.start;
-        let mut is_needed = !((want & self.open) - duties.theirs - self.survey.served).is_empty();
+        let (bytes, is_ready) = (stripe_end - range.start, !self.is_gathering(span, want));
+        let mut is_needed = is_ready && !((want & self.open) - duties.theirs - self.survey.served).is_empty();
         for node in (want & self.open).iter() {
             let search = &mut self.searches[node];
-            let offered = if duties.mine.contains(node) { &mut search.mine } else { &mut search.others };
+            let offered =
+                if is_ready && duties.mine.contains(node) { &mut search.mine } else { &mut search.others };
             is_needed |= *offered < self.enough;
             *offered += bytes;
         }
@@ -312,8 +323,7 @@ impl Surveyor<'_> {
             gains[node] =
                 ((duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16).max(1);
         }
-        let is_lost = span.flying.covers(want);
-        let leads = duties.theirs != want && !(is_lost && self.awaits(span.flown + self.gather_time));
+        let leads = duties.theirs != want && !self.is_gathering(span, want);
         let first_for = if leads { want - duties.theirs - self.survey.served } else { NodeSet::EMPTY };
         if leads {
             self.survey.served |= want - duties.theirs;
