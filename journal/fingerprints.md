@@ -45,3 +45,16 @@ A team whose every log is old has needed `rille resume` for its values before.
 
 With eight blank nodes the word would have had to be given to four. So the node that gets it passes it on, to the boots that have answered its own. It names those boots, so a word that is replayed after a
 later loss counts for nothing.
+
+## `chown -R` after a power cut
+
+That wait was a regression for containers, whose entry points run `chown -R` at each start. After a power cut it leaves the same inodes and times as `cp -a` of the last boot's backup, so
+a team that woke together needed its operator each time.
+
+The two cannot be told apart, and need not be. The wait is for a growth that all have forgotten. The node that adds a newcomer opens its log again before it hands out the directory, so a backup of its last boot
+knows of the growth. Each boot has its own stamp, and no copy can bring along its birth time. So a majority whose stamps are all the originals goes on once every voter has answered, as in 0.5.0. One
+log that may lack a boot makes all of them wait, since the others may have only voted for the growth.
+
+A file for each vote, which `cp` would not remove, would tell the two apart. It costs a sync of the directory for each vote, and was not built.
+
+**What is left.** A killed node's directory that is moved back, and then gets `chown -R`, has its own stamp. It needs `rille restored`, as it did in a container before. A team with nodes that do not vote still waits, since a change of roles begins no boot.

@@ -32,6 +32,8 @@ pub enum DiskState {
     Upgraded,
     /// It has been emptied, damaged or restored since the last boot.
     Behind,
+    /// The same, but it lacks nothing from before its node's last boot. The host begins a new boot before a newcomer can run.
+    OfLastBoot,
     /// It has been set up for a node that has never run, and this is its first boot.
     New,
 }

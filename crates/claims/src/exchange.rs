@@ -141,6 +141,7 @@ impl Claims {
                 is_done: self.votes(),
                 disk_faults: Some(self.config.disk_faults as u8),
                 has_lost_disk: self.past.is_lost(),
+                may_lack_boots: self.past.may_lack_boots(),
             },
             barrier: self.barriers.raise(!self.calls.changes.is_empty()),
             items,

@@ -33,6 +33,8 @@ pub struct Head {
     /// Whether it has said, since this boot began, that its disk has lost some of its past.
     #[serde(skip)]
     pub has_lost_disk: bool,
+    #[serde(skip)]
+    pub may_lack_boots: bool,
 }
 
 /// The teammates that have voted for something, and the boots in which they did.
@@ -180,13 +182,21 @@ impl Peers {
         }
 
         let Message { own_boots, recovery, barrier, .. } = *message;
-        let Recovery { is_done: recovered, disk_faults, has_lost_disk } = recovery;
+        let Recovery { is_done: recovered, disk_faults, has_lost_disk, may_lack_boots } = recovery;
         let roster = match message.link {
             Link::Snapshot(_) => message.roster().map_or(0, |roster| roster.number),
             Link::Next(_) | Link::After(_) => peer.head.map_or(0, |head| head.roster),
         };
-        peer.head =
-            Some(Head { position, own_boots, recovered, barrier, roster, disk_faults, has_lost_disk });
+        peer.head = Some(Head {
+            position,
+            own_boots,
+            recovered,
+            barrier,
+            roster,
+            disk_faults,
+            has_lost_disk,
+            may_lack_boots,
+        });
         peer.knows_me |= knows_me;
         if let Link::Snapshot(_) = message.link {
             peer.knows_me = knows_me;

@@ -3,7 +3,8 @@
 //! `disk_faults` bounds the faults that nobody notices. Those that nodes know of are counted, however many they are.
 //!
 //! A majority that has lost its disks may have lost a growth with them, and the newcomers may hold tasks. Nothing at hand
-//! need show that, so it waits for a later roster or for an operator's word.
+//! need show that, so it waits for a later roster or for an operator's word. It need not if each disk is from its node's last boot, as
+//! after `chown -R`: the node that has added a newcomer has begun a boot since, and would still know.
 //!
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
@@ -30,10 +31,16 @@ pub enum Past {
     SecondFirst,
     /// An earlier version has left it with retired nodes among the voters.
     Upgraded,
+    /// It may lack some of what its node has said, but only in its last boot.
+    LostInLastBoot,
 }
 
 impl Past {
     pub fn is_lost(self) -> bool {
+        self.may_lack_boots() || self == Self::LostInLastBoot
+    }
+
+    pub fn may_lack_boots(self) -> bool {
         matches!(self, Self::Lost | Self::SecondFirst)
     }
 }
@@ -46,7 +53,10 @@ impl Claims {
                 self.set_past(Past::Upgraded)
             }
             (_, Past::SecondFirst) | (DiskState::Used | DiskState::Upgraded, _) => {}
-            (DiskState::Behind, _) => self.set_past(Past::Lost),
+            (DiskState::OfLastBoot, Past::Whole | Past::LostInLastBoot) => {
+                self.set_past(Past::LostInLastBoot)
+            }
+            (DiskState::Behind | DiskState::OfLastBoot, _) => self.set_past(Past::Lost),
             (DiskState::New, _) => self.set_past(Past::First),
         }
     }
@@ -100,7 +110,7 @@ impl Claims {
 
     /// Takes that word, from the operator or through a teammate.
     pub(crate) fn excuse_lost_disk(&mut self) {
-        if self.past == Past::Lost {
+        if matches!(self.past, Past::Lost | Past::LostInLastBoot) {
             self.set_past(Past::Whole);
         }
     }
@@ -114,7 +124,7 @@ impl Claims {
     pub(crate) fn end_recovery(&mut self) {
         let has_ended = match self.past {
             Past::Whole | Past::SecondFirst => false,
-            Past::Lost | Past::First => self.recovered_while_open,
+            Past::Lost | Past::LostInLastBoot | Past::First => self.recovered_while_open,
             Past::Upgraded => self.roster.number > 0,
         };
         if has_ended {
@@ -171,11 +181,18 @@ impl Claims {
         needed(repliers - recovered).min(left.len().max(needed(self.peers.lost_repliers())))
     }
 
-    /// Whether this node and the repliers that have lost their disks too are a majority.
+    /// Whether this node and the repliers that have lost their disks too are a majority, which may have lost a growth.
     pub(crate) fn has_lost_majority(&self) -> bool {
+        let (lost, roster) = (self.peers.lost_repliers(), &self.roster);
+        // A node that does not vote here can have changed the team, or become a voter, without any voter's new boot.
+        let has_others = !(roster.voters() | self.retired).covers(NodeSet::all(roster.size));
+        let may_lack_roster = has_others
+            || self.past.may_lack_boots()
+            || self.peers.heads().any(|(node, head)| lost.contains(node) && head.may_lack_boots);
         self.role() == Role::Voter
             && self.past.is_lost()
-            && self.peers.lost_repliers().len() + 1 >= self.roster.majority()
+            && lost.len() + 1 >= roster.majority()
+            && may_lack_roster
     }
 
     /// A node that has lost its disk needs teammates that have not, enough to meet every majority. Or it needs them all.

@@ -45,6 +45,8 @@ pub struct Recovery {
     pub disk_faults: Option<u8>,
     /// The sender knows that its disk has lost some of its past.
     pub has_lost_disk: bool,
+    /// That may be more than the end of its last boot.
+    pub may_lack_boots: bool,
 }
 
 // The byte has five bits for the disk faults, which can be half of the voters.
@@ -56,14 +58,15 @@ impl From<u8> for Recovery {
             is_done: byte & 1 == 1,
             disk_faults: (byte >> 1 & 31).checked_sub(1),
             has_lost_disk: byte >> 7 == 1,
+            may_lack_boots: byte >> 6 & 1 == 1,
         }
     }
 }
 
 impl From<Recovery> for u8 {
-    fn from(Recovery { is_done, disk_faults, has_lost_disk }: Recovery) -> Self {
+    fn from(Recovery { is_done, disk_faults, has_lost_disk, may_lack_boots }: Recovery) -> Self {
         let faults = disk_faults.map_or(0, |faults| faults + 1);
-        u8::from(has_lost_disk) << 7 | faults << 1 | u8::from(is_done)
+        u8::from(has_lost_disk) << 7 | u8::from(may_lack_boots) << 6 | faults << 1 | u8::from(is_done)
     }
 }
 

@@ -115,7 +115,7 @@ fn survey(dir: &NodeDir) -> io::Result<Vec<(String, String, u64)>> {
     let directories = [(".", dir.log()), (NODE_DIR, home), ("../..", parent)];
     let files = names.iter().map(|name| (name.as_str(), dir.log().join(name)));
     let look = |(name, path): (&str, std::path::PathBuf)| {
-        let (found, FileTimes { modified, changed }) = (fs::metadata(&path)?, FileTimes::of(&path)?);
+        let (found, FileTimes { modified, changed, .. }) = (fs::metadata(&path)?, FileTimes::of(&path)?);
         let facts = format!("{name:?} {} {:?} {} {modified}", found.ino(), found.created()?, found.size());
         Ok((name.to_owned(), facts, changed))
     };

@@ -113,6 +113,12 @@ impl Log {
             && !self.disk.times(&stamp_of(file)).is_ok_and(FileTimes::are_from_a_write)
     }
 
+    /// When a witness's stamp was made. A backup from an earlier boot has another birth than its log has noted. Of the signs of a
+    /// restore, only those that `chown -R` leaves too keep the stamp.
+    pub fn stamp_birth(&self, witness: &Witness) -> Option<u64> {
+        self.disk.times(&stamp_of(&witness.file)).ok()?.born
+    }
+
     /// Whether [`mark_restored`] was called, or a sign was found, since a witness was last noted. A power cut can bring an
     /// earlier one back, so this is only for a log in which none is noted.
     pub fn has_void_witness(&self) -> bool {
@@ -167,19 +173,31 @@ pub fn mark_restored(disk: &dyn Disk) -> io::Result<()> {
     if witnesses(disk)?.next().is_none() {
         disk.create(&format!("{PREFIX}none"))?.sync()?;
     }
-    void_witnesses(disk)
+    void_witnesses(disk)?;
+    remove_stamps(disk)
 }
 
-/// The same for a log that has one.
+/// The same for a log that has one, on a sign that may be a false alarm.
 pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
     // Their number still shows a [mixture](crate::mixture).
     let mut valid = witnesses(disk)?.filter(|file| !file.ends_with(VOID));
-    valid.try_for_each(|file| match disk.rename(&file, &format!("{file}{VOID}")) {
-        // Another process has just done the same.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
-    })?;
+    valid.try_for_each(|file| unless_gone(disk.rename(&file, &format!("{file}{VOID}"))))?;
+    match newest_segment(&disk.list()?).and_then(|tail| disk.times(&tail.file()).ok()) {
+        Some(tail) if !tail.are_from_a_write() => disk.sync_names(),
+        // A directory that is moved back has its own stamp, however many boots have run elsewhere.
+        _ => remove_stamps(disk),
+    }
+}
+
+fn remove_stamps(disk: &dyn Disk) -> io::Result<()> {
+    let mut stamps = disk.list()?.into_iter().filter(|file| file.starts_with(STAMP_PREFIX));
+    stamps.try_for_each(|file| unless_gone(disk.remove(&file)))?;
     disk.sync_names()
+}
+
+/// Another process may just have done the same.
+fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// Voids the witnesses if the directory or the newest of its `files` was last changed by something else than a write, or

@@ -145,6 +145,25 @@ fn a_majority_that_has_lost_its_disks_waits_for_one_word_of_the_operator() {
     }
 }
 
+#[test]
+fn it_does_not_wait_if_each_of_those_disks_is_from_its_last_boot() {
+    for (size, handled, first) in
+        [(3, 2, DiskState::OfLastBoot), (8, 8, DiskState::OfLastBoot), (3, 3, DiskState::Behind)]
+    {
+        let world = &mut World::settled(size, 1, None);
+        for node in NodeSet::all(handled).iter() {
+            // A second false alarm hides no earlier fault.
+            for sign in [if node == A { first } else { DiskState::OfLastBoot }, DiskState::OfLastBoot] {
+                world.swap_disk(node, world.machine(node).disk.clone().showing(sign));
+                world.boot(node);
+                world.settle(NodeSet::of(node));
+            }
+        }
+        let expected = (first == DiskState::OfLastBoot).then_some(Outcome::Granted { fence: 1 });
+        assert_eq!(call_within(world, world.team(), B, claim()), expected);
+    }
+}
+
 /// A team whose last node is dead, and whose others are switched off with disks as 0.3.0 leaves them after retiring it.
 /// Version 0.4.0 cannot mend those.
 fn before_upgrade(size: usize) -> (World, NodeSet) {

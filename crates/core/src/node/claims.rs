@@ -47,6 +47,7 @@ impl ClaimsHost {
             roles: team.roles,
             disk_faults: team.disk_faults,
             disk: match store.first_stage() {
+                Some(Stage::Behind) if store.is_of_last_boot() => DiskState::OfLastBoot,
                 Some(Stage::Behind) => DiskState::Behind,
                 Some(Stage::NewLog) => DiskState::New,
                 // The claims of an earlier version have not noted what its store has noticed.

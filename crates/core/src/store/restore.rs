@@ -29,6 +29,16 @@ pub(super) fn is_restored(log: &Log) -> bool {
 }
 
 impl Store {
+    /// Whether the log, if it is a backup at all, is a whole one from its node's last boot.
+    pub fn is_of_last_boot(&self) -> bool {
+        match self.log.get(&[table::WITNESS]).map(table::decode_extended) {
+            Some((RestoreNote::Witness(witness), born @ Some(_))) => {
+                !self.log.opened_damaged() && self.log.stamp_birth(&witness) == born
+            }
+            _ => false,
+        }
+    }
+
     /// Stages this boot's witness. That forgets a restore, so the same commit must begin the boot's hold.
     pub fn renew_witness(&mut self) -> io::Result<()> {
         if is_restored(&self.log) {
@@ -42,7 +52,10 @@ impl Store {
             _ => None,
         };
         match self.log.renew_witness(self.boot.to_u64(), noted.as_ref()) {
-            Ok(witness) => table::save(&mut self.log, &[table::WITNESS], &RestoreNote::Witness(witness)),
+            Ok(witness) => {
+                let born = self.log.stamp_birth(&witness);
+                table::save(&mut self.log, &[table::WITNESS], &(RestoreNote::Witness(witness), born));
+            }
             // A full disk must still open. The earlier note goes on counting.
             Err(error) => tracing::warn!(%error, "cannot make the file by which the log notices a restore"),
         }

@@ -137,9 +137,11 @@ impl FileTimes {
     pub fn of(path: &Path) -> io::Result<Self> {
         let found = fs::metadata(path).map_err(|error| name(path, error))?;
         let time = |seconds: i64, nanos| seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos) as u64;
+        let born = found.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
         Ok(Self {
             modified: time(found.mtime(), found.mtime_nsec()),
             changed: time(found.ctime(), found.ctime_nsec()),
+            born: born.map(|born| born.as_nanos() as u64),
         })
     }
 

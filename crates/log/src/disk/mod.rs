@@ -53,6 +53,8 @@ pub struct FileTimes {
     pub modified: u64,
     /// Those, or its name, owner, mode or times. No tool can set this.
     pub changed: u64,
+    /// When it was made, if the file system keeps that. No tool can set this either.
+    pub born: Option<u64>,
 }
 
 impl FileTimes {

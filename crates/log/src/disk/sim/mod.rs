@@ -376,7 +376,7 @@ impl Disk for SimDisk {
         if name != "." {
             state.file(name)?;
         }
-        Ok(FileTimes { modified: state.copies, changed: state.copies })
+        Ok(FileTimes { modified: state.copies, changed: state.copies, born: Some(state.copies) })
     }
 
     fn times_above(&self) -> io::Result<Vec<FileTimes>> {
