@@ -14,6 +14,10 @@ use super::client::{Output, Printable, Target, Timeout, tasks, text};
 const LAST_FRAMES: Duration = Duration::from_secs(1);
 /// A node that has just started or woken has had its neighbours' answers by then. No node is silent for over five seconds.
 const FIRST_FRAMES: Duration = Duration::from_secs(6);
+/// A running node's report gets this many periods old, a few hops away and after a lost frame. It also waits for frames that leave
+/// anyway, which took up to 20 s over four hops of an idle team.
+const REPORT_PERIODS: u64 = 4;
+const REPORT_WAIT_US: u64 = 20_000_000;
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// A longer time between two answers may be a pause or a sleep, in which the node has not listened.
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
@@ -62,7 +66,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// Whether `name` is the client's own node, or one that it goes on hearing. A link outlasts its peer by some seconds.
+/// Whether `name` is the client's own node, or one that it goes on hearing, directly or through teammates. A link outlasts its
+/// peer by some seconds.
 async fn is_running(client: &Client, name: &str) -> Result<bool> {
     let started = Instant::now();
     let (mut boot, mut answered, mut listening) = (None, started, started);
@@ -77,11 +82,16 @@ async fn is_running(client: &Client, name: &str) -> Result<bool> {
         let Some(peer) = status.peers.iter().find(|peer| peer.node == name) else {
             return Ok(status.node == name);
         };
-        match (peer.link(), peer.last_heard_us.map(Duration::from_micros)) {
+        let silence = peer.last_heard_us.map(Duration::from_micros);
+        let report = peer.waiting.as_ref().filter(|report| report.age_us < REPORT_PERIODS * report.period_us + REPORT_WAIT_US);
+        let is_relayed = |age: &Duration| silence.is_none_or(|silence| *age < silence);
+        let relayed_age = report.map(|report| Duration::from_micros(report.age_us)).filter(is_relayed);
+        match (peer.link(), silence) {
+            _ if relayed_age.is_some_and(|age| age < waited) => return Ok(true),
             (Link::Up | Link::OneWay, Some(silence)) if silence + LAST_FRAMES < waited => return Ok(true),
             (Link::Up | Link::OneWay, Some(_)) => {}
             // An earlier silence may have been this node's own sleep.
-            (Link::Down, _) if listened < FIRST_FRAMES => {}
+            (Link::Down, _) if listened < FIRST_FRAMES || relayed_age.is_some() => {}
             _ => return Ok(false),
         }
         tokio::time::sleep(LOOK_PERIOD).await;

@@ -89,6 +89,8 @@ pub struct Waiting {
     pub key: u64,
     /// Those of both kinds that this node lacks.
     pub for_this_node: u64,
+    /// The time between two such reports that a teammate passes on.
+    pub period: Duration,
 }
 
 /// The state of a link.

@@ -118,7 +118,7 @@ impl TeamReports {
         let entry = self.entries[node.index()].as_ref()?;
         let ([mission_critical, key], for_this_node) =
             (entry.waiting.most, *entry.waiting.each.get(self.me.index())?);
-        Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node })
+        Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node, period: self.relay_period })
     }
 
     /// The teammates' flows. One whose report is old may be back at any moment, so it keeps its demand for a while, up

@@ -107,11 +107,14 @@ fn peer(team: &Team, roles: Roles, status: &PeerStatus) -> proto::Peer {
         owed_key: status.owed_key,
         missing: status.missing,
         drain_us: micros(status.drain),
-        waiting: status.waiting.map(|Waiting { age, mission_critical, key, for_this_node }| proto::Waiting {
-            age_us: micros(age),
-            mission_critical,
-            key,
-            for_this_node,
+        waiting: status.waiting.map(|Waiting { age, mission_critical, key, for_this_node, period }| {
+            proto::Waiting {
+                age_us: micros(age),
+                period_us: micros(period),
+                mission_critical,
+                key,
+                for_this_node,
+            }
         }),
     }
 }
