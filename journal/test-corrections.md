@@ -269,7 +269,7 @@ Nothing failed after any of these.
 | 65a9a585 | Two restores that leave no sign are tested with `rille restored`, which passes for any restore. | They are now among those that need it. |
 | bade1b8a, 01a86de7 | Teams that went on by themselves now get the operator's word in their tests. | The guesses are gone on purpose, and the tests assert the wait too. But a *restored* majority waits as well, and no test met that with `chown -R`: see `chown-after-power-cut-stops-claims`. |
 | 7e3d3b2a | Five tests write on a clock without a name, so that a power cut still takes their record. | Their assertions are the same. But "no read goes back" then went untested for dated values, where it did not hold. A tester found that, and d0dfff00 has the fix and the test. |
-| c09a4572 | A subscriber may get a value one commit after a wait has vouched for it. | The old rule was wrong, as two traces show. The new one is broader than that: it allows the slowest fsync of any node, and a sleep or a disk's loss within it excuses the wait. It should read the node's store at the instant of the answer, as `comparison.rs` does. **Still to be tightened.** |
+| c09a4572 | A subscriber may get a value one commit after a wait has vouched for it. | The old rule was wrong, as two traces show. The new one is broader than that: it allows the slowest fsync of any node, and a sleep or a disk's loss within it excuses the wait. It should read the node's store at the instant of the answer, as `comparison.rs` does. The simulator now does that too, for every wait for a value, when it runs on one thread as in the swarm. |
 | 63f33197* | `rille run` answers a node that says that most disks are lost. | Only in a scenario that wipes or rolls back a disk. It does not count them. |
 
 ### As strict, or stricter

@@ -27,20 +27,22 @@ pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time
     found
 }
 
-/// Objects if `holder` reads nothing as new as a value that it is said to have, though its disk has had no fault.
+/// Objects if `holders` read nothing as new as a value that one is said to have, though their disks have had no fault.
 pub fn with_receipt(
     crew: &mut Crew,
     scenario: &Scenario,
-    holder: NodeId,
+    holders: NodeSet,
     receipt: &Receipt,
     now: Time,
 ) -> Option<String> {
-    let mut lacks = false;
-    crew.with(holder, |machine| lacks = machine.lacks(receipt, now));
-    let (holder, kind) =
-        (&scenario.team.nodes[holder.index()], &scenario.team.types[receipt.id.kind.index()].name);
+    let mut lacks = true;
+    holders
+        .iter()
+        .for_each(|holder| crew.with(holder, |machine| lacks = lacks && machine.lacks(receipt, now)));
     let Receipt { key, version, .. } = receipt;
     lacks.then(|| {
+        let names: Vec<_> = holders.iter().map(|holder| &*scenario.team.nodes[holder.index()]).collect();
+        let (holder, kind) = (names.join(" or "), &scenario.team.types[receipt.id.kind.index()].name);
         format!(
             "was told that {holder} has its {kind} {key:?} of version {version}, which {holder} does not read"
         )

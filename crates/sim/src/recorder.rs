@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rille_check::{Digest, Observation};
 use rille_core::{Counters, Receipt, Transmit};
-use rille_types::{NodeId, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 /// Something rare that a run went through. The counts show that a set of runs tested what it claims to.
 #[derive(
@@ -87,8 +87,8 @@ pub enum Effect {
     Send(Transmit),
     /// Its radio is switched on or off.
     Power(bool),
-    /// It has been told that this teammate has this `latest` value, which the teammate's reads must bear out.
-    Trust(NodeId, Receipt),
+    /// It has been told that one of these teammates has this `latest` value, which their reads must bear out.
+    Trust(NodeSet, Receipt),
 }
 
 /// What set a machine going. At one instant, frames come first.

@@ -121,9 +121,11 @@ impl Waits {
             cx.recorder.count(Path::WaitReplicated);
             if let Some(node) = named {
                 cx.observe(Observation::Received(id, node));
-                if self.receipts.is_some() && cx.team.types[id.kind.index()].policy == Policy::Latest {
-                    cx.recorder.record(cx.now, Effect::Trust(node, receipt));
-                }
+            }
+            let definition = &cx.team.types[id.kind.index()];
+            if definition.policy == Policy::Latest && definition.limits.is_none() {
+                let holders = named.map_or(cx.team.everyone() - NodeSet::of(cx.me), NodeSet::of);
+                cx.recorder.record(cx.now, Effect::Trust(holders, receipt));
             }
             if named.is_none_or(|node| self.keepers.contains(node)) {
                 cx.observe(Observation::Replicated(id));
