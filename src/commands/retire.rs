@@ -83,7 +83,10 @@ async fn is_running(client: &Client, name: &str) -> Result<bool> {
             return Ok(status.node == name);
         };
         let silence = peer.last_heard_us.map(Duration::from_micros);
-        let report = peer.waiting.as_ref().filter(|report| report.age_us < REPORT_PERIODS * report.period_us + REPORT_WAIT_US);
+        let report = peer
+            .waiting
+            .as_ref()
+            .filter(|report| report.age_us < REPORT_PERIODS * report.period_us + REPORT_WAIT_US);
         let is_relayed = |age: &Duration| silence.is_none_or(|silence| *age < silence);
         let relayed_age = report.map(|report| Duration::from_micros(report.age_us)).filter(is_relayed);
         match (peer.link(), silence) {

@@ -339,3 +339,24 @@ fn a_wait_is_not_called_overtaken_when_its_successor_returns_as_a_copy() {
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     run_until_answer(&mut team, 0, call);
 }
+
+#[test]
+fn a_relay_whose_answer_was_lost_sends_it_along_the_way_of_the_next_question() {
+    let line = |nodes: &[usize]| {
+        let is_link = |a, b| nodes.windows(2).any(|pair| pair == [a, b] || pair == [b, a]);
+        (0..4).flat_map(|a| (0..4).map(move |b| (a, b))).filter(|(a, b)| !is_link(*a, *b)).collect()
+    };
+    let mut team = Script::new(4, None);
+    team.cut = line(&[0, 2, 3]);
+    let receipt = team.write(0, LATEST, "key", b"value");
+    team.run(10);
+    team.restart(0);
+    team.run(10);
+    team.cut.push((2, 0));
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(3)).unwrap();
+    team.run(3);
+    assert_eq!(team.notices[0], []);
+    team.cut = line(&[0, 1, 2, 3]);
+    team.run(70);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}

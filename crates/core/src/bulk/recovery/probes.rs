@@ -147,12 +147,15 @@ impl Bulk {
         let Probes { kept, is_unsaved, .. } = &mut self.probes;
         if let Some(place) = kept.iter().position(|old| old.probe.is_like(&new.probe)) {
             if !new.replaces(&kept[place]) {
-                // The sender of a question has yet to hear this answer.
-                let old = &mut kept[place];
+                // The sender of a question has yet to hear this answer. So may its origin, whatever that was sent.
+                let (old, origin) = (&mut kept[place], NodeSet::of(new.probe.origin));
                 for told in &mut old.told {
                     let sender = from.into_iter().collect();
-                    *told =
-                        if old.probe.answer == new.probe.answer { *told | sender } else { *told - sender };
+                    *told = if old.probe.answer == new.probe.answer {
+                        *told | sender
+                    } else {
+                        *told - sender - origin
+                    };
                 }
                 return;
             }
