@@ -34,6 +34,15 @@ impl Senders {
         self.number(samples, |publisher| seen.of(publisher).filter(|_| !back.contains(&publisher)))
     }
 
+    /// Whether an anonymous publisher may be back with its history, of which the rest has yet to come. Only that gives it away.
+    pub fn may_be_back(&self, samples: &[Sample], seen: &Positions) -> bool {
+        let is_old = |sample: &Sample| {
+            let own = seen.of(*self.names.get(&sample.publisher).unwrap_or(&sample.publisher));
+            own.or_else(|| seen.iter().map(|it| it.number).max()).is_some_and(|last| sample.time < last)
+        };
+        self.heard.is_some() && samples.iter().filter(|it| it.number.is_none()).any(is_old)
+    }
+
     /// Gives the anonymous publishers whose last seen message is among the samples.
     fn recognise(&mut self, samples: &[Sample], seen: &Positions) -> Vec<PublisherId> {
         let mut publishers = Vec::new();
@@ -107,6 +116,8 @@ mod tests {
         seen.advance(Position { publisher: [1; 16], number: 200, place: None });
         let histories = senders.histories(anonymous(&[(7, 100), (7, 200), (8, 150)]), &seen);
         assert_eq!(positions(histories), [(1, 100), (8, 150), (1, 200)]);
+        assert!(senders.may_be_back(&anonymous(&[(6, 100)]), &seen));
+        assert!(!senders.may_be_back(&anonymous(&[(7, 300)]), &seen));
         assert_eq!(senders.alive(&[[9; 16]]), [[1; 16], [8; 16]]);
         assert_eq!(positions(senders.news(anonymous(&[(7, 50), (7, 60)]), &seen)), [(1, 201), (1, 202)]);
         assert_eq!(positions(senders.news(anonymous(&[(6, 100), (6, 200)]), &seen)), [(1, 100), (1, 200)]);
