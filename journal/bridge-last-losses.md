@@ -63,6 +63,15 @@ number 0, which it sends 70 ms after finding the process again. In the capture t
 `--long --udp` drops that request. The old bridge and the plain subscriber then stay deaf, on Jazzy and on Kilted, and the new bridge goes on within 2.5 s in 6 of 6 runs.
 The new node also waits for its subscribers, as after a restart. Cyclone DDS is left out, since without sequence numbers the bridge could not tell what comes twice.
 
+### Two more, from a run on Cyclone DDS
+
+A woken bridge gives healthy programs up, as their leases have run out by its clock, and finds them again a moment later. In that moment it published the warnings that had waited in the node.
+`bridge-long-pause-loses-warnings` failed in 14 of 20 runs on Cyclone DDS, and in 1 of 20 on Fast DDS. After a pause of over 2 s each topic now lets half a second pass, and then waits for its subscribers as
+after a restart. None of 40 runs then lost a warning.
+
+Four of those saved a transient-local history twice instead. Cyclone DDS sends it again after a lease, and the bridge knows it only by its last message. So the earlier ones passed for new if they were taken
+before that had come. A message that is older than the last one seen now waits a second for the rest. `bridge-saves-history-twice-after-lease` failed 3 of 3 runs on Cyclone DDS, and now passes 3 of 3.
+
 ## Several publishers on a slow disk
 
 A key moves on once for each fsync. With fsyncs of 60 ms, publishers at 200, 20 and 1 Hz got these messages through in 30 s, against a `max_rate` of 100:

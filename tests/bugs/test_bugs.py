@@ -39,6 +39,7 @@ VARIANTS = [
     "bridge-lets-busy-publisher-crowd-out-others --kilted",
     "bridge-lets-busy-publisher-crowd-out-others --slow-disk",
     "bridge-lets-busy-publisher-crowd-out-others --slow-disk --ros",
+    "bridge-long-pause-loses-warnings --shorter",
     "bridge-loses-latches-behind-histories --deep",
     "bridge-loses-one-shot-messages --kilted --linger",
     "bridge-misses-subscribers-leaving --arriving",

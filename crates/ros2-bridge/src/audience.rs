@@ -1,21 +1,21 @@
-//! Which programs subscribe to a teammate's topic, noted so that the next run of the bridge can wait for them.
+//! Which programs subscribe to a teammate's topic, noted so that the bridge can wait for them after a restart or a pause.
 //!
 //! The middleware keeps messages for a volatile subscriber only from the moment the bridge has found it. No time is sure to be
-//! enough for that, as the program may be busy. So a new run knows that it has found them all only by knowing who they are.
+//! enough for that, as the program may be busy. So the bridge knows that it has found them all only by knowing who they are.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_client::Policy;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::rcl::{Endpoint, Profile};
-use crate::ros::{Partners, Ros};
+use crate::ros::{EXPIRING, Partners, Ros};
 use crate::routes::Route;
 use crate::state::{State, StateFile};
 
-/// How long a new run waits for them. It is the longest default lease, Fast DDS's, after which a running bridge gives them up too.
+/// How long it waits for them. It is the longest default lease, Fast DDS's, after which a running bridge gives them up too.
 const LEASE: Duration = Duration::from_secs(20);
 
 /// How many subscribers each [`program`] has.
@@ -28,17 +28,18 @@ pub struct Audience<'a> {
     pub origin: &'a str,
     pub topic: &'a str,
     file: StateFile,
-    is_back: Cell<bool>,
+    /// The [count of pauses](Ros::pauses) at which nobody was missing.
+    back_at: Cell<Option<u64>>,
 }
 
 impl<'a> Audience<'a> {
     pub fn new(ros: &'a Ros, route: &'a Route, origin: &'a str, topic: &'a str, state: &State) -> Self {
-        Self { ros, route, origin, topic, file: state.file(topic, "audience"), is_back: Cell::new(false) }
+        Self { ros, route, origin, topic, file: state.file(topic, "audience"), back_at: Cell::default() }
     }
 
-    /// Whether the subscribers of the last run have all been found, or given up. That counts as a change of the graph.
+    /// Whether the subscribers from before the start or the last pause have all been found, or given up. That counts as a change of the graph.
     pub fn is_back(&self) -> bool {
-        self.is_back.get()
+        self.back_at.get() == Some(self.ros.pauses())
     }
 
     /// There are none without the message's package.
@@ -58,8 +59,13 @@ impl<'a> Audience<'a> {
     /// Keeps the note up to date, and has the log name an unsuitable subscriber at once. Never returns.
     pub async fn follow(&self) {
         let mut noted: Programs = self.file.load();
-        let (mut missing, deadline) = (noted.clone(), Instant::now() + LEASE);
+        let (mut missing, mut deadline, mut pauses) =
+            (noted.clone(), Instant::now() + LEASE, self.ros.pauses());
         loop {
+            while std::mem::replace(&mut pauses, self.ros.pauses()) != pauses {
+                sleep(EXPIRING).await;
+                (missing, deadline) = (noted.clone(), Instant::now() + LEASE);
+            }
             let changed = self.ros.next_change();
             let mut programs = Programs::new();
             for subscriber in self.subscribers().values().filter(|it| self.can_miss(it)) {
@@ -68,7 +74,7 @@ impl<'a> Audience<'a> {
                     .or_default() += 1;
             }
             missing.retain(|name, count| programs.get(name) < Some(count) && Instant::now() < deadline);
-            if missing.is_empty() && !self.is_back.replace(true) {
+            if missing.is_empty() && self.back_at.replace(Some(pauses)) != Some(pauses) {
                 self.ros.look_again();
             }
             programs.extend(missing.clone());

@@ -99,6 +99,7 @@ impl Bridge {
                 timeout(DISCOVERY, former).await.ok().transpose()
             };
             let successor = tokio::select! {
+                // A pause must be known before anything is published after it.
                 biased;
                 successor = ros.successor(&self.routes) => successor?,
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),

@@ -1,10 +1,12 @@
-"""B3, O4: a pause beyond the bridge's lease loses nothing that a node or a transient-local publisher keeps.
+"""B3, O4: a long pause of the bridge loses nothing that a node or a transient-local publisher keeps.
 
 Both robots' bridges are stopped for 55 s. Meanwhile the rover writes warnings that live for 120 s, and a program of its publishes a
 history and a map. Expected: the lander's volatile subscribers get all once and in order, and the newest map. With --control the pause is 5 s.
+With --shorter it is 25 s, which outlasts only the programs' leases.
 """
 
 import signal
+import sys
 import time
 
 import lab
@@ -44,7 +46,7 @@ for robot in lander, rover:
     robot.bridge.send_signal(signal.SIGSTOP)
 time.sleep(1)
 send("during")
-time.sleep(4 if CONTROL else 54)
+time.sleep(4 if CONTROL else 24 if "--shorter" in sys.argv else 54)
 for robot in lander, rover:
     robot.bridge.send_signal(signal.SIGCONT)
 send("waking")
@@ -53,5 +55,5 @@ send("after")
 verdict(
     until(lambda: has_arrived("after"), 20)
     and alarms.texts == notes.texts == ["before", "during", "waking", "after"],
-    f"{DDS}: the subscribers got {[it.texts for it in subscribers]}",
+    f"{DDS}: the subscribers got {[it.texts for it in subscribers]}, and the node has {rover.stored('finding', '/notes')}",
 )

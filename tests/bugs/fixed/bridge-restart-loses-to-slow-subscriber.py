@@ -4,7 +4,7 @@ A rover sends ten warnings a second, which live for 60 s. The lander's bridge is
 its first 8 s, so that the two find each other late. Expected: both subscribers get all, once and in order. With --control none is frozen.
 With --bulk the messages are a backlog. With --kill the bridge gets SIGKILL, and may repeat some.
 With --gone the slow subscriber is killed instead, and the other must still get all.
-With --one-way a firewall takes the place of the freeze: the bridge finds the subscriber at once, which does not learn of its publisher. Needs nft.
+With --one-way a firewall takes the place of the freeze: the bridge finds the subscriber at once, which does not learn of its publisher. Needs nft and Fast DDS.
 """
 
 import signal
