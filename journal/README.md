@@ -24,7 +24,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [values](values.md) | Which `latest` value wins after a disk fault? | Raised versions. Replaced by [epochs](epochs.md). |
 | [epochs](epochs.md) | The same. | A hold until a teammate has answered, and then a new epoch. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
-| [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. |
+| [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. An old value that is later than a new one is copied above it. |
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |

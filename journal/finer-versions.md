@@ -51,7 +51,7 @@ A time-sensitive value outlives an upgrade only on its origin, which sends it ag
 
 ## Restarts that added up
 
-A boot starts at its ceiling, 4 s ahead. Teammates took that for a faster clock, put their own ceilings 4 s above it, and started there. So ten restarts in turn led by over 20 s.
+A boot starts at its ceiling, 4 s ahead. Teammates took that for a faster clock, put their own ceilings 4 s above it, and started there. So after ten restarts in turn a write beat one that was made 10 s later.
 
 A boot's first versions are now flagged as ahead, which moves no clock. That alone would leave the sum on a key that both write. So the headroom above a version that is ahead is
 4,096 versions, and not 4 s: such versions rise with the writes, and not with the time. After 4 s of uptime the lead becomes the clock, or a team whose wall clocks have gone back would keep a lead for every key.

@@ -13,7 +13,7 @@ They stay in the known issues.
 | entry | the two histories that were claimed | what tells them apart |
 | --- | --- | --- |
 | `known-3-damage-after-power-cut` | The disk zeroes the last synced commit, or power failed just before it. | They are equal only because unwritten log is zero. If the tail were first filled with a pattern, a tear would leave the pattern, and zeros would be damage. That writes each block twice. Only a disk that returns its *old* content is beyond every format, and that breaks the assumption about fsync. It has since been [built](filler.md). |
-| `unaware-retired-node-gives-old-epoch` | A new disk's only neighbour is a member of a sleeping team, or was retired and has missed epochs. | They are equal only until the node meets the team. It then learns that its witness was retired, and that a value from before its fault beats one from after. Without a restart it already writes that again: `--awake` holds. A saved note of the witness would carry that across a sleep. The objection was that the copy beats replies. One that is just above the old value beats only what that beats already, but for ties. |
+| `unaware-retired-node-gives-old-epoch` | A new disk's only neighbour is a member of a sleeping team, or was retired and has missed epochs. | They are equal only until the node meets the team. It then learns that its witness was retired, and that a value from before its fault beats one from after. Without a restart it already writes that again: `--awake` holds. A saved note of the witness would carry that across a sleep. The objection was that the copy beats replies. One that is just above the old value beats only what that beats already, but for ties. [That has been built](bugs/teams/unaware-retired-node-gives-old-epoch.md). |
 | `known-24-write-without-time-waits-in-client` | A fresh request, and one that has waited. They are the same bytes. | P5 has the rule for that: a record of unknown age is expired. The node can refuse a time-sensitive write without `called_us`, which the manual already asks of clients. That breaks programs which leave it out, so it is a choice. |
 | `known-34-token-waits-in-team-of-three` | The silent node is dead, or sleeps with the only copy. | That is true of a hole, below. In the script the subscriber has read the lost record, and waits for replicated ones that a fresh subscriber gets at once. Its doubt is whether the token has dropped a mark. A mark that says so would end it, as [its entry](bugs/waits/known-34-lost-record-waits-for-dead-node.md) admits. |
 

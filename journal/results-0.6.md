@@ -33,6 +33,17 @@ seeds in 17,800, over several builds. This is the last, from seed 62,000,001. No
 | `contacts` | 1,500 | 1: in 62000809 a record waits 100 s at a neighbour | 0 |
 | `room` | 1,500 | 0 | 0 |
 
+These are from seed 72,000,000, on two builds with the fixes for rolling upgrades and for the leads of restarts:
+
+| focus | seeds | wrong | only late |
+| --- | --- | --- | --- |
+| default | 500 | 1: in 72000168 a node says `in_step` beside one that it has never heard. Without broadcast and with all the air taken, they met only after 83 s. | 9 |
+| `disks` | 800 | 0 | 1 |
+| `contacts` | 1,000 | 0 | 0 |
+| `room` | 200 | 0 | 0 |
+
+A first build had 15 late seeds in the first 600 of `disks`. In the one that was traced, a clock at zero gave a version that looked like the mark of a survivor. Its one wrong seed, 72000595, was the checker's mistake.
+
 ### The independent record
 
 A model that wrote none of the code ran teams of three to six real nodes, with a checker of its own, which caught all 14 records that it had spoiled.
