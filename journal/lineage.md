@@ -87,3 +87,6 @@ fault, and then read nothing. The flag now says until when the floors were incom
 A subscription used to withhold a later boot's values below any that it had given. That is wrong once a lead stays with its key. I replaced it by the marks of
 keys, and swarm seed 2102137 showed a value going back after its mark had gone, two faults in a row later. A mark that goes now leaves a floor for its stream, unless it was ahead of its
 origin's clock.
+
+A floor that found no room used to leave its type's flag for two lifetimes, so after a restart no earlier value was taken from a relay (`full-disk-hides-far-values`). Such floors now wait in memory, and
+the flag goes once they are saved. If the disk is still full at the restart, only keys without a floor wait for their origin. P4 leaves no choice for those.

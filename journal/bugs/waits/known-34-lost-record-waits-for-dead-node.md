@@ -33,3 +33,10 @@ those are lost and the third is silent.
 `a_token_repeats_nothing_when_two_disks_are_lost_and_the_third_that_knew_is_away`.
 
 A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).
+
+Two forms of it need no new rule in the clients. Neither is built.
+
+| form | why not |
+| --- | --- |
+| The first token has a note that no mark was dropped, and the first drop replaces that | It would pass the script, and help no token that is older than two boots. |
+| A token keeps the mark of each chain's first boot, so a chain without a mark is unread | It frees a subscriber after a wipe, but not after a backup, whose new boots share that first one. Older tokens have dropped those marks, so stamps need a flag, which cursors must merge. A slip repeats records, and the stall would stay for backups. |

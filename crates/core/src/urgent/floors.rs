@@ -1,11 +1,11 @@
 //! Keeps `latest` values from regressing across a restart (P4), by storing the highest version shown of each key and origin.
 //!
 //! A long-lived value is shown only once its *floor* is durable. For a brief one that would be a commit for each pose, so only a
-//! clean stop writes those. A flag on the disk says that a type's floors are *incomplete*, also if one has found no room.
+//! clean stop writes those. A flag on the disk says that a type's floors are *incomplete*, also while one waits for room.
 //!
 //! Invariant: no value is shown unless its floor or its type's flag is durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ enum Incomplete {
     ToTheEnd,
     /// Until a time on the clock of this name.
     Until { clock: u64, micros: u64 },
+    /// Until its boot ended, but only for keys that have no floor at all.
+    NoRoom,
 }
 
 #[derive(Default)]
@@ -30,8 +32,10 @@ pub struct FloorFlags {
     clock: Option<u64>,
     /// For each type, until when earlier boots may have shown values that have left no floor.
     inherited: BTreeMap<TypeId, Time>,
-    /// The same with the floors that have found no room in this boot, until those values have expired.
-    incomplete: BTreeMap<TypeId, Time>,
+    /// Those of them whose flags were [`Incomplete::NoRoom`].
+    lacked_room: BTreeSet<TypeId>,
+    /// The floors that wait for room, by their types and their keys in the table.
+    waiting: BTreeMap<(TypeId, Vec<u8>), u64>,
     /// Whether a flag that this boot has begun with waits for the first commit.
     pub is_unsaved: bool,
     /// Whether the node is about to stop, and whether it has yet to write the floors of brief values for that.
@@ -65,13 +69,19 @@ impl Urgent {
     pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
         let RecordId { kind, boot, .. } = record.id;
         self.board.was_beaten(now, record, self.limits(kind).expiry)
-            || boot != self.boot && !self.is_guarded(record)
+            || boot != self.boot && !self.has_all_floors(record)
     }
 
-    /// Whether a floor would tell of any better value that an earlier boot has shown since this one was written.
-    pub(super) fn is_guarded(&self, Record { id, expires, .. }: &Record) -> bool {
+    /// Whether floors would tell of any better value that an earlier boot has shown since this one was written.
+    fn has_all_floors(&self, Record { id, expires, .. }: &Record) -> bool {
         let until = self.flags.inherited.get(&id.kind);
         until.is_none_or(|until| *expires >= Some(self.expires(id.kind, until.0 as i64)))
+    }
+
+    /// The same for the values of its own origin.
+    pub(super) fn is_guarded(&self, record: &Record) -> bool {
+        self.has_all_floors(record)
+            || self.flags.lacked_room.contains(&record.id.kind) && self.board.floor(record) > 0
     }
 
     /// Stages what the next boot must know of a value that is to be shown. Returns whether that must wait for a commit.
@@ -85,14 +95,30 @@ impl Urgent {
     }
 
     fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {
-        let key = floor_key(store, slot.0, slot.1, slot.2);
+        let (kind, key) = (slot.0, floor_key(store, slot.0, slot.1, slot.2));
         let saved = store.load(Section::UrgentFloors, &key);
         // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
-        if saved.is_some() || store.has_room(Class::MissionCritical) {
+        if saved.is_some() || self.flags.waiting.is_empty() && store.has_room(Class::MissionCritical) {
             store.save(Section::UrgentFloors, &key, &version.max(saved.unwrap_or(0)));
         } else {
-            self.flags.incomplete.insert(slot.0, now);
-            set_flag(store, slot.0, Some(Incomplete::ToTheEnd));
+            let floor = self.flags.waiting.entry((kind, key)).or_default();
+            *floor = version.max(*floor);
+            set_flag(store, kind, self.flag(now, kind));
+        }
+    }
+
+    /// A type's flag, while its values leave floors.
+    fn flag(&self, now: Time, kind: TypeId) -> Option<Incomplete> {
+        let FloorFlags { clock, inherited, lacked_room, waiting, .. } = &self.flags;
+        let is_waiting = waiting.range((kind, Vec::new())..).next().is_some_and(|((of, _), _)| *of == kind);
+        match inherited.get(&kind).filter(|until| now < **until + self.limits(kind).expiry * 2) {
+            None => is_waiting.then_some(Incomplete::NoRoom),
+            Some(_) if lacked_room.contains(&kind) => Some(Incomplete::NoRoom),
+            Some(&Time(micros)) => Some(
+                clock
+                    .filter(|_| !is_waiting)
+                    .map_or(Incomplete::ToTheEnd, |clock| Incomplete::Until { clock, micros }),
+            ),
         }
     }
 
@@ -116,12 +142,14 @@ impl Urgent {
             let until = match store.load(Section::UrgentIncomplete, &store.type_prefix(kind)) {
                 _ if may_lack_flags && is_brief => Some(now),
                 Some(Incomplete::Until { clock: name, micros }) if clock == Some(name) => Some(Time(micros)),
-                flag => flag.map(|_| now),
+                flag => {
+                    self.flags.lacked_room.extend((flag == Some(Incomplete::NoRoom)).then_some(kind));
+                    flag.map(|_| now)
+                }
             };
             self.flags.inherited.extend(until.map(|until| (kind, until.min(now))));
             self.flags.is_unsaved |= is_brief && set_flag(store, kind, Some(Incomplete::ToTheEnd));
         }
-        self.flags.incomplete = self.flags.inherited.clone();
     }
 
     /// Puts the own floors from `first_version` on above all that is known, where a power cut has taken their values.
@@ -162,28 +190,27 @@ impl Urgent {
             self.save_floor(now, store, (kind, &key, origin), version);
         }
         for kind in self.schema.urgent_latest().filter(|kind| !self.has_floors(*kind)) {
-            let flag = self.flags.incomplete.get(&kind).map(|&Time(micros)| {
-                self.flags.clock.map_or(Incomplete::ToTheEnd, |clock| Incomplete::Until { clock, micros })
-            });
-            set_flag(store, kind, flag);
+            set_flag(store, kind, self.flag(now, kind));
         }
     }
 
-    /// Drops the expired records, and the floors that have outlived their use.
+    /// Drops the expired records, and the floors that have outlived their use. Saves those that have room now.
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
         self.board.sweep(now, |kind, key, origin| {
             let key = floor_key(store, kind, key, origin);
             if store.load::<u64>(Section::UrgentFloors, &key).is_some() {
                 store.delete(Section::UrgentFloors, &key);
             }
+            self.flags.waiting.remove(&(kind, key));
         });
-        for (kind, until) in self.flags.incomplete.clone() {
-            if now >= until + self.limits(kind).expiry * 2 {
-                self.flags.incomplete.remove(&kind);
-                if self.has_floors(kind) {
-                    set_flag(store, kind, None);
-                }
-            }
+        while let Some(entry) =
+            self.flags.waiting.first_entry().filter(|_| store.has_room(Class::MissionCritical))
+        {
+            let ((_, key), version) = entry.remove_entry();
+            store.save(Section::UrgentFloors, &key, &version);
+        }
+        for kind in self.schema.ids().filter(|kind| self.has_floors(*kind)) {
+            set_flag(store, kind, self.flag(now, kind));
         }
     }
 }

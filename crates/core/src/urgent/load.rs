@@ -52,6 +52,9 @@ const RETRANSMISSION_WEIGHT: f64 = 3.0;
 const HIDDEN_START: f64 = 0.5;
 /// However large the team, a flow that needs less is not taken for a flood because its records collide.
 const LEAST_FLOOD_SHARE: f64 = MOST_SHARE / 16.0;
+/// A flow within this part of an equal share is no flood, however little higher priorities leave it. All nodes' together are
+/// then within [`UNANNOUNCED_SHARE`].
+const TRICKLE: f64 = UNANNOUNCED_SHARE / MOST_SHARE;
 /// What a record takes in a frame beside its key and payload, as a rule.
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
@@ -291,7 +294,8 @@ impl Load {
             let need = flow.accepted.needed.read(now) * self.tries;
             let allowance = self
                 .need_allowance(cx, kind, MOST_SHARE * present * hidden)
-                .min(self.congestion.most_for_one(now, need));
+                .min(self.congestion.most_for_one(now, need))
+                .max(self.equal_share * TRICKLE);
             self.flows.entry(kind).or_default().offer.note(now, air, allowance);
         }
     }
@@ -332,8 +336,8 @@ impl Load {
             let is_first = owed + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0
                 && owed * (share(air) / limit).exp_m1() <= share(air);
             if is_beyond && !is_first {
-                let is_spent =
-                    before.needed.read(now) * self.tries > self.need_allowance(cx, *kind, MOST_SHARE) / 2.0;
+                let half = (self.need_allowance(cx, *kind, MOST_SHARE) / 2.0).max(self.equal_share * TRICKLE);
+                let is_spent = before.needed.read(now) * self.tries > half;
                 self.flows.entry(*kind).or_default().note_refusal(now, is_spent);
                 return Err(Refusal::OverRate(format!(
                     "the team's time-sensitive records need more air than the radio has, and this node's {:?} has \

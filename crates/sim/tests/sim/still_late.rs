@@ -94,7 +94,7 @@ fn a_large_team_still_jams_a_slow_radio() {
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {
-    expect_break_within(7710450..=7710450, Promise::Service, "air to spare", "refused-with-air-to-spare");
+    expect_break_within(61011283..=61011283, Promise::Service, "air to spare", "refused-with-air-to-spare");
 }
 
 #[test]

@@ -66,3 +66,19 @@ fn a_value_whose_floor_had_no_room_is_not_followed_by_one_that_it_has_replaced()
     assert!(!team.read(0, kind, rille_core::Keys::One("drill".into())).in_step);
     assert_eq!(team.get(0, kind, "drill"), None);
 }
+
+#[test]
+fn a_relay_brings_back_a_value_that_has_a_floor_though_others_had_no_room() {
+    let mut team = Script::new(4, BUDGET);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    team.run(3);
+    team.write(2, kind, "drill", b"go");
+    team.run(1);
+    team.group(&[]);
+    team.fill(0);
+    write_keys(&mut team, 0, kind);
+    team.restart(0);
+    team.group(&[0, 1]);
+    team.run(10);
+    assert_eq!(team.read_each(0, kind, rille_core::Keys::One("drill".into())).records.len(), 1);
+}
