@@ -403,7 +403,10 @@ impl Checker {
             NodeChange::Retire => {
                 self.claims.retire(node);
             }
-            NodeChange::PowerOn => self.latest.resume(node),
+            NodeChange::PowerOn => {
+                self.facts.history.power_on(node);
+                self.latest.resume(node);
+            }
             NodeChange::PowerOff | NodeChange::Stop | NodeChange::Pause | NodeChange::Resume => {}
         }
         self.facts.world.change(at, node, change);

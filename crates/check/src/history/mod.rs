@@ -33,7 +33,7 @@ pub struct Call {
     pub write: Write,
     /// The number of the first call of its batch, if it is part of one.
     pub batch: Option<u64>,
-    /// How many disks its node had lost.
+    /// How many disks its node had lost when it started.
     life: u32,
     /// The identity under which an application has been given it already.
     turned_up: Option<RecordId>,
@@ -69,6 +69,8 @@ pub struct History {
     cut_off: Vec<(u64, Call)>,
     /// How many disks each node has lost.
     lives: Vec<u32>,
+    /// The same when it last started.
+    lives_at_start: Vec<u32>,
     founders: usize,
     /// The life in which each boot began. Damage starts a new life in the middle of a boot.
     boots: FxHashMap<(NodeId, BootId), u32>,
@@ -91,6 +93,7 @@ impl History {
             open: BTreeMap::new(),
             cut_off: Vec::new(),
             lives: vec![0; team.nodes.len()],
+            lives_at_start: vec![0; team.nodes.len()],
             founders: team.founders().len(),
             boots: FxHashMap::default(),
             copies: FxHashMap::default(),
@@ -164,7 +167,7 @@ impl History {
             replicated: false,
         };
         self.calls_made += 1;
-        let (number, life) = (self.calls_made, self.life(origin));
+        let (number, life) = (self.calls_made, self.lives_at_start[origin.index()]);
         let call = Call { number, origin, kind, write, batch: None, life, turned_up: None };
         self.cut_off(name);
         self.open.insert(name, call.clone());
@@ -191,7 +194,7 @@ impl History {
     pub fn hand_over(&mut self, name: u64) {
         let cut_off = self.cut_off.iter_mut().rfind(|(other, _)| *other == name).map(|(_, call)| call);
         if let Some(call) = self.open.get_mut(&name).or(cut_off) {
-            call.life = self.lives[call.origin.index()];
+            call.life = self.lives_at_start[call.origin.index()];
         }
     }
 
@@ -206,6 +209,10 @@ impl History {
 
     pub fn power_off(&mut self, node: NodeId) {
         self.cut_off.extend(self.open.extract_if(.., |_, call| call.origin == node));
+    }
+
+    pub fn power_on(&mut self, node: NodeId) {
+        self.lives_at_start[node.index()] = self.life(node);
     }
 
     pub fn lose_disk(&mut self, node: NodeId) {

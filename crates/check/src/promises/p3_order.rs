@@ -129,7 +129,9 @@ impl Order {
     /// Whether `node`'s application has had `entry`, or a gap in its place.
     pub fn has_passed(&self, facts: &Facts, node: NodeId, entry: &Entry) -> bool {
         let reader = &self.readers[facts.history.stream_index(entry.origin, entry.kind)][node.index()];
+        let boot = facts.history.stream(entry.origin, entry.kind).runs[entry.run].boot;
         reader.cursors.get(entry.run).is_some_and(|cursor| cursor.next > entry.write.seq)
+            || reader.early_gaps.iter().any(|gap| gap.boot == boot && gap.seq >= entry.write.seq)
     }
 
     /// Whether `entry` may have been pruned before `node` had it on its present disk.

@@ -33,14 +33,16 @@ pub struct Bench {
 }
 
 impl Bench {
+    /// The clock of a boot that `is_history` has no name, since the run's first boot starts from 0 again.
     pub fn open(
         scenario: &Scenario,
         team: Arc<Team>,
         me: NodeId,
         storage: &Storage,
-        purpose: &str,
+        is_history: bool,
     ) -> Result<Self, SetupError> {
         trace::enter(Time::ZERO, Some(me));
+        let purpose = if is_history { "history boot" } else { "first boot" };
         let boot = BootId::from_u64(scenario.rng(purpose, me.0.into()).random());
         let clock = Clock::new(&scenario.nodes[me.index()]);
         let node = Node::open(
@@ -49,7 +51,7 @@ impl Bench {
                 key: scenario.key(),
                 me,
                 boot,
-                clock: Some(clock.name),
+                clock: (!is_history).then_some(clock.name),
                 fingerprint: Default::default(),
             },
             storage.disk(),

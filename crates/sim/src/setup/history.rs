@@ -44,7 +44,7 @@ pub fn spread(
             .any(|load| load.history > 0 && team.types[load.kind.index()].policy != Policy::All);
     let mut benches = Vec::new();
     for (me, storage) in scenario.node_ids().zip(disks) {
-        let mut bench = Bench::open(scenario, team.clone(), me, storage, "history boot")?;
+        let mut bench = Bench::open(scenario, team.clone(), me, storage, true)?;
         bench.save(
             scenario.history(me),
             is_read.then_some((Phase::History, &mut recorders[me.index()], judge)),

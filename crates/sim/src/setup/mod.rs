@@ -59,7 +59,7 @@ pub fn prepare(scenario: &Scenario, judge: &mut Judge) -> Result<Vec<Prepared>, 
         history::spread(scenario, &disks, &mut recorders, judge)?;
     }
     let prepare = |((me, storage), mut recorder): ((NodeId, Storage), Recorder)| {
-        let mut bench = Bench::open(scenario, scenario.first_team(me), me, &storage, "first boot")?;
+        let mut bench = Bench::open(scenario, scenario.first_team(me), me, &storage, false)?;
         let token = bench.end_of_log(&scenario.team)?;
         if me.index() < scenario.team.founders().len() {
             bench.save(scenario.backlog(me), Some((Phase::Backlog, &mut recorder, judge)))?;
