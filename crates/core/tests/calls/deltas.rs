@@ -20,7 +20,7 @@ fn coding_team(size: usize, disk_budget: Option<u64>) -> Script {
 }
 
 /// Each takes about 6 KB whole, and a hundredth of that as a delta.
-fn versions(count: usize) -> Vec<Vec<u8>> {
+pub fn versions(count: usize) -> Vec<Vec<u8>> {
     let mut source = Source::new(Content::Terrain, 16 << 10, 1);
     (0..count).map(|_| source.next_version()).collect()
 }

@@ -10,6 +10,7 @@ use rille_types::Role::{self, Member, Observer, Relay, Voter};
 use rille_types::{NodeId, Policy, VERSIONS_PER_EPOCH};
 
 use crate::claims::answer;
+use crate::deltas::versions;
 use crate::team::*;
 
 /// A team that has met, with a budget for every node.
@@ -195,6 +196,29 @@ fn an_observer_that_starts_at_the_present_leads_no_member_into_its_gap() {
     team.group(&[0, 2]);
     team.run(5);
     assert_eq!(team.history(2, ALL), records(["old", "new"]));
+}
+
+#[test]
+fn an_observer_has_not_received_deltas_on_a_skipped_base_even_once_they_are_pruned() {
+    let mut team = team_of(&[Voter, Observer, Member], BUDGET);
+    team.team.types.iter_mut().for_each(|def| def.compress = true);
+    team.group(&[0, 2]);
+    (0..3).for_each(|node| team.restart(node));
+    team.nodes[1].start_at_present().unwrap();
+    let mut receipts = Vec::new();
+    for version in versions(3) {
+        receipts.push(team.write(0, ALL, "tile", &version));
+        team.run(10);
+        team.group(&[0, 1, 2]);
+        team.run(10);
+    }
+    assert_eq!(count_records(&mut team, 1), 0);
+    team.prune(1);
+    for receipt in receipts {
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+        team.run(10);
+        assert!(!team.notices[0].contains(&Notice::Replicated(call)));
+    }
 }
 
 #[test]

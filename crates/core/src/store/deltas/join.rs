@@ -126,6 +126,12 @@ impl Store {
         }
     }
 
+    /// Whether the record that is `stored` at `place` is a delta whose base starts in a void.
+    pub(in crate::store) fn is_built_on_void(&self, place: Place, stored: &Content) -> bool {
+        let base = stored.payload.as_delta().and_then(|delta| self.back_from(place, delta.distance));
+        base.is_some_and(|(run, start)| self.log.voids(run).contains(&start))
+    }
+
     /// The run and position that lie `distance` bytes before a record in its boot.
     fn back_from(&self, place: Place, distance: u64) -> Option<(RunNo, u64)> {
         let (run, first_byte) = (&self[place.run], place.start + 1);

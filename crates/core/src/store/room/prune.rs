@@ -6,6 +6,7 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{Policy, Time};
 
+use crate::store::deltas::join::Place;
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::table::Current;
@@ -191,6 +192,9 @@ impl Store {
             offset = match reader.skim(self, no, offset) {
                 Step::Record { content, end } if end <= range.end => {
                     let Some(cost) = visit(self, &content, offset..end) else { break };
+                    if self.is_built_on_void(Place { run: no, start: offset, end }, &content) {
+                        self.void_unreadable(no, offset..end);
+                    }
                     *left = left.saturating_sub(end - offset + cost);
                     end
                 }

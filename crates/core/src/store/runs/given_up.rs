@@ -120,13 +120,23 @@ impl Store {
         }
     }
 
-    /// Voids the start of `range`, which holds no whole record and is about to be pruned, if it is the rest of a lost one.
-    /// Afterwards nothing else would show where that record ended.
+    /// Voids what is held at the start of `range`, which has no whole record and is about to be pruned.
+    /// Afterwards nothing else would show where the cut record lay.
     pub(in crate::store) fn void_remnant(&mut self, no: RunNo, range: Range<u64>) {
         let remnant = range.start..self.readable_until(no, range.start).min(range.end);
         if !remnant.is_empty() && self.given_up(no).cuts(range.start) != Some(false) {
             self.log.void(no, remnant.clone());
             self.note_lost(no, remnant, false);
+        } else {
+            self.void_unreadable(no, remnant);
+        }
+    }
+
+    /// Voids bytes of an `all` run that readers got as a gap, before they are pruned. A pruned record counts as one that was read.
+    pub(in crate::store) fn void_unreadable(&mut self, no: RunNo, bytes: Range<u64>) {
+        if !bytes.is_empty() && self.is_ordered(no) && self.schema.is_bulk(self[no].name.kind) {
+            self.note_skipped(no, bytes.end);
+            self.log.void(no, bytes);
         }
     }
 

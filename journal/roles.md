@@ -1,0 +1,79 @@
+# Roles
+
+## The problem
+Every node voted and was owed everything. Six relays in their rack took the majority away, and a laptop that had left filled every disk.
+
+## The choice
+Roles are part of the [roster](rosters.md), so a change of role is ordered like any other change of the team. A roster without them
+has the bytes that it had. Voters and members are *keepers*, and observers and relays are *guests*. Other code asks for a set of nodes:
+
+| question | answer |
+| --- | --- |
+| Who votes? | `Roster::voters` |
+| Who is sent a run? | `Store::targets` |
+| Who holds up pruning, and counts as a second disk? | `Store::keepers`, `Store::keeping_teammates` |
+| Whose answer is waited for? | `Store::awaited`: keepers, and guests in reach |
+| Who carries? | `Store::is_carried`, which on a relay is true of every `all` type |
+
+## A member's claim
+A member proposes and does not accept. Its ballots are unique by its boot, so after a lost disk it needs no highest ballot. It needs the
+rosters and its own tasks, which a majority of recovered voters tells it. A grant takes 3 trips and 9 messages with 90 silent non-voters.
+
+The model runs the real code through every order of deliveries, restarts and lost disks.
+
+| start | states | moves |
+| --- | --- | --- |
+| 2 members and 2 voters | 799,181 | 5 |
+| 2 members, 3 voters and a claim in flight | 79,219 | 3 |
+| A member becomes a voter | 82,872 | 4 |
+| A voter becomes an observer | 89,610 | 4 |
+| A voter becomes a relay | 88,963 | 4 |
+| A member has forgotten its promotion | 21,087 | 7 |
+
+It found no double grant. It does find one if a member votes, or if a member trusts its restored disk. It also found three stalls:
+
+| stall | remedy |
+| --- | --- |
+| Only a member knew of a voter's lost boot. | The member reminds the voter. |
+| A voter that became a relay entered the new roster first, and fell silent. | A relay that was once something else keeps its tasks, and speaks. |
+| A voter forgot that it had passed a gap in a member's messages. | A waiting member answers each new boot of a voter. |
+
+## Guests and holes
+An inquiry goes on without a guest only if each signer finds that guest out of reach. Who is excused is not among the
+inquiry's terms, since nodes disagree on it while distances settle. A guest that was a keeper in any roster is never excused: it may
+have counted as a record's second disk. A carrier no longer vouches for bytes that it has let go, or it would count for them once promoted.
+
+A relay's lost disk starts no [epoch](epochs.md), since it has written nothing. It starts one if the relay later gets another role.
+
+## An observer that starts at the present
+It skips what its first neighbours hold, as if they had pruned it. A skip tells others that they may skip too, so it marks the run as
+*declined*, and passes on only as much of the skip as all keepers have acknowledged. To skip only that much in the first place was
+rejected: one absent robot would bring the whole history back.
+
+## A full relay
+It keeps what it holds for absent keepers, and passes newer bytes through the rest of its room. With 4 MiB relays and an absent
+member the team delivered 44.8%, as it did with unlimited ones. A 10 MB file crossed two such relays in 38 s at 20 Mbps, on real processes.
+
+Distances end at 15, and an absent node counts up to that. Where a teammate is 11 hops away or more, a relay cannot tell absent from
+distant, and treats nobody as absent.
+
+## The checker
+Builds that were broken on purpose, on 200 seeds of `--focus roles`:
+
+| mistake | seeds that fail |
+| --- | --- |
+| An observer makes a record replicated | 33 |
+| A member votes | 19 |
+| Nothing is carried for an observer | 3 |
+| Pruning does not wait for members | 2 |
+| A hole waits for a dead relay | 0, and 4 of the next 1,000 |
+
+## What roles alone gain
+A line of 31 nodes, four simulated minutes, with all relays present:
+
+| | findings | maps | median claim |
+| --- | --- | --- | --- |
+| All are voters | 92.4% | 5.8% | 17.2 s |
+| With relays | 94.7% | 6.2% | 13.6 s |
+
+Roles remove the waits for absent nodes. The air still goes to poses and control traffic that cross the whole team.
