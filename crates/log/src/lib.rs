@@ -35,6 +35,7 @@ mod staged;
 mod store;
 mod table;
 mod witness;
+pub mod work;
 mod write;
 
 use std::collections::BTreeSet;
@@ -211,6 +212,7 @@ impl Log {
         if range.is_empty() {
             return Ok(());
         }
+        work::count(1 + (range.end - range.start) / format::BLOCK);
         let mut next = range.start;
         let outcome = loop {
             if !covers(self.held(run), &range) {
@@ -293,6 +295,7 @@ impl Log {
 
     /// Sets an entry of the table.
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        work::count(1);
         self.table.put(key, value);
     }
 
@@ -310,17 +313,19 @@ impl Log {
 
     /// Removes an entry of the table.
     pub fn delete(&mut self, key: &[u8]) {
+        work::count(1);
         self.table.delete(key);
     }
 
     /// Reads an entry of the table.
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        work::count(1);
         self.table.get(key)
     }
 
     /// The table's entries from `start` on, in key order.
     pub fn entries_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
-        self.table.entries_from(start)
+        work::counted(self.table.entries_from(start))
     }
 }
 

@@ -26,6 +26,9 @@ const SOCKET_FRAMES: usize = 96;
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 /// A node that sets more timers than this in a second, with nothing to show for them, is in a busy loop.
 const MOST_IDLE_WAKES: u32 = 5000;
+/// No frame, timer or commit may take more [work](rille_log::work), however much a node holds. This is twice what entering
+/// the largest step of `latest` values takes.
+const MOST_STEP_WORK: u64 = 30_000;
 
 /// A stretch of time in which nothing from outside reaches a machine, but for a frame at its start.
 pub struct Stint {
@@ -173,7 +176,8 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         trace::enter(now, Some(self.me));
         if !self.paused {
-            process.node.handle_frame(self.clock.monotonic(now), &frame.payload);
+            let local = self.clock.monotonic(now);
+            self.recorder.step("a frame", || process.node.handle_frame(local, &frame.payload));
             self.drive(now);
         } else if process.socket.len() < SOCKET_FRAMES {
             process.socket.push(frame.clone());
@@ -198,7 +202,9 @@ impl Machine {
                 self.power_on(now);
                 return true;
             }
-            if let Err(error) = process.node.handle_commit(local, commit.run()) {
+            let outcome = commit.run();
+            let finish = || process.node.handle_commit(local, outcome);
+            if let Err(error) = self.recorder.step("the end of a commit", finish) {
                 self.commit_failed(&error, now);
                 return true;
             }
@@ -246,12 +252,16 @@ impl Machine {
             if application_due <= now {
                 self.application.act(&mut cx);
             }
-            while let Some(transmit) = cx.node.poll_frame(local) {
+            while let Some(transmit) =
+                cx.recorder.step("its timers and a frame", || cx.node.poll_frame(local))
+            {
                 cx.recorder.record(now, Effect::Send(transmit));
                 busy = true;
             }
             if process.commit.is_none() {
-                process.commit = cx.node.poll_commit(local, wall_ms).map(|commit| (now + sync, commit));
+                let commit =
+                    cx.recorder.step("the start of a commit", || cx.node.poll_commit(local, wall_ms));
+                process.commit = commit.map(|commit| (now + sync, commit));
                 busy |= process.commit.is_some();
             }
             // What the application does about its news is more input for the node.
@@ -280,6 +290,12 @@ impl Machine {
         }
         if self.checks_invariants {
             process.node.check_invariants();
+            let (units, what) = self.recorder.longest_step;
+            assert!(
+                units <= MOST_STEP_WORK,
+                "{:?} has done {units} units of work for {what}, at {now:?}",
+                self.me
+            );
         }
         let commit_due = process.commit.as_ref().map_or(Time::NEVER, |(done, _)| *done);
         self.due = self.clock.when(process.node.poll_at()).min(commit_due).min(application_due).max(now);

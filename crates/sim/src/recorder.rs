@@ -112,12 +112,21 @@ pub struct Recorder {
     pub cause: Cause,
     pub entries: Vec<Entry>,
     pub paths: PathCounts,
+    /// The most work of one step, and what that step was.
+    pub longest_step: (u64, &'static str),
     calls: u64,
 }
 
 impl Recorder {
     pub fn new(me: NodeId) -> Self {
-        Self { me, cause: Cause::Time, entries: Vec::new(), paths: PathCounts::new(), calls: 0 }
+        Self {
+            me,
+            cause: Cause::Time,
+            entries: Vec::new(),
+            paths: PathCounts::new(),
+            longest_step: (0, ""),
+            calls: 0,
+        }
     }
 
     pub fn record(&mut self, at: Time, effect: Effect) {
@@ -132,6 +141,13 @@ impl Recorder {
     /// Records a violation that only the driver can see.
     pub fn fail(&mut self, at: Time, node: NodeId, what: String) {
         self.observe(at, Observation::Failure(node, what));
+    }
+
+    /// Runs one step of the node's thread, and notes its work.
+    pub fn step<T>(&mut self, what: &'static str, step: impl FnOnce() -> T) -> T {
+        let (outcome, units) = rille_log::work::measure(step);
+        self.longest_step = self.longest_step.max((units, what));
+        outcome
     }
 
     /// A number for a call, unique in the run.

@@ -12,6 +12,7 @@ mod receive;
 mod report;
 mod room_waits;
 mod schedule;
+mod tidy;
 mod transmit;
 mod values;
 mod waits;
@@ -31,6 +32,7 @@ use self::commit::Commits;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
+use self::tidy::Tidying;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
@@ -104,6 +106,7 @@ pub struct Node {
     commits: Commits,
     waits: Waits,
     outbox: Outbox,
+    tidying: Tidying,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     dead_marks: DeadMarks,
     absent_readers: Option<AbsentReaders>,
@@ -152,6 +155,7 @@ impl Node {
             commits: Commits::default(),
             waits: Waits::default(),
             outbox: Outbox::new(&audiences),
+            tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
@@ -194,6 +198,7 @@ impl Node {
     pub fn poll_at(&self) -> Time {
         self.frame_at()
             .min(self.tick_at)
+            .min(self.tidying.due())
             .min(self.commits.due())
             .min(self.claims.poll_at())
             .min(self.admission.due)
@@ -272,6 +277,8 @@ impl Node {
         if self.tick_at <= now {
             (self.tick_at, self.ticks) = (now + TICK, self.ticks + 1);
             self.tick(now);
+        } else if self.tidying.due() <= now {
+            self.tidy(now);
         }
         self.follow_store(now);
     }
@@ -299,13 +306,13 @@ impl Node {
         self.check_all_waits();
         self.copy_held_values(now);
         self.note_missed_types();
-        self.store.drop_replaced();
         self.store.refresh_room();
         let tight = self.store.make_room(self.writer.refused_bytes);
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {
             self.store.save_acks();
-            self.store.drop_stale();
+            self.tidying.seek_stale();
         }
+        self.tidy(now);
         if self.ticks.is_multiple_of(SLOW_TICKS) {
             self.ask_about_stalled_waits(now);
             self.store.drop_deleted();

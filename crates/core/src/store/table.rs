@@ -195,7 +195,16 @@ pub fn save(log: &mut Log, key: &[u8], value: &impl Serialize) {
 
 /// The entries with this tag, without it.
 pub fn tagged(log: &Log, tag: u8) -> impl Iterator<Item = (&[u8], &[u8])> {
-    log.entries_from(&[tag]).map_while(move |(key, value)| Some((key.strip_prefix(&[tag])?, value)))
+    tagged_from(log, tag, &[])
+}
+
+/// The same from the key `first` on.
+pub fn tagged_from<'a>(
+    log: &'a Log,
+    tag: u8,
+    first: &[u8],
+) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+    log.entries_from(&key(tag, first)).map_while(move |(key, value)| Some((key.strip_prefix(&[tag])?, value)))
 }
 
 pub fn delete_tagged(log: &mut Log, tag: u8) {

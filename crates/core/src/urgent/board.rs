@@ -1,13 +1,16 @@
 //! The time-sensitive records that applications may be given, in the order of their arrival.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rille_log::work::counted;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::EarlierBoots;
 use super::streams::StreamIndex;
+use super::sweep::{SWEEP_ENTRIES, Sweeper};
 use crate::{Record, RecordId};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
@@ -21,7 +24,11 @@ pub struct Board {
     pub born: Time,
     posts: BTreeMap<u64, Post>,
     next: u64,
+    /// When each post is to be dropped, and how many there had been at the last sweep.
+    ends: BTreeSet<(Time, u64)>,
+    swept: u64,
     slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
+    sweeper: Sweeper<(TypeId, String, NodeId)>,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
@@ -88,7 +95,7 @@ impl Board {
     }
 
     pub fn posts_from(&self, first: u64) -> impl Iterator<Item = (u64, &Post)> {
-        self.posts.range(first..).map(|(number, post)| (*number, post))
+        counted(self.posts.range(first..)).map(|(number, post)| (*number, post))
     }
 
     /// The posts of some records of a stream, in order.
@@ -111,7 +118,7 @@ impl Board {
 
     /// The highest version of each type, key and origin, and whether it was this boot that has shown it.
     pub fn floors(&self) -> impl Iterator<Item = ((TypeId, &str, NodeId), u64, bool)> {
-        let slots = self.slots.iter();
+        let slots = counted(self.slots.iter());
         slots.map(|((kind, key, origin), slot)| ((*kind, &**key, *origin), slot.version, slot.post.is_some()))
     }
 
@@ -143,8 +150,7 @@ impl Board {
 
     /// The keys of a type from `first` on, each with whether a living value of it has been refused.
     pub fn refusals(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, bool)> {
-        self.slots
-            .range((kind, first.to_owned(), NodeId(0))..)
+        counted(self.slots.range((kind, first.to_owned(), NodeId(0))..))
             .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
             .map(move |((_, key, _), slot)| (key.as_str(), now < slot.refused_until))
     }
@@ -179,6 +185,7 @@ impl Board {
         }
         let (stream, size) = post.charge();
         *self.bytes.entry(stream).or_default() += size;
+        self.ends.insert((post.keep_until, self.next));
         self.posts.insert(self.next, post);
         self.next += 1;
     }
@@ -193,18 +200,20 @@ impl Board {
         if slot.version > record.version {
             return false;
         }
-        let old = std::mem::replace(slot, fresh).post.and_then(|number| self.posts.get_mut(&number));
-        if let Some(old) = old.filter(|_| policy == Policy::Latest) {
+        if let Some(number) = std::mem::replace(slot, fresh).post.filter(|_| policy == Policy::Latest)
+            && let Some(old) = self.posts.get_mut(&number)
+        {
             refund(&mut self.bytes, old);
+            self.ends.remove(&(old.keep_until, number));
             (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
+            self.ends.insert((old.keep_until, number));
         }
         true
     }
 
     /// The unexpired current values of a type, from key `first` on.
     pub fn values(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = &Record> {
-        self.slots
-            .range((kind, first.to_owned(), NodeId(0))..)
+        counted(self.slots.range((kind, first.to_owned(), NodeId(0))..))
             .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
             .filter_map(|(_, slot)| Some(&self.posts.get(&slot.post?)?.record))
             .filter(move |record| record.expires > Some(now))
@@ -212,12 +221,24 @@ impl Board {
 
     /// Drops what has expired, and tells `forgotten` each key whose floor goes too.
     pub fn sweep(&mut self, now: Time, mut forgotten: impl FnMut(TypeId, &str, NodeId)) {
-        for (_, post) in self.posts.extract_if(.., |_, post| post.keep_until <= now) {
-            refund(&mut self.bytes, &post);
-            self.streams.remove(post.record.id);
+        let most = SWEEP_ENTRIES + 2 * (self.next - std::mem::replace(&mut self.swept, self.next)) as usize;
+        let due: Vec<_> = counted(self.ends.extract_if(..=(now, u64::MAX), |_| true)).take(most).collect();
+        for (_, number) in due {
+            match self.posts.entry(number) {
+                // Another copy has lengthened its life.
+                Entry::Occupied(post) if post.get().keep_until > now => {
+                    self.ends.insert((post.get().keep_until, number));
+                }
+                Entry::Occupied(post) => {
+                    let post = post.remove();
+                    refund(&mut self.bytes, &post);
+                    self.streams.remove(post.record.id);
+                }
+                Entry::Vacant(_) => {}
+            }
         }
         self.streams.sweep();
-        self.slots.retain(|(kind, key, origin), slot| {
+        self.sweeper.retain(&mut self.slots, |(kind, key, origin), slot| {
             let keep = slot.keep_until > now;
             if !keep {
                 forgotten(*kind, key, *origin);

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use rille_log::work::counted;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::{Feed, Held};
+use super::sweep::Sweeper;
 use super::{Urgent, Whole, assemble};
 use crate::intervals::ms;
 use crate::link::Links;
@@ -22,6 +24,8 @@ use crate::{CallId, Notice, Receipt, Record, RecordId};
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
+/// A version that has left is sought so many parts before the newest. A key that is further apart is not busy.
+const OLDER_VERSION_PARTS: usize = 1024;
 
 #[derive(Default)]
 pub struct Confirmations {
@@ -34,6 +38,7 @@ pub struct Confirmations {
     pub(super) saved: Vec<(Save, Time)>,
     /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
     logged: BTreeMap<(TypeId, NodeId, BootId, String), LoggedPart>,
+    sweeper: Sweeper<(TypeId, NodeId, BootId, String)>,
 }
 
 #[derive(Default)]
@@ -63,7 +68,7 @@ struct Wait {
 
 impl Confirmations {
     pub(super) fn sweep(&mut self, now: Time) {
-        self.logged.retain(|_, logged| now < logged.until);
+        self.sweeper.retain(&mut self.logged, |_, logged| now < logged.until);
     }
 
     /// Whether a frame for `listeners` should carry the questions.
@@ -111,7 +116,7 @@ impl Urgent {
         let position = match own.is_latest {
             true => own.position(own.newest(key).filter(|(version, _)| *version >= receipt.version)?.1),
             false if id.boot != self.boot => {
-                own.parts.iter().position(|part| !part.superseded && is_its(part))?
+                counted(own.parts.iter()).position(|part| !part.superseded && is_its(part))?
             }
             // Records are in order, after the survivors and the old copies of those that were sent again.
             false => own.parts.partition_point(|part| {
@@ -129,8 +134,11 @@ impl Urgent {
         let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, self.boot).ok()?];
         let line = own.parts[own.position(newest)].line;
         let has_left = |parts: Range<usize>| own.parts.range(parts).all(|part| part.aired < Time::NEVER);
-        let mut versions =
-            own.parts.iter().rev().take_while(|part| part.seq >= line).filter(|part| part.line == line);
+        let mut versions = counted(own.parts.range(..=own.position(newest)))
+            .rev()
+            .take(OLDER_VERSION_PARTS)
+            .take_while(|part| part.seq >= line)
+            .filter(|part| part.line == line);
         let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?;
         (first.record_seq >= receipt.id.seq).then_some(first.seq)
     }

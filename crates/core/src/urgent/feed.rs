@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
+use rille_log::work::counted;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::holdings::{FeedAck, NEAR_TIME, Tellings};
 use super::past::PATIENCE;
+use super::sweep::Sweeper;
 use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
@@ -58,6 +60,7 @@ pub struct Feed {
     done: RangeSet<u64>,
     /// For each key of a `latest` type, its highest version and the first part of that.
     newest: BTreeMap<String, (u64, u64)>,
+    sweeper: Sweeper<String>,
     pub bases: Bases,
     /// The first part after the [survivors](super::survivors) that are here.
     pub survivors_end: u64,
@@ -159,6 +162,7 @@ impl Feed {
             were_oldest: ([u64::MAX; 2], Time::ZERO),
             done: RangeSet::new(),
             newest: BTreeMap::new(),
+            sweeper: Sweeper::default(),
             bases: Bases::default(),
             survivors_end: 0,
             youngest: i64::MIN,
@@ -274,7 +278,7 @@ impl Feed {
         if !self.is_latest {
             let held = self.position(dead.start)..self.position(dead.end);
             self.parts.range_mut(held).for_each(|part| part.superseded = true);
-            self.waiting.retain(|first, _| !dead.contains(first));
+            self.waiting.extract_if(dead.clone(), |_, _| true).for_each(drop);
         }
         if self.done.get(&dead.start).is_none_or(|done| done.end < dead.end) {
             self.done.insert(dead);
@@ -433,7 +437,7 @@ impl Feed {
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
         self.unshown.retain(|first| *first >= oldest);
-        self.newest.retain(|_, (_, first)| *first >= oldest);
+        self.sweeper.retain(&mut self.newest, |_, (_, first)| *first >= oldest);
     }
 
     /// What the part at `index` tells of those before its record: that all before the first number are dead, and all
@@ -461,11 +465,20 @@ impl Feed {
 
     /// The same from part `start` on.
     pub fn lacking_from(&self, node: NodeId, start: u64) -> impl DoubleEndedIterator<Item = (usize, &Held)> {
+        self.lacking_within(node, start, u64::MAX)
+    }
+
+    fn lacking_within(
+        &self,
+        node: NodeId,
+        start: u64,
+        end: u64,
+    ) -> impl DoubleEndedIterator<Item = (usize, &Held)> {
         let ack = &self.acks[node.index()];
         let holes = (0..=ack.islands.len()).map(|place| ack.hole(place));
-        let indices =
-            holes.flat_map(move |hole| self.position(hole.start.max(start))..self.position(hole.end));
-        indices.map(|index| (index, &self.parts[index]))
+        let indices = holes
+            .flat_map(move |hole| self.position(hole.start.max(start))..self.position(hole.end.min(end)));
+        counted(indices).map(|index| (index, &self.parts[index]))
     }
 
     /// The end of the parts whose records `node` or its subscribers may have had, before a restart of its own or of their origin.
@@ -481,7 +494,7 @@ impl Feed {
 
     /// A node that has missed any of those has missed the last. So those go first, in stretches that double.
     fn stretch_start(&self, now: Time, node: NodeId, end: u64) -> Option<u64> {
-        let (_, last) = self.lacking(node).rfind(|(_, part)| part.seq < end && part.is_live(now))?;
+        let (_, last) = self.lacking_within(node, 0, end).rfind(|(_, part)| part.is_live(now))?;
         let length = (end - last.seq).next_power_of_two().max(FIRST_STRETCH_PARTS);
         (length <= (end - self.parts.front()?.seq) / STRETCH_DIVISOR).then(|| end - length)
     }
@@ -496,8 +509,9 @@ impl Feed {
         let ack = &self.acks[node.index()];
         ack.islands.iter().enumerate().filter_map(move |(place, island)| {
             let indices = self.position(island.start)..self.position(island.end);
-            let (index, part) =
-                indices.map(|index| (index, &self.parts[index])).find(|(_, part)| part.is_live(now))?;
+            let (index, part) = counted(indices)
+                .map(|index| (index, &self.parts[index]))
+                .find(|(_, part)| part.is_live(now))?;
             // A hole in its own record is not dead.
             (part.first() >= island.start && self.dead_around(now, index).1 <= ack.hole(place).start)
                 .then_some((index, part))

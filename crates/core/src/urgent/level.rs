@@ -2,6 +2,7 @@
 //!
 //! It shares the question and the answer of the [other types](crate::bulk). The neighbour notes its living values when it is
 //! asked, and names a type once each has been acknowledged, in that version or a later one, or has expired.
+//! It notes many values a page at a time. A later page then has the versions of its time, which asks no less.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,9 @@ use super::Urgent;
 use super::feed::Feed;
 use crate::Record;
 use crate::link::Links;
+
+/// The values of a type that one frame notes or checks, which takes a few milliseconds.
+const PAGE_VALUES: usize = 4096;
 
 #[derive(Default)]
 pub struct UrgentLevel {
@@ -27,7 +31,13 @@ pub struct UrgentLevel {
 struct UrgentQuestion {
     boot: BootId,
     at: Time,
-    owed: BTreeMap<TypeId, Vec<OwedValue>>,
+    owed: BTreeMap<TypeId, OwedPage>,
+}
+
+struct OwedPage {
+    values: Vec<OwedValue>,
+    /// The first key of the next page.
+    next: Option<String>,
 }
 
 /// A value that was here at a question.
@@ -73,6 +83,12 @@ impl Urgent {
         if self.level.questions.get(&from).is_some_and(is_same) {
             return;
         }
+        let owed = self.schema.urgent_latest().map(|kind| (kind, self.owed_page(now, kind, "")));
+        let question = UrgentQuestion { boot: session.boot, at: now, owed: owed.collect() };
+        self.level.questions.insert(from, question);
+    }
+
+    fn owed_page(&self, now: Time, kind: TypeId, first: &str) -> OwedPage {
         let note = |Record { id, key, version, expires, .. }: &Record| OwedValue {
             key: key.clone(),
             origin: id.origin,
@@ -80,12 +96,9 @@ impl Urgent {
             expires: *expires,
             part: None,
         };
-        let owed = self
-            .schema
-            .urgent_latest()
-            .map(|kind| (kind, self.board.values(now, kind, "").map(note).collect()));
-        let question = UrgentQuestion { boot: session.boot, at: now, owed: owed.collect() };
-        self.level.questions.insert(from, question);
+        let mut living = self.board.values(now, kind, first);
+        let values = living.by_ref().take(PAGE_VALUES).map(note).collect();
+        OwedPage { values, next: living.next().map(|value| value.key.clone()) }
     }
 
     /// The types of which a node has all that was here at its question.
@@ -95,9 +108,13 @@ impl Urgent {
             return Vec::new();
         };
         for (&kind, owed) in &mut question.owed {
-            while owed.pop_if(|owed| self.has_reached(now, links, node, kind, owed)).is_some() {}
+            while owed.values.pop_if(|owed| self.has_reached(now, links, node, kind, owed)).is_some() {}
+            if let Some(next) = owed.next.take_if(|_| owed.values.is_empty()) {
+                *owed = self.owed_page(now, kind, &next);
+            }
         }
-        let kinds = question.owed.iter().filter(|(_, owed)| owed.is_empty()).map(|(kind, _)| *kind).collect();
+        let kinds =
+            question.owed.iter().filter(|(_, owed)| owed.values.is_empty()).map(|(kind, _)| *kind).collect();
         self.level.questions.insert(node, question);
         kinds
     }

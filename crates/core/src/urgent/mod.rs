@@ -42,6 +42,7 @@ mod send;
 mod sizes;
 mod streams;
 mod survivors;
+mod sweep;
 mod thinning;
 
 use std::collections::BTreeMap;

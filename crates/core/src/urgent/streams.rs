@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use rille_log::work::counted;
 use rille_types::{BootId, NodeId, Time, TypeId};
 
 use super::Post;
@@ -25,7 +26,7 @@ impl StreamIndex {
     }
 
     pub(super) fn numbers(&self, ids: RangeInclusive<RecordId>) -> impl Iterator<Item = u64> {
-        self.numbers.range(ids).map(|(_, number)| *number)
+        counted(self.numbers.range(ids)).map(|(_, number)| *number)
     }
 
     pub(super) fn insert(&mut self, now: Time, number: u64, post: &mut Post) {

@@ -23,6 +23,7 @@ mod scenarios;
 mod search;
 mod shares;
 mod status;
+mod steps;
 mod still_late;
 mod swarm;
 mod swarm_regressions;

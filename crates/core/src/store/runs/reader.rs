@@ -96,13 +96,19 @@ impl Store {
         if void.end >= end || void.end < self[no].dropped() {
             return Some(void.end < end);
         }
-        match Reader::default().skim(self, no, void.end) {
-            Step::Record { .. } => Some(true),
-            Step::Gap { end: next_start } => Some(next_start < end),
-            Step::Wait { .. } => (!self.events.contains(&crate::store::StoreEvent::Damaged(no))
-                && !self.has_failed_reads(no))
-            .then_some(false),
+        // Many waits may ask about the same void, and the record after it may be large.
+        if self[no].remnant.start != void.end {
+            let next_start = match Reader::default().skim(self, no, void.end) {
+                Step::Record { .. } => void.end,
+                Step::Gap { end } => end,
+                Step::Wait { .. } => {
+                    let is_damaged = self.events.contains(&crate::store::StoreEvent::Damaged(no));
+                    return (!is_damaged && !self.has_failed_reads(no)).then_some(false);
+                }
+            };
+            self.runs.get_mut(no).remnant = void.end..next_start;
         }
+        Some(self[no].remnant.end < end)
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Run {
     pub searched: Range<u64>,
     /// The last record whose head was read without the rest.
     pub glimpsed: Range<u64>,
+    /// The bytes after a void that were last found to precede the next whole record.
+    pub remnant: Range<u64>,
 }
 
 impl Run {
@@ -79,6 +81,7 @@ impl Run {
             spared: Vec::new(),
             searched: 0..0,
             glimpsed: 0..0,
+            remnant: 0..0,
         }
     }
 

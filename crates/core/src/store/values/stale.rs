@@ -29,6 +29,8 @@ const LEAST_SPARED_BYTES: u64 = 8 << 10;
 /// The rest of a record is not worth sending if it has this many times the bytes of its successor. Versions of a busy key
 /// differ far less in size, and one of them must be finished.
 const MOST_REST_RATIO: u64 = 8;
+/// The kept records that one step judges, which takes a few milliseconds.
+const STEP_RECORDS: usize = 2048;
 
 pub(in crate::store) struct Spared {
     range: Range<u64>,
@@ -122,10 +124,12 @@ impl Store {
         }
     }
 
-    /// Voids the superseded own records whose successors a teammate has acknowledged.
-    pub fn drop_replaced(&mut self) {
+    /// Voids the superseded own records whose successors a teammate has acknowledged. Returns whether that takes
+    /// another step.
+    pub fn drop_replaced(&mut self) -> bool {
         let mut from = vec![table::REPLACED];
-        while let Some((key, winner, loser)) = self.first_replaced(&from) {
+        for _ in 0..STEP_RECORDS {
+            let Some((key, winner, loser)) = self.first_replaced(&from) else { return false };
             if self.get(winner.run).is_some() && self.acked_by_any(winner.run) >= winner.end {
                 self.log.delete(&key);
                 // A teammate acknowledges a void too.
@@ -143,6 +147,7 @@ impl Store {
                 from = table::key(table::REPLACED, &(winner.run + 1).to_be_bytes());
             }
         }
+        true
     }
 
     /// Keeps a record for all, or until a teammate's tombstone supersedes it. That is on two disks.
@@ -163,9 +168,14 @@ impl Store {
     }
 
     /// Voids the superseded own records that every teammate has acknowledged by now, and the copies of superseded values.
-    pub fn drop_stale(&mut self) {
+    ///
+    /// The first step starts `from` nothing, and each returns where the next does.
+    pub fn drop_stale(&mut self, from: &[u8]) -> Option<Vec<u8>> {
         self.drop_deleted_for_room();
-        let stale: Vec<_> = table::tagged(&self.log, table::STALE)
+        let mut entries = table::tagged_from(&self.log, table::STALE, from);
+        let stale: Vec<_> = entries
+            .by_ref()
+            .take(STEP_RECORDS)
             .filter_map(|(key, value)| {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
@@ -185,10 +195,12 @@ impl Store {
                 may_go.then(|| (table::key(table::STALE, key), no, start..end))
             })
             .collect();
+        let next = entries.map(|(key, _)| key.to_vec()).next();
         for (key, no, range) in stale {
             self.log.delete(&key);
             self.drop_superseded(no, range);
         }
+        next
     }
 
     /// Notes the neighbours that are taking a run, and voids the spared records that none of them is in any more.

@@ -1,0 +1,38 @@
+//! Frees the superseded records that were kept for teammates, in bounded steps between other work.
+
+use std::time::Duration;
+
+use rille_types::Time;
+
+use super::Node;
+use crate::intervals::ms;
+
+/// The pause between two steps, which is several times as long as one takes.
+const STEP_GAP: Duration = ms(20);
+
+#[derive(Default)]
+pub struct Tidying {
+    next_step: Option<Time>,
+    /// How far the search for stale records has come, while there is one.
+    stale_from: Option<Vec<u8>>,
+}
+
+impl Tidying {
+    pub fn due(&self) -> Time {
+        self.next_step.unwrap_or(Time::NEVER)
+    }
+
+    /// Starts a search for the records that every teammate has by now, unless one is under way.
+    pub fn seek_stale(&mut self) {
+        self.stale_from.get_or_insert_default();
+    }
+}
+
+impl Node {
+    pub(super) fn tidy(&mut self, now: Time) {
+        let has_more = self.store.drop_replaced();
+        let stale_from = self.tidying.stale_from.take().and_then(|from| self.store.drop_stale(&from));
+        self.tidying =
+            Tidying { next_step: (has_more || stale_from.is_some()).then_some(now + STEP_GAP), stale_from };
+    }
+}

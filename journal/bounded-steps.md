@@ -1,0 +1,42 @@
+# No step may grow with the data
+
+## The problem
+
+One thread serves the radio and the applications, so a warning waits for whatever step is running. Testers had found such steps one by one, each with
+a timed script on real processes: [a filled hole](bugs/values/filled-hole-freezes-node.md), many waits, many held keys, a relay with 70,000 living keys.
+A timed test needs a million keys to show anything, and then passes or fails with the host.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Time each step in the simulator | Used once, to find the steps below. On a busy host a step of 3 units showed as 3.6 ms. |
+| Count instructions or allocations | The virtual machine has no counters, and a sweep allocates nothing. |
+| A counter that is passed to each loop | It would be in every signature, and a new loop would forget it. |
+| A counter for the thread, in the table, the log's reads and the iterators over living records | Chosen. A new loop over those is counted without knowing. |
+
+Wherever invariants are checked, the simulator panics if a frame, a timer or either end of a commit takes 30,000 units. The largest step that is meant is entering 4,096 values, at 14,500.
+
+## What was found
+
+Three nodes in a line at 20 Mbps, with 50,000 records or keys. Development build, load about 60, single runs.
+
+| step | before | after | change |
+| --- | --- | --- | --- |
+| The sweep of living records, twice a second | 10 ms, 100,000 units | 3 ms, 13,000 at most | Posts are dropped from a list by their ends. Maps by key are swept 4,096 entries at a time, and twice as fast as they grow. |
+| A neighbour asks whether it is level, and later becomes so | 18 ms, then 48 ms | 9 ms a frame | The values are noted and checked in pages. |
+| A part of a stream behind a hole | A pass over all that wait, 13% of that run | | Only the dead range is visited. |
+| Freeing superseded values | All in one tick | 2,048 in a step | `node/tidy`. Found by reading. |
+| Waits behind a lost record | 61 MB read for one frame | One record | Each read the first record after the void, however large. The run now remembers its start. The limit found this in an old case of the swarm. I first blamed reading ahead, and two changes of that made it worse. |
+
+Sweeping posts in turn like keys was not built. Their memory counts against writes until they are dropped, so a full type would refuse writes for a minute too long.
+
+`Feed::dead_around` was counted at first, and broke the limit in one swarm seed of 78, with 34,581 units in 0.4 ms. It passes only the parts that
+have died since the last sweep, so it grows with the rate, and is no longer counted.
+
+## What still grows
+
+- Dating survivors after a power cut publishes all of them in one step: 0.11 to 0.19 s.
+- Copying held values into a new epoch lists all of them for each 2,048 that it copies: 0.12 s, falling to nothing.
+- A feed's parts lie in one array. Its sweep takes about 0.4 ms, and a frame that fills a hole in its middle took up to 18 ms. A type's 64 MiB bound both.
+- The calls of applications are not checked. Status, the list of tasks and the start of a subscription pass over all that they are about.
