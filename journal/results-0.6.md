@@ -11,7 +11,7 @@
 | An old boot costs no air | 200 kB take 2.5 s after ten power cuts. They took about 43 s. | Met |
 | One comparison for bulk values | A skipped deletion arrives within 12 s at 100 kbps. `in_step` turns false up to 4 s after the neighbour's digest. | Not quite "never" |
 | An acknowledgement says what is held | It is a pair. A far wait after a restore takes 0.8 to 2.3 s for eight, against 17.5 s. | Met |
-| A living record survives a power cut | For types that live over 10 s, given one teammate that kept running. | Two remainders are open |
+| A living record survives a power cut | For types that live over 10 s, given teammates whose clocks span the time. | Met, but for [records written alone](impossible.md) |
 | A clone is granted nothing | By hardware and path. The hardware was tried only on made-up trees. | Met |
 | `chown -R` is no restore | Only after a clean stop. After a power cut of most voters, claims now wait for an operator, where 0.5.0 went on. | Missed, and worse |
 | Versions keep to the clock | 1,024 in a millisecond. During an upgrade a new write beats a later old one. | Met, with a new fault |
@@ -23,7 +23,7 @@
 | `rille run kestrel-short` | 84.6 / 80.6, no violation, 0 of 42,823 late. One run. | Met |
 
 The swarm should have no violation but lateness in 10,000 default seeds and 5,000 of each other focus. [The first ranges](simulated-restarts.md) had nine wrong
-seeds in 17,800, over several builds. This is the last, from seed 62,000,001. None of its wrong seeds was traced.
+seeds in 17,800, over several builds. This one is from seed 62,000,001.
 
 | focus | seeds | wrong | only late |
 | --- | --- | --- | --- |
@@ -43,6 +43,17 @@ These are from seed 72,000,000, on two builds with the fixes for rolling upgrade
 | `room` | 200 | 0 | 0 |
 
 A first build had 15 late seeds in the first 600 of `disks`. In the one that was traced, a clock at zero gave a version that looked like the mark of a survivor. Its one wrong seed, 72000595, was the checker's mistake.
+
+These later ranges followed [the new dating](dating.md#any-chain-of-clocks). The cases of their four wrong seeds are regression tests.
+
+| focus | seeds, from 71,000,000 on | build | wrong | only late | late deliveries where 500 ms is possible |
+| --- | --- | --- | --- | --- | --- |
+| `disks` | 1 to 1,500 | Before it | 0 | 2 | 11 of 157,347 |
+| `disks` | 1,501 to 5,000 | With it | 2: the checker in 3,731, the simulator's set-up in 3,891 | 8 | 18 of 350,898 |
+| `disks` | 5,001 to 10,000 | With those corrected | 0 | 10 | 12 of 504,770 |
+| `restarts` | 1 to 1,500 | Before it | 0 | 11 | 15 of 5.6 million |
+| `restarts` | 1,501 to 5,000 | With it | 2: the checker in 2,525 and 3,462 | 17 | 26 of 11.9 million |
+| `restarts` | 5,001 to 10,000 | With those corrected | 0 | 30 | 58 of 17.7 million |
 
 ### The independent record
 
