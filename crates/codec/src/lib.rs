@@ -19,6 +19,8 @@ mod cache;
 mod deflate;
 mod glance;
 mod grid;
+pub mod sparse;
+mod table;
 #[doc(hidden)]
 pub mod training;
 
@@ -30,6 +32,8 @@ pub use glance::looks_compressible;
 const GRID: u8 = 8;
 /// A payload of another tag and then deltas, each behind its length. A delta is a CRC-32 and a stream of format 1.
 const CHAIN: u8 = 9;
+/// A table: its length, the CRC-32 of its bytes, and its columns.
+const TABLE: u8 = 10;
 
 /// The most deltas in a chain, which bounds the time that decoding takes.
 pub const MOST_DELTAS: usize = 15;
@@ -50,28 +54,28 @@ pub enum Error {
     Invalid,
 }
 
-/// Codes `bytes` as a grid or with deflate, whichever is smaller. `None` unless that saves a sixteenth.
+/// Codes `bytes` as a grid, as a table or with deflate, whichever is smallest. `None` unless that saves a sixteenth.
 pub fn encode(bytes: &[u8]) -> Option<Vec<u8>> {
-    let as_grid = |bytes: &[u8]| {
-        let mut head = vec![GRID];
-        put_varint(&mut head, bytes.len());
-        head.extend(checksum(bytes));
-        grid::encode(&head, bytes, None)
-    };
-    let trial = grid::busiest(bytes, TRIAL_BYTES);
-    let deflated = deflate::encode(trial);
-    let is_ample = bytes.len() > HUGE_BYTES && deflated.len() * AMPLE_RATIO < trial.len();
-    let coded = match (!is_ample).then(|| as_grid(trial)).flatten() {
-        grid if trial.len() == bytes.len() => {
-            grid.filter(|grid| grid.len() < deflated.len()).unwrap_or(deflated)
-        }
-        // The piece may be too short to show a wide grid's rows, so a grid that is close wins.
-        Some(grid) if grid.len() < deflated.len() * 5 / 4 => {
-            as_grid(bytes).unwrap_or_else(|| deflate::encode(bytes))
-        }
-        _ => deflate::encode(bytes),
-    };
-    (coded.len() <= bytes.len() - bytes.len() / 16).then_some(coded)
+    let as_grid = |bytes: &[u8]| grid::encode(&head(GRID, bytes), bytes, None);
+    let (deflated, trial) = (deflate::encode(bytes), grid::busiest(bytes, TRIAL_BYTES));
+    let is_ample = bytes.len() > HUGE_BYTES && deflated.len() * AMPLE_RATIO < bytes.len();
+    // The piece may be too short to show a wide grid's rows, so a grid that is close is tried whole.
+    let may_win = || as_grid(trial).is_some_and(|grid| grid.len() < deflate::encode(trial).len() * 5 / 4);
+    let grid = (trial.len() == bytes.len() || !is_ample && may_win()).then(|| as_grid(bytes)).flatten();
+    // Trying a table would double the time for a map's tile, or for a message that is mostly zeros.
+    let is_settled = trial.len() == bytes.len()
+        && (deflated.len() * 4 < bytes.len()
+            || grid.as_ref().is_some_and(|grid| grid.len() * 5 < deflated.len() * 4));
+    let table = (!is_ample && !is_settled).then(|| table::encode(&head(TABLE, bytes), bytes)).flatten();
+    let best = [Some(deflated), grid, table].into_iter().flatten().min_by_key(Vec::len);
+    best.filter(|coded| coded.len() <= bytes.len() - bytes.len() / 16)
+}
+
+fn head(tag: u8, bytes: &[u8]) -> Vec<u8> {
+    let mut head = vec![tag];
+    put_varint(&mut head, bytes.len());
+    head.extend(checksum(bytes));
+    head
 }
 
 /// Codes `bytes` against an earlier version. `None` if that has another length, or has little in common with them.
@@ -84,10 +88,7 @@ pub fn encode_delta(bytes: &[u8], base: &[u8]) -> Option<Vec<u8>> {
 /// Joins what [`encode`] has made, and deltas that each build on the one before, into one coded payload.
 pub fn chain<'a>(links: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
     let mut chain = vec![CHAIN];
-    for link in links {
-        put_varint(&mut chain, link.len());
-        chain.extend_from_slice(link);
-    }
+    links.into_iter().for_each(|link| put_sized(&mut chain, link));
     chain
 }
 
@@ -96,8 +97,10 @@ pub fn links(coded: &[u8]) -> Result<Vec<&[u8]>, Error> {
     let Some(mut rest) = coded.strip_prefix(&[CHAIN]) else { return Ok(vec![coded]) };
     let mut links = Vec::new();
     while links.is_empty() || !rest.is_empty() {
-        let len = take_varint(&mut rest)?;
-        links.push(rest.split_off(..len).filter(|_| links.len() <= MOST_DELTAS).ok_or(Error::Invalid)?);
+        if links.len() > MOST_DELTAS {
+            return Err(Error::Invalid);
+        }
+        links.push(take_sized(&mut rest)?);
     }
     Ok(links)
 }
@@ -106,20 +109,21 @@ pub fn links(coded: &[u8]) -> Result<Vec<&[u8]>, Error> {
 /// millisecond for each kilobyte, unless it is in the cache.
 pub fn decode_quickly(coded: &[u8], limit: usize) -> Option<Bytes> {
     match coded.first() {
-        Some(&GRID | &CHAIN) if coded.len() > limit => None,
-        Some(&GRID | &CHAIN) => cache::get(&links(coded).ok()?).filter(|bytes| bytes.len() <= limit),
+        Some(&(GRID..=TABLE)) if coded.len() > limit => None,
+        Some(&(GRID..=TABLE)) => cache::get(&links(coded).ok()?).filter(|bytes| bytes.len() <= limit),
         _ => deflate::decode(coded, limit).ok().map(Bytes::from),
     }
 }
 
 /// The length of the payload, if that can be told without decoding it.
 pub fn decoded_len(coded: &[u8]) -> Option<usize> {
-    take_varint(&mut links(coded).ok()?[0].strip_prefix(&[GRID])?).ok()
+    let [GRID | TABLE, rest @ ..] = links(coded).ok()?[0] else { return None };
+    take_varint(&mut &*rest).ok()
 }
 
 /// The payload, if it has at most `limit` bytes. Time and memory are linear in that limit, whatever `coded` holds.
 pub fn decode(coded: &[u8], limit: usize) -> Result<Bytes, Error> {
-    if !matches!(coded.first(), Some(&GRID | &CHAIN)) {
+    if !matches!(coded.first(), Some(&(GRID..=TABLE))) {
         return deflate::decode(coded, limit).map(Bytes::from);
     }
     let links = links(coded)?;
@@ -130,23 +134,27 @@ pub fn decode(coded: &[u8], limit: usize) -> Result<Bytes, Error> {
             None => (1, decode_first(links[0], limit)?.into()),
         };
     for delta in &links[done..] {
-        bytes = decode_grid(delta, bytes.len(), Some(&bytes))?.into();
+        bytes = checked(delta, |stream| grid::decode(stream, bytes.len(), Some(&bytes)))?.into();
     }
     cache::insert(&links, &bytes);
     Ok(bytes)
 }
 
 fn decode_first(coded: &[u8], limit: usize) -> Result<Vec<u8>, Error> {
-    let Some(mut rest) = coded.strip_prefix(&[GRID]) else { return deflate::decode(coded, limit) };
+    let Some((tag @ (&GRID | &TABLE), mut rest)) = coded.split_first() else {
+        return deflate::decode(coded, limit);
+    };
     match take_varint(&mut rest)? {
         len if len > limit => Err(Error::TooLarge),
-        len => decode_grid(rest, len, None),
+        len if *tag == GRID => checked(rest, |stream| grid::decode(stream, len, None)),
+        len => checked(rest, |stream| table::decode(stream, len)),
     }
 }
 
-fn decode_grid(checked: &[u8], len: usize, base: Option<&[u8]>) -> Result<Vec<u8>, Error> {
-    let (sum, stream) = checked.split_first_chunk().ok_or(Error::Invalid)?;
-    grid::decode(stream, len, base).filter(|bytes| checksum(bytes) == *sum).ok_or(Error::Invalid)
+/// Decodes a stream that follows the CRC-32 of its payload.
+fn checked(coded: &[u8], decode: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Result<Vec<u8>, Error> {
+    let (sum, stream) = coded.split_first_chunk().ok_or(Error::Invalid)?;
+    decode(stream).filter(|bytes| checksum(bytes) == *sum).ok_or(Error::Invalid)
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
@@ -161,4 +169,14 @@ fn take_varint(bytes: &mut &[u8]) -> Result<usize, Error> {
     let number: u64;
     (number, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Error::Invalid)?;
     number.try_into().map_err(|_| Error::TooLarge)
+}
+
+fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len());
+    out.extend_from_slice(bytes);
+}
+
+fn take_sized<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Error> {
+    let len = take_varint(bytes)?;
+    bytes.split_off(..len).ok_or(Error::Invalid)
 }

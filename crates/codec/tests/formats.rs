@@ -19,7 +19,7 @@ fn every_fixture_decodes_to_its_payload() {
         assert_eq!(path.extension().unwrap().to_str(), Some(&*format!("{:08x}", crc32fast::hash(&payload))));
         count += 1;
     }
-    assert_eq!(count, 15);
+    assert_eq!(count, 17);
 }
 
 #[test]

@@ -1,11 +1,8 @@
 //! Makes time-sensitive records smaller, each by itself or as its difference from a base.
-//!
-//! The *sparse* form is the length, then the bytes that are not zero after a bitmap of them, which is itself sparse.
-//! It suits the fixed layouts of robots' messages, and takes microseconds.
 
 use bytes::Bytes;
+use rille_codec::sparse;
 
-use crate::codec::{Put, Take};
 use crate::wire::Coding;
 
 /// Larger records go as they are, which bounds the time to code one and what a frame can make a listener allocate.
@@ -45,22 +42,14 @@ pub fn alone(record: &Bytes) -> (Coding, Bytes) {
     quick
 }
 
-/// The sparse form of the XOR of a record and a base, which is cut or filled with zeros to the record's length.
+/// The [`sparse`] form of a record against a base.
 pub fn delta(record: &[u8], base: &[u8]) -> Option<Vec<u8>> {
-    (record.len() <= MOST_BYTES).then(|| {
-        let mut out = Vec::with_capacity(record.len());
-        out.put_varint(record.len() as u64);
-        put_sparse(&xor(record.to_vec(), base), &mut out);
-        out
-    })
+    (record.len() <= MOST_BYTES).then(|| sparse::encode(record, base))
 }
 
 /// The inverse of [`delta`].
 pub fn apply(delta: &[u8], base: &[u8]) -> Option<Bytes> {
-    let mut input = Take(delta);
-    let len = usize::try_from(input.varint()?).ok().filter(|len| *len <= MOST_BYTES)?;
-    let difference = take_sparse(&mut input, len).filter(|_| input.0.is_empty())?;
-    Some(xor(difference, base).into())
+    sparse::decode(delta, base, MOST_BYTES).map(Bytes::from)
 }
 
 /// The inverse of [`alone`].
@@ -86,28 +75,6 @@ fn repeats(record: &[u8]) -> bool {
     record.iter().for_each(|byte| counts[usize::from(*byte)] += 1);
     let pairs = |count: usize| count * count.saturating_sub(1);
     counts.into_iter().map(pairs).sum::<usize>() > pairs(record.len()) / 160
-}
-
-fn xor(mut bytes: Vec<u8>, base: &[u8]) -> Vec<u8> {
-    bytes.iter_mut().zip(base).for_each(|(byte, base)| *byte ^= base);
-    bytes
-}
-
-fn put_sparse(bytes: &[u8], out: &mut Vec<u8>) {
-    if bytes.len() <= 1 {
-        return out.extend(bytes);
-    }
-    let bits = |group: &[u8]| group.iter().rev().fold(0, |bits, byte| bits << 1 | u8::from(*byte != 0));
-    put_sparse(&bytes.chunks(8).map(bits).collect::<Vec<_>>(), out);
-    out.extend(bytes.iter().filter(|byte| **byte != 0));
-}
-
-fn take_sparse(input: &mut Take, len: usize) -> Option<Vec<u8>> {
-    if len <= 1 {
-        return input.bytes(len).map(<[u8]>::to_vec);
-    }
-    let bitmap = take_sparse(input, len.div_ceil(8))?;
-    (0..len).map(|at| if bitmap[at / 8] >> (at % 8) & 1 == 1 { input.byte() } else { Some(0) }).collect()
 }
 
 #[cfg(test)]
