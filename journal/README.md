@@ -15,7 +15,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [long-missions](long-missions.md) | What grows in a year? | Its runs at rest were replaced by [boots](boots.md). |
 | [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |
 | [full-disks](full-disks.md) | How do full nodes drain? | They agree on one stretch of one run. |
-| [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
+| [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md), [table-coder](table-coder.md), [small-messages](small-messages.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
 
 ## Identity and disk faults
 
@@ -68,6 +68,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [bounded-steps](bounded-steps.md) | What keeps a step of that thread from growing with the data? | Its work is counted, and the simulator has a limit. |
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
+| [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
 | [bridge-on-librcl](bridge-on-librcl.md) | The same. | The robot's own `librcl`, loaded at run time. |

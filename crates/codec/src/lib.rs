@@ -34,6 +34,8 @@ const GRID: u8 = 8;
 const CHAIN: u8 = 9;
 /// A table: its length, the CRC-32 of its bytes, and its columns.
 const TABLE: u8 = 10;
+/// A small payload as it is. Its deltas are in the [`sparse`] form.
+const MESSAGE: u8 = 11;
 
 /// The most deltas in a chain, which bounds the time that decoding takes.
 pub const MOST_DELTAS: usize = 15;
@@ -85,6 +87,21 @@ pub fn encode_delta(bytes: &[u8], base: &[u8]) -> Option<Vec<u8>> {
         .then(|| grid::encode(&checksum(bytes), bytes, Some(base)))?
 }
 
+/// A small payload as the first link of a chain, whose deltas are made by [`sparse::encode`].
+pub fn message(bytes: &[u8]) -> Vec<u8> {
+    [&[MESSAGE], bytes].concat()
+}
+
+/// The payload of a chain that starts with a [`message`]. That is quicker than a look in the cache.
+fn decode_message(links: &[&[u8]], limit: usize) -> Option<Result<Bytes, Error>> {
+    let base = links[0].strip_prefix(&[MESSAGE])?.to_vec();
+    let last = links[1..].iter().try_fold(base, |base, delta| sparse::decode(delta, &base, limit));
+    Some(
+        last.ok_or(Error::Invalid)
+            .and_then(|last| if last.len() > limit { Err(Error::TooLarge) } else { Ok(last.into()) }),
+    )
+}
+
 /// Joins what [`encode`] has made, and deltas that each build on the one before, into one coded payload.
 pub fn chain<'a>(links: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
     let mut chain = vec![CHAIN];
@@ -109,8 +126,12 @@ pub fn links(coded: &[u8]) -> Result<Vec<&[u8]>, Error> {
 /// millisecond for each kilobyte, unless it is in the cache.
 pub fn decode_quickly(coded: &[u8], limit: usize) -> Option<Bytes> {
     match coded.first() {
-        Some(&(GRID..=TABLE)) if coded.len() > limit => None,
-        Some(&(GRID..=TABLE)) => cache::get(&links(coded).ok()?).filter(|bytes| bytes.len() <= limit),
+        Some(GRID..=MESSAGE) if coded.len() > limit => None,
+        Some(GRID..=MESSAGE) => {
+            let links = links(coded).ok()?;
+            decode_message(&links, limit)
+                .map_or_else(|| cache::get(&links).filter(|bytes| bytes.len() <= limit), Result::ok)
+        }
         _ => deflate::decode(coded, limit).ok().map(Bytes::from),
     }
 }
@@ -123,10 +144,13 @@ pub fn decoded_len(coded: &[u8]) -> Option<usize> {
 
 /// The payload, if it has at most `limit` bytes. Time and memory are linear in that limit, whatever `coded` holds.
 pub fn decode(coded: &[u8], limit: usize) -> Result<Bytes, Error> {
-    if !matches!(coded.first(), Some(&(GRID..=TABLE))) {
+    if !matches!(coded.first(), Some(GRID..=MESSAGE)) {
         return deflate::decode(coded, limit).map(Bytes::from);
     }
     let links = links(coded)?;
+    if let Some(message) = decode_message(&links, limit) {
+        return message;
+    }
     let (done, mut bytes) =
         match (1..=links.len()).rev().find_map(|done| Some((done, cache::peek(&links[..done])?))) {
             Some((_, bytes)) if bytes.len() > limit => return Err(Error::TooLarge),

@@ -40,6 +40,8 @@ pub enum Content {
     Terrain,
     /// A `nav_msgs/Odometry` in CDR, at 10 Hz.
     Odometry,
+    /// The first 100 bytes of that: its stamp, frames and pose, as a transform has them.
+    Transform,
 }
 
 impl Content {
@@ -51,7 +53,7 @@ impl Content {
 
     fn cell_bytes(self) -> usize {
         match self {
-            Self::Occupancy | Self::ThreeState | Self::Odometry => 1,
+            Self::Occupancy | Self::ThreeState | Self::Odometry | Self::Transform => 1,
             Self::Height => 2,
             Self::LogOdds | Self::HeightF32 | Self::Terrain => 4,
         }
@@ -65,6 +67,7 @@ impl Content {
     pub fn size(self, bytes: usize) -> usize {
         match self {
             Self::Odometry => odometry::BYTES,
+            Self::Transform => 100,
             _ => self.side(bytes).pow(2) * self.cell_bytes(),
         }
     }
@@ -76,7 +79,8 @@ pub struct Source(State);
 enum State {
     /// With the hashes of its versions.
     Tile(Box<Tile>, BTreeSet<u64>),
-    Odometry(Odometry),
+    /// With the bytes that are kept of it.
+    Odometry(Odometry, usize),
 }
 
 impl Source {
@@ -84,7 +88,9 @@ impl Source {
     pub fn new(content: Content, bytes: usize, seed: u64) -> Self {
         let random = Pcg64Mcg::seed_from_u64(seed);
         Self(match content {
-            Content::Odometry => State::Odometry(Odometry::new(random)),
+            Content::Odometry | Content::Transform => {
+                State::Odometry(Odometry::new(random), content.size(bytes))
+            }
             _ => State::Tile(Box::new(Tile::new(content, content.side(bytes), random)), BTreeSet::new()),
         })
     }
@@ -92,7 +98,7 @@ impl Source {
     /// The payload after the rover's next look at the place, or its next step.
     pub fn next_version(&mut self) -> Vec<u8> {
         match &mut self.0 {
-            State::Odometry(odometry) => odometry.next_version(),
+            State::Odometry(odometry, bytes) => odometry.next_version()[..*bytes].into(),
             State::Tile(tile, versions) => loop {
                 let (bytes, mut hasher) = (tile.next_version(), DefaultHasher::new());
                 hasher.write(&bytes);
@@ -121,7 +127,7 @@ mod tests {
 
     #[test]
     fn versions_are_all_new_and_of_one_size() {
-        for content in Content::TILES.into_iter().chain([Content::Odometry]) {
+        for content in Content::TILES.into_iter().chain([Content::Odometry, Content::Transform]) {
             for bytes in [0, 5000] {
                 let mut source = Source::new(content, bytes, 1);
                 let versions: BTreeSet<_> = (0..300).map(|_| source.next_version()).collect();

@@ -215,10 +215,12 @@ impl Archive {
     fn skip_holes(&mut self, no: RunNo) {
         self.store.forget_delivered(no);
         let whole = 0..self.store[no].end;
-        if !whole.is_empty() && self.store.put_void(no, &whole) {
-            let staged = self.store.take_staged();
-            self.store.settle(staged);
+        if !whole.is_empty() {
+            self.store.put_void(no, &whole);
         }
+        // These are the voids, and what spares have filled.
+        let staged = self.store.take_staged();
+        self.store.settle(staged);
     }
 
     /// Skips the bytes that reading has found to be damaged. Returns whether there were any.

@@ -11,6 +11,7 @@ use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef
 use super::Node;
 use crate::intervals::Class;
 use crate::store::Store;
+use crate::store::deltas::messages::is_message;
 use crate::store::deltas::payload::{Coded, Payload};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::values::clock::Stamp;
@@ -79,11 +80,21 @@ impl Accepted {
     }
 
     /// Adds a record to this boot's run of its type. Returns its identity.
-    fn add(&mut self, store: &mut Store, kind: TypeId, content: &Content, coded: Option<Coded>) -> RecordId {
+    fn add(
+        &mut self,
+        store: &mut Store,
+        kind: TypeId,
+        content: &Content,
+        coded: Option<Coded>,
+        message: Option<&[u8]>,
+    ) -> RecordId {
         // Neighbours in one run share a place, because staging costs more for each place than for its bytes.
         let last = self.places.back_mut().filter(|(no, _)| store[*no].name.kind == kind);
         let no = last.as_ref().map_or_else(|| store.own_run(kind), |(no, _)| *no);
-        let place = store.reserve_write(no, content, coded, &mut self.encoded);
+        let place = match message {
+            Some(message) => store.reserve_message(no, content, message, &mut self.encoded),
+            None => store.reserve_write(no, content, coded, &mut self.encoded),
+        };
         let id = store[no].id_at(place.end);
         match last {
             Some((_, last)) => last.end = place.end,
@@ -341,10 +352,14 @@ impl Node {
             let (bytes, before) = (&mut self.writer.type_bytes[kind.index()], write.encoded.len());
             bytes.written += payload.len() as u64;
             let urgent_payload = is_urgent.then(|| payload.clone());
+            let repeats_key =
+                write.receipts.last().is_some_and(|last| (last.id.kind, &last.key) == (kind, &key));
+            let is_streamed = def.compress && def.policy == Policy::All && !is_urgent;
+            let message = (is_streamed && is_message(payload.len(), repeats_key)).then(|| payload.clone());
             let (stored, coded) = packed.unzip();
             let content =
                 Content { key, version, payload: stored.unwrap_or_else(|| Payload::plain(payload)) };
-            let mut id = write.add(store, kind, &content, coded);
+            let mut id = write.add(store, kind, &content, coded, message.as_deref());
             let size = (write.encoded.len() - before) as u64;
             if self.schema.is_bulk(kind) {
                 bytes.sent += size;
@@ -409,7 +424,7 @@ impl Node {
                 self.store.restamp_urgent(kind, &value.key, self.urgent.hold.was_misled);
             let content =
                 Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
-            let id = write.add(&mut self.store, kind, &content, None);
+            let id = write.add(&mut self.store, kind, &content, None, None);
             let copy = (Record { id, version, ..value }, (write.encoded.len() - before) as u64);
             let id = self.add_urgent(now, &mut write, copy, Some(stamp), born);
             write.receipts.push(Receipt { id, key: content.key, version });
@@ -438,7 +453,7 @@ impl Node {
         let mut write = Accepted::new(None);
         for content in records {
             self.store.begin_write(kind, &content.key, content.version);
-            let id = write.add(&mut self.store, kind, content, None);
+            let id = write.add(&mut self.store, kind, content, None, None);
             write.receipts.push(Receipt { id, key: content.key.clone(), version: content.version });
         }
         self.writer.queue.push_back(write);

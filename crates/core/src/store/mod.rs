@@ -79,6 +79,7 @@ pub struct Store {
     /// The format that this boot has found.
     pub stored_format: u32,
     chains: deltas::bases::Chains,
+    spares: deltas::spares::Spares,
     pins: deltas::pins::Pins,
     pub clock: values::clock::VersionClock,
     pub ceiling: Ceiling,

@@ -60,6 +60,7 @@ impl Store {
             first_stage: None,
             stored_format: stored_format.unwrap_or(table::FORMAT),
             chains: Default::default(),
+            spares: Default::default(),
             pins: Default::default(),
             log,
             schema,
@@ -91,6 +92,7 @@ impl Store {
         store.load_key_ceilings();
         store.load_values();
         store.load_pins();
+        store.load_spares();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
         store.load_overdraft();

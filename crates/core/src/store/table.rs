@@ -93,6 +93,8 @@ pub const STALE: u8 = b'S';
 pub const LOAN: u8 = b'+';
 /// Run number and start of a `latest` delta: its place, and that of its base.
 pub const BASE: u8 = b'a';
+/// Run number and start: the bytes of an own `all` record, as a [spare](super::deltas::spares).
+pub const SPARE: u8 = b'&';
 /// Run number and start: present if that record is superseded, and is kept only as a base.
 pub const RELEASED: u8 = b'z';
 /// Run number and start: a teammate's coded value and the tombstone of another node, while deltas may still build on it.

@@ -11,7 +11,7 @@ use rille_types::{Policy, TypeId, Urgency};
 use crate::team::*;
 
 /// A team whose types are coded, and which has met.
-fn coding_team(size: usize, disk_budget: Option<u64>) -> Script {
+pub fn coding_team(size: usize, disk_budget: Option<u64>) -> Script {
     let mut team = Script::new(size, disk_budget);
     team.team.types.iter_mut().for_each(|def| def.compress = true);
     (0..size).for_each(|node| team.restart(node));
@@ -31,7 +31,7 @@ fn stored(version: &[u8]) -> (usize, Vec<u8>) {
     (coded.len(), coded[100..132].to_vec())
 }
 
-fn noise(len: usize) -> Vec<u8> {
+pub fn noise(len: usize) -> Vec<u8> {
     rand_pcg::Pcg64::seed_from_u64(1).random_iter().take(len).collect()
 }
 

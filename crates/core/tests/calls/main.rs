@@ -23,6 +23,7 @@ mod layout;
 mod left_out;
 mod level;
 mod links;
+mod messages;
 mod newcomers;
 mod overload;
 mod piles;

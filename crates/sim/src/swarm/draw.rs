@@ -19,6 +19,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
         Focus::Contacts | Focus::Room => draw.calm_team(),
         Focus::Restarts => draw.restarts(),
         Focus::Roles => return draw.case_with_roles(seed),
+        Focus::Messages => return draw.case_with_messages(seed),
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
@@ -77,6 +78,17 @@ pub(super) fn list(items: impl IntoIterator<Item = String>) -> String {
 }
 
 impl Draw {
+    /// A case of one of the basic foci, under the name and the seed of this one.
+    pub fn other_case(&mut self, seed: u64) -> (Focus, String) {
+        use Focus::*;
+        let (focus, other_seed) = (
+            self.one_of([Everything, Disks, Disks, Disks, Contacts, Room, Restarts]),
+            self.rng.random::<u32>(),
+        );
+        let head = |seed: u64| format!("name = \"swarm-{seed}\"\nseed = {seed}\n");
+        (focus, swarm_case(focus, other_seed.into()).replace(&head(other_seed.into()), &head(seed)))
+    }
+
     fn new(focus: Focus, seed: u64) -> Self {
         let mut rng = Pcg64Mcg::seed_from_u64(seed);
         let theme = match rng.random_range(0..100) {

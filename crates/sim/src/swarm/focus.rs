@@ -17,6 +17,8 @@ pub enum Focus {
     Restarts,
     /// A case of any other focus, in which some nodes are members, observers and relays.
     Roles,
+    /// A case of another focus, whose bulk `all` records are small messages that share their bases.
+    Messages,
 }
 
 impl Focus {
@@ -24,7 +26,9 @@ impl Focus {
     pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks | Self::Contacts | Self::Room | Self::Restarts | Self::Roles => small,
+            Self::Disks | Self::Contacts | Self::Room | Self::Restarts | Self::Roles | Self::Messages => {
+                small
+            }
         }
     }
 

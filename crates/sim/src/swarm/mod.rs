@@ -6,6 +6,7 @@ mod deadline;
 mod draw;
 mod faults;
 mod focus;
+mod messages;
 mod report;
 mod restarts;
 mod roles;

@@ -1,12 +1,11 @@
 //! Gives roles to the nodes of a case of another focus, and adds the faults that only those roles may have.
 
-use rand::Rng;
 use rille_scenario::{FaultKind, Scenario, Trouble};
 use rille_types::{NodeSet, Role, Roles};
 
+use super::Focus;
 use super::contacts::QUIET;
 use super::draw::{Draw, name};
-use super::{Focus, swarm_case};
 
 /// Most draws leave too few voters for a case's faults. After so many, another case is drawn.
 const TRIES: usize = 20;
@@ -15,20 +14,14 @@ const ROLES: [Role; 5] = [Role::Voter, Role::Member, Role::Observer, Role::Relay
 impl Draw {
     pub fn case_with_roles(&mut self, seed: u64) -> String {
         loop {
-            use Focus::*;
-            let (focus, other_seed) = (
-                self.one_of([Everything, Disks, Disks, Disks, Contacts, Room, Restarts]),
-                self.rng.random::<u32>(),
-            );
-            let text = swarm_case(focus, other_seed.into());
+            let (focus, text) = self.other_case(seed);
             let plain = Scenario::parse(&text).expect("a drawn scenario is valid");
             (self.size, self.duration) = (plain.nodes.len(), plain.duration.as_secs_f64());
             // The quiet time at their end is for comparisons, which need every node.
-            let is_calm = matches!(focus, Contacts | Room);
+            let is_calm = matches!(focus, Focus::Contacts | Focus::Room);
             self.duration -= if is_calm { QUIET } else { 0.0 };
             if let Some(case) = (0..TRIES).find_map(|_| self.try_roles(&text, &plain, is_calm)) {
-                let head = |seed: u64| format!("name = \"swarm-{seed}\"\nseed = {seed}\n");
-                return case.replace(&head(other_seed.into()), &head(seed));
+                return case;
             }
         }
     }

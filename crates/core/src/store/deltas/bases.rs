@@ -11,6 +11,7 @@ use rille_log::RunNo;
 use rille_types::{Policy, TypeId};
 
 use super::join::{Place, window_end};
+use super::messages::Likenesses;
 use super::payload::{Base, Coded};
 use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
 use crate::store::values::tombstone::plain_key;
@@ -18,8 +19,8 @@ use crate::store::{Current, Store};
 
 /// How many keys' chains are remembered, at about 200 bytes each. A key that is forgotten is written whole.
 const MOST_KEYS: usize = 8192;
-/// On less, a delta saves few bytes and makes each read several times slower.
-const LEAST_BYTES: usize = 256;
+/// On less, the grid coder's delta saves few bytes and makes each read several times slower.
+pub(super) const LEAST_BYTES: usize = 256;
 /// Unpruned windows take at most this part of the least disk budget, and each at most 1 MiB.
 const BUDGET_PARTS: u64 = 32;
 pub(super) const MOST_WINDOW_BITS: u32 = 20;
@@ -37,6 +38,7 @@ const ALL: Rule = Rule { deltas: rille_codec::MOST_DELTAS, percent: 1000 };
 #[derive(Default)]
 pub struct Chains {
     by_kind: BTreeMap<TypeId, BTreeMap<String, Chain>>,
+    pub(super) likenesses: BTreeMap<TypeId, Likenesses>,
     writes: u64,
 }
 
@@ -68,10 +70,11 @@ impl Store {
         let chain = self.chains.by_kind.get(&kind)?.get(key).filter(|chain| chain.payload_len == len)?;
         let (places, last_end, no) = (chain.places.clone(), chain.last_end, self.own_run(kind));
         let rule = if self.is_ordered(no) { ALL } else { LATEST };
-        // Damage to a base that only this disk has would take its deltas too. And a `latest` version that has not been sent
-        // will be cancelled, which it could not be as a base.
-        let replicated = self.acked_by_any(no).min(self.held_from(no));
-        let is_fit = |place: &Range<u64>| place.end <= replicated;
+        // A `latest` version that has not been sent will be cancelled, which it could not be as a base.
+        let is_fit = |place: &Range<u64>| match self.is_ordered(no) {
+            true => self.can_be_base(no, place),
+            false => place.end <= self.acked_by_any(no).min(self.held_from(no)),
+        };
         let (depth, whole_bytes) = (places.iter().rposition(is_fit)?, places[0].end - places[0].start);
         if depth >= rule.deltas || self[no].end + ahead + whole_bytes > last_end {
             return None;
@@ -124,16 +127,27 @@ impl Store {
         if !self.is_ordered(no) {
             return (self.reserve(no, content, out), chain);
         }
+        let (place, last_end) = self.reserve_base(no, content, out);
+        (place, Chain { last_end, ..chain })
+    }
+
+    /// Reserves a place for an `all` record that deltas may build on. Also returns where they must have ended.
+    pub(super) fn reserve_base(
+        &mut self,
+        no: RunNo,
+        content: &Content,
+        out: &mut Vec<u8>,
+    ) -> (Range<u64>, u64) {
         let (span, bits) = (self[no].last_span(), self.window_bits());
         let place =
             self.reserve(no, &Content { payload: content.payload.in_window(bits), ..content.clone() }, out);
         let last_end = span.position(window_end(span.offset_at(place.end), bits));
-        (place, Chain { last_end, ..chain })
+        (place, last_end)
     }
 
     /// How a delta is stored, and the chain up to its base. It takes its key from that.
     fn next_link(
-        &self,
+        &mut self,
         no: RunNo,
         content: &Content,
         mut chain: Chain,
@@ -145,7 +159,9 @@ impl Store {
             content.payload.last_delta(start - base.start, content.version.wrapping_sub(base.version))?;
         let fits = start + (payload.bytes.len() + MOST_OVERHEAD_BYTES) as u64 <= chain.last_end;
         let is_intact = chain.places.iter().all(|place| self.holds(no, place));
-        (fits && is_intact).then_some((Content { key: String::new(), version: 0, payload }, chain))
+        let is_safe =
+            fits && is_intact && (!self.is_ordered(no) || self.secure_base(no, chain.places.last()?));
+        is_safe.then_some((Content { key: String::new(), version: 0, payload }, chain))
     }
 
     fn window_bits(&self) -> u8 {

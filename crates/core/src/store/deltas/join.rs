@@ -1,4 +1,4 @@
-//! Reads records that are deltas on an earlier record of their key and boot, their *base*.
+//! Reads records that are deltas on an earlier record of their boot, their *base*.
 //!
 //! Invariant: a delta never leaves the store without its base. A reader is given the whole chain as one payload, which
 //! can be decoded anywhere or copied to another place. While a base is damaged its deltas wait with it, and once it is
@@ -69,6 +69,7 @@ impl Store {
         bases: &mut Vec<Place>,
     ) -> Result<Content, NoBase> {
         let (mut deltas, mut rise) = (Vec::new(), 0u64);
+        let own_key = std::mem::take(&mut stored.key);
         while let Some(delta) = stored.payload.as_delta() {
             let base =
                 self.back_from(place, delta.distance).filter(|_| deltas.len() < rille_codec::MOST_DELTAS);
@@ -80,7 +81,7 @@ impl Store {
             bases.push(place);
         }
         let (version, payload) = (stored.version.wrapping_add(rise), stored.payload.with_deltas(&deltas));
-        Ok(Content { version, payload, ..stored })
+        Ok(Content { key: if own_key.is_empty() { stored.key } else { own_key }, version, payload })
     }
 
     /// Whether the whole `all` record that ends at `end` is a delta whose base the team is known to have given up.

@@ -2,5 +2,7 @@
 
 pub(super) mod bases;
 pub(super) mod join;
+pub mod messages;
 pub mod payload;
 pub(super) mod pins;
+pub(super) mod spares;

@@ -93,7 +93,7 @@ impl Payload {
         }
     }
 
-    fn coded(bytes: Vec<u8>) -> Self {
+    pub(super) fn coded(bytes: Vec<u8>) -> Self {
         Self { bytes: bytes.into(), compressed: true }
     }
 
@@ -118,11 +118,15 @@ impl Payload {
 
     /// The stored form of a chain's last delta.
     pub(super) fn last_delta(&self, distance: u64, version_rise: u64) -> Option<Self> {
+        Some(Self::delta(distance, version_rise, rille_codec::links(&self.bytes).ok()?.last()?))
+    }
+
+    pub(super) fn delta(distance: u64, version_rise: u64, bytes: &[u8]) -> Self {
         let mut stored = Vec::new();
         stored.put_varint(distance + u64::from(DELTA));
         stored.put_varint(version_rise);
-        stored.extend_from_slice(rille_codec::links(&self.bytes).ok()?.last()?);
-        Some(Self::coded(stored))
+        stored.extend_from_slice(bytes);
+        Self::coded(stored)
     }
 
     pub(super) fn as_delta(&self) -> Option<Delta> {

@@ -105,6 +105,7 @@ impl Store {
             }
         }
         self.note_damage();
+        self.tend_spares();
         grown
     }
 
@@ -206,6 +207,7 @@ impl Store {
             self.raise_before_damage(no, self[no].durable());
             self.recount(no);
             self.find_damaged_values(no);
+            self.mend_bases(no);
             self.events.insert(StoreEvent::Damaged(no));
         }
     }
