@@ -65,5 +65,6 @@ fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
     }
     println!("  rille claim --node {last} survey-1");
     println!("  rille status --node {first}");
-    println!("\nCtrl-C ends the team.");
+    println!("\nType here: {}.", rille_run::CONTROLS);
+    println!("Ctrl-C ends the team.");
 }

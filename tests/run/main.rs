@@ -46,7 +46,7 @@ impl Sandbox {
     }
 
     fn start(&self, args: &[&str]) -> Running {
-        let mut child = self.command(args).stdout(Stdio::piped()).spawn().unwrap();
+        let mut child = self.command(args).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         Running(child, output)
     }
@@ -184,6 +184,35 @@ fn nodes_die_with_a_killed_runner_even_when_frozen() {
     kill_process(sandbox.nodes()[0], Signal::STOP).unwrap();
     runner.end_with(Signal::KILL);
     sandbox.wait_for_nodes(0);
+}
+
+#[test]
+fn links_and_power_follow_what_is_typed_to_up() {
+    let sandbox = Sandbox::new();
+    let mut team = sandbox.start(&["up", "--dir", sandbox.0.path().join("team").to_str().unwrap()]);
+    while !team.line().starts_with("Ctrl-C") {}
+    let mut keyboard = team.0.stdin.take().unwrap();
+    for (line, running, down) in [
+        ("cut rover-9\nfly rover-1", 8, &[][..]),
+        ("Cut lander-a rover-1\r", 8, &["rover-1"]),
+        ("sleep rover-2", 7, &["rover-1", "rover-2"]),
+        ("join rover-1\nwake rover-2", 8, &[]),
+    ] {
+        std::io::Write::write_all(&mut keyboard, format!("{line}\n").as_bytes()).unwrap();
+        sandbox.wait_for_nodes(running);
+        let started = Instant::now();
+        loop {
+            let status = sandbox.succeed(&["status", "--json", "--node", "team/lander-a"]);
+            let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            let unheard = status["peers"].as_array().unwrap().iter().filter(|peer| peer["link"] != "up");
+            if unheard.map(|peer| &peer["node"]).eq(down) {
+                break;
+            }
+            assert!(started.elapsed() < PATIENCE, "after {line:?}: {status}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+    assert!(team.end_with(Signal::INT));
 }
 
 #[test]

@@ -9,17 +9,19 @@ use anyhow::Result;
 use rille_program::interruption;
 use rille_scenario::{Change, Reach, Scenario};
 use rille_types::{NodeDir, NodeId, Time};
+use tokio::sync::broadcast;
 
 use crate::clock::Clock;
 use crate::recorder::Recorder;
 use crate::shim::Shim;
 use crate::team::Team;
 use crate::workspace::Workspace;
-use crate::{disk, limits, runtime};
+use crate::{controls, disk, limits, runtime};
 
 /// Runs the scenario's team without its traffic until Ctrl-C or SIGTERM, and calls `ready` once it serves.
 ///
 /// Its outages, sleeps and faults are played for its duration. After that everybody is awake and in range.
+/// It also takes the [`CONTROLS`](crate::CONTROLS) from standard input.
 /// The files are kept in `dir`, or else are temporary. If `dir` holds this team already, its nodes go on from there.
 pub fn up(scenario: &Scenario, dir: Option<&Path>, ready: impl FnOnce(&[NodeDir])) -> Result<()> {
     let scenario = &healing(scenario)?;
@@ -28,10 +30,11 @@ pub fn up(scenario: &Scenario, dir: Option<&Path>, ready: impl FnOnce(&[NodeDir]
         let (_workspace, dirs) = find_or_make_team(scenario, dir)?;
         let recorder = Recorder::new(scenario);
         let session = async {
-            let mut team = Team::start(scenario, &recorder, &dirs).await?;
+            let by_hand = hand(scenario);
+            let mut team = Team::start(scenario, &recorder, &dirs, &by_hand).await?;
             recorder.clock.start_in(Duration::ZERO);
             ready(&dirs);
-            team.play(&mut [], async |shim| narrate(scenario, &recorder.clock, shim).await).await
+            team.play(&mut [], async |shim| narrate(scenario, &recorder.clock, shim, &by_hand).await).await
         };
         tokio::select! {
             Err(error) = session => Err(error),
@@ -49,10 +52,11 @@ pub fn radio(scenario: &Scenario, address: SocketAddr, ready: impl FnOnce(Socket
         let interruption = interruption()?;
         let clock = Clock::default();
         clock.start_in(Duration::ZERO);
-        let shim = Shim::start(address, scenario, clock.clone())?;
+        let by_hand = hand(scenario);
+        let shim = Shim::start(address, scenario, clock.clone(), by_hand.subscribe())?;
         ready(shim.address);
         tokio::select! {
-            never = narrate(scenario, &clock, &shim) => match never {},
+            never = narrate(scenario, &clock, &shim, &by_hand) => match never {},
             () = interruption => Ok(()),
         }
     })
@@ -75,19 +79,36 @@ fn healing(scenario: &Scenario) -> Result<Scenario> {
     Ok(Scenario { settle: scenario.settle.max(Duration::from_secs(1)), ..scenario.clone() })
 }
 
-/// Logs what the timeline does, so that a person knows why a node has gone quiet.
-async fn narrate(scenario: &Scenario, clock: &Clock, shim: &Shim) -> Infallible {
+/// The way for a person's changes. It holds those of 64 lines that each cut a node off.
+fn hand(scenario: &Scenario) -> broadcast::Sender<Change> {
+    broadcast::Sender::new(64 * 2 * scenario.nodes.len() * scenario.radios.len())
+}
+
+/// Passes on what is typed, and logs that and what the timeline does, so that a person knows why a node has gone quiet.
+async fn narrate(
+    scenario: &Scenario,
+    clock: &Clock,
+    shim: &Shim,
+    by_hand: &broadcast::Sender<Change>,
+) -> Infallible {
     let name = |node: NodeId| &scenario.team.nodes[node.index()];
     let all: usize =
         scenario.radios.iter().map(|radio| radio.nodes.len() * radio.nodes.len().saturating_sub(1) / 2).sum();
     let mut timeline = scenario.timeline().peekable();
     let mut reach = Reach::new(scenario);
     let mut told_links = None;
+    let mut lines = controls::typed_lines();
     loop {
         let next_change = timeline.peek().map_or(Time::NEVER, |&(at, _)| at);
-        clock.sleep_until(next_change.min(clock.now() + Duration::from_secs(1))).await;
+        let typed = tokio::select! {
+            _ = clock.sleep_until(next_change.min(clock.now() + Duration::from_secs(1))) => Ok(Vec::new()),
+            Some(line) = lines.recv() => controls::changes(scenario, &line),
+        };
+        let typed = typed.inspect_err(|mistake| tracing::warn!("{mistake}")).unwrap_or_default();
+        typed.iter().for_each(|change| drop(by_hand.send(*change)));
         shim.observations().for_each(drop);
-        while let Some((_, change)) = timeline.next_if(|&(at, _)| at <= clock.now()) {
+        let due = std::iter::from_fn(|| timeline.next_if(|&(at, _)| at <= clock.now()));
+        for change in due.map(|(_, change)| change).chain(typed) {
             reach.apply(change);
             match change {
                 Change::Topology { radio, entry }

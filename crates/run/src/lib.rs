@@ -13,6 +13,7 @@
 
 mod application;
 mod clock;
+mod controls;
 mod disk;
 mod fleet;
 mod interactive;
@@ -30,6 +31,7 @@ mod tether;
 mod variations;
 mod workspace;
 
+pub use controls::CONTROLS;
 pub use fleet::{Fleet, run};
 pub use interactive::{radio, up};
 pub use tether::tether;

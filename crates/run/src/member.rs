@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use rille_check::{Counters, NodeChange, Observation};
 use rille_scenario::{Change, NodeSpec, Scenario, Timeline};
 use rille_types::{NodeDir, NodeId, Time};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::task::spawn_blocking;
 
 use crate::application::Application;
@@ -28,6 +28,7 @@ pub(crate) struct Member<'a> {
     dir: NodeDir,
     recorder: &'a Recorder,
     timeline: Peekable<Timeline>,
+    by_hand: broadcast::Receiver<Change>,
     /// `None` without power, and from a failure until the next boot.
     process: Option<NodeProcess>,
     paused: bool,
@@ -43,6 +44,7 @@ impl<'a> Member<'a> {
         recorder: &'a Recorder,
         node: NodeId,
         dir: &NodeDir,
+        by_hand: broadcast::Receiver<Change>,
     ) -> Result<Self> {
         let mut member = Self {
             node,
@@ -50,6 +52,7 @@ impl<'a> Member<'a> {
             dir: dir.clone(),
             recorder,
             timeline: scenario.timeline().peekable(),
+            by_hand,
             process: None,
             paused: false,
             awake: watch::Sender::new(true),
@@ -102,7 +105,7 @@ impl<'a> Member<'a> {
             let death =
                 async { if let Some(process) = process { process.death().await } else { pending().await } };
             let (at, change) = tokio::select! {
-                step = next_change(&mut self.timeline, self.recorder) => step,
+                step = next_change(&mut self.timeline, &mut self.by_hand, self.recorder) => step,
                 cause = death => {
                     self.recorder.fail(self.node, cause);
                     (self.process, launched) = (None, None);
@@ -145,7 +148,7 @@ impl<'a> Member<'a> {
     async fn until_power_on(&mut self) -> Result<bool> {
         let mut wiped = false;
         loop {
-            let (at, change) = next_change(&mut self.timeline, self.recorder).await;
+            let (at, change) = next_change(&mut self.timeline, &mut self.by_hand, self.recorder).await;
             match change {
                 Change::PowerOn(node) if node == self.node => {
                     self.tell(at, NodeChange::PowerOn);
@@ -212,10 +215,18 @@ impl<'a> Member<'a> {
     }
 }
 
-/// Waits for the timeline's next step. Cancelling this loses nothing.
-async fn next_change(timeline: &mut Peekable<Timeline>, recorder: &Recorder) -> (Time, Change) {
-    recorder.reach(timeline.peek().map_or(Time::NEVER, |&(at, _)| at)).await;
-    timeline.next().expect("only a step is ever due")
+/// Waits for the timeline's next step, or a person's. Cancelling this loses nothing.
+async fn next_change(
+    timeline: &mut Peekable<Timeline>,
+    by_hand: &mut broadcast::Receiver<Change>,
+    recorder: &Recorder,
+) -> (Time, Change) {
+    tokio::select! {
+        () = recorder.reach(timeline.peek().map_or(Time::NEVER, |&(at, _)| at)) => {
+            timeline.next().expect("only a step is ever due")
+        }
+        Ok(change) = by_hand.recv() => (recorder.clock.now(), change),
+    }
 }
 
 /// Runs the application, if there is one, until it meets an answer that the API does not allow.

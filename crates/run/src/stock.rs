@@ -35,7 +35,7 @@ pub(crate) async fn fill(
         return Ok(());
     }
     let (perfect, clock) = (with_perfect_radio(scenario), Clock::default());
-    let mut shim = Shim::start(ANY_PORT, &perfect, clock.clone())?;
+    let mut shim = Shim::start(ANY_PORT, &perfect, clock.clone(), tokio::sync::broadcast::channel(1).1)?;
     disk::tune(dirs, &perfect.team_file, shim.address)?;
     let starts = dirs.iter().zip(&scenario.nodes).map(|(dir, &spec)| NodeProcess::start(dir, spec));
     let mut processes = try_join_all(starts).await.context("a node did not start")?;

@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Observation, Report};
-use rille_scenario::{Reach, Scenario, WAKE_UP};
+use rille_scenario::{Change, Reach, Scenario, WAKE_UP};
 use rille_types::{NodeDir, Time};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 
 use crate::application::Application;
 use crate::member::Member;
@@ -31,11 +31,18 @@ pub(crate) struct Team<'a> {
 
 impl<'a> Team<'a> {
     /// Returns once every node serves. The links stay down until the recorder's clock reaches time 0.
-    pub async fn start(scenario: &Scenario, recorder: &'a Recorder, dirs: &[NodeDir]) -> Result<Self> {
-        let shim = Shim::start(ANY_PORT, scenario, recorder.clock.clone())?;
+    pub async fn start(
+        scenario: &Scenario,
+        recorder: &'a Recorder,
+        dirs: &[NodeDir],
+        by_hand: &broadcast::Sender<Change>,
+    ) -> Result<Self> {
+        let shim = Shim::start(ANY_PORT, scenario, recorder.clock.clone(), by_hand.subscribe())?;
         disk::tune(dirs, &scenario.team_file, shim.address)?;
-        let starts =
-            scenario.node_ids().zip(dirs).map(|(node, dir)| Member::start(scenario, recorder, node, dir));
+        let starts = scenario
+            .node_ids()
+            .zip(dirs)
+            .map(|(node, dir)| Member::start(scenario, recorder, node, dir, by_hand.subscribe()));
         Ok(Self { members: try_join_all(starts).await?, shim })
     }
 
@@ -78,7 +85,7 @@ pub(crate) async fn run(
         let filled = stock::fill(scenario, &dirs, &mut applications).await;
         filled.context("cannot put history and backlog in place")?;
         gate.await;
-        Team::start(scenario, &recorder, &dirs).await
+        Team::start(scenario, &recorder, &dirs, &broadcast::Sender::new(1)).await
     };
     let mut stop = pin!(stop);
     let mut team = tokio::select! {

@@ -13,6 +13,7 @@ use rille_radio::{Event, Frame, Transmission};
 use rille_scenario::{Change, Radios, Scenario, Timeline};
 use rille_types::{NodeId, NodeSet, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::sync::broadcast;
 
 use super::Shared;
 use crate::clock::Clock;
@@ -25,6 +26,7 @@ pub(super) struct Air {
     clock: Clock,
     model: Radios<Usage>,
     timeline: Peekable<Timeline>,
+    by_hand: broadcast::Receiver<Change>,
     /// Their radios still hear, and frames wait in their sockets.
     paused: NodeSet,
     addresses: Vec<Option<SocketAddr>>,
@@ -38,6 +40,7 @@ impl Air {
         socket: UdpSocket,
         scenario: &Scenario,
         clock: Clock,
+        by_hand: broadcast::Receiver<Change>,
         observer: Sender<(Time, Observation)>,
         shared: Arc<Shared>,
     ) -> Self {
@@ -47,6 +50,7 @@ impl Air {
             clock,
             model: Radios::new(scenario, scenario.seed),
             timeline: scenario.timeline().peekable(),
+            by_hand,
             paused: NodeSet::EMPTY,
             addresses: vec![None; size],
             complained: false,
@@ -82,6 +86,9 @@ impl Air {
     fn catch_up(&mut self, now: Time) {
         while let Some((at, change)) = self.timeline.next_if(|&(at, _)| at <= now) {
             self.apply(at, change);
+        }
+        while let Ok(change) = self.by_hand.try_recv() {
+            self.apply(now, change);
         }
         while let Some((radio, event)) = self.model.poll(now) {
             match event {

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rille_check::Observation;
-use rille_scenario::Scenario;
+use rille_scenario::{Change, Scenario};
 use rille_types::Time;
+use tokio::sync::broadcast;
 
 use self::air::Air;
 use crate::clock::Clock;
@@ -41,7 +42,12 @@ struct Shared {
 
 impl Shim {
     /// Until the clock's time 0, it learns where the nodes are and carries nothing.
-    pub fn start(address: SocketAddr, scenario: &Scenario, clock: Clock) -> Result<Self> {
+    pub fn start(
+        address: SocketAddr,
+        scenario: &Scenario,
+        clock: Clock,
+        by_hand: broadcast::Receiver<Change>,
+    ) -> Result<Self> {
         ensure!(address.ip().is_loopback(), "the emulated radio listens only on loopback, not at {address}");
         let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen at {address}"))?;
         socket.set_nonblocking(true)?;
@@ -49,7 +55,7 @@ impl Shim {
         let address = socket.local_addr()?;
         let (observer, observations) = channel();
         let shared = Arc::<Shared>::default();
-        let air = Air::new(socket.try_clone()?, scenario, clock, observer, shared.clone());
+        let air = Air::new(socket.try_clone()?, scenario, clock, by_hand, observer, shared.clone());
         let thread = std::thread::Builder::new().name("radio".into()).spawn(|| air.run())?;
         Ok(Self { address, observations, shared, thread: Some(thread), _port: socket })
     }
