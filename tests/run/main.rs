@@ -199,7 +199,8 @@ fn links_and_power_follow_what_is_typed_to_up() {
         ("join rover-1\nwake rover-2", 8, &[]),
     ] {
         std::io::Write::write_all(&mut keyboard, format!("{line}\n").as_bytes()).unwrap();
-        sandbox.wait_for_nodes(running);
+        // The runner names the directory too.
+        sandbox.wait_for_nodes(running + 1);
         let started = Instant::now();
         loop {
             let status = sandbox.succeed(&["status", "--json", "--node", "team/lander-a"]);
