@@ -68,6 +68,10 @@ Builds that were broken on purpose, on 200 seeds of `--focus roles`:
 | Pruning does not wait for members | 2 |
 | A hole waits for a dead relay | 0, and 4 of the next 1,000 |
 
+Seeds 100001 to 105000 found [a false receipt](bugs/waits/pruned-gap-counts-as-received.md), and a queue of role changes that took
+over 20 s. Of seeds 200001 to 205000 on commit 58e78aac, 10 were late and none had another violation. 40,000 random runs of the claims
+alone passed, with 79,831 changes of role and 347,903 wipes.
+
 ## What roles alone gain
 A line of 31 nodes, four simulated minutes, with all relays present:
 
