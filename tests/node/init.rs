@@ -47,7 +47,7 @@ fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
 fn wrong_options_make_nothing() {
     let root = tempfile::tempdir().unwrap();
     let cases: [(&[&str], &str); 5] = [
-        (&["--nodes", "solo"], "2 to 32"),
+        (&["--nodes", "solo"], "2 to 128"),
         (&["--nodes", "a,team.key"], "in the way"),
         (&["--mtu", "9000"], "250 to 1500"),
         (&["--addresses", "192.0.2.1"], "3 nodes and 1 addresses"),

@@ -20,6 +20,9 @@ const SUMMARY_ROUNDS: u32 = 28;
 /// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
 const FLIGHT_DELAYS: f64 = 2.6;
 
+/// No more nodes than this are taken to share one node's air. A larger team is spread out.
+const LARGEST_CROWD: u32 = 32;
+
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -84,7 +87,7 @@ impl Intervals {
         if rate.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
             intervals.stamp_micros = 1;
         }
-        let size = team.nodes.len() as u32;
+        let size = LARGEST_CROWD.min(team.nodes.len() as u32);
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
         let beacon_round = rate.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
         intervals.full_frame = rate.airtime(intervals.frame_bytes);

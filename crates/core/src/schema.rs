@@ -9,6 +9,9 @@ use rille_types::{NodeSet, Policy, Team, TypeDef, TypeId, Urgency};
 /// A time-sensitive type that lives no longer than this is taken not to outlast a power cut.
 pub const BRIEF: Duration = Duration::from_secs(10);
 
+/// Reports list every node in a team of up to this many, where they fit a home slot.
+const MOST_LISTED: usize = 32;
+
 /// The team's types, followed by the hidden one that carries claim messages.
 pub struct Schema {
     pub team: Arc<Team>,
@@ -47,6 +50,11 @@ impl Schema {
             types,
             team,
         }
+    }
+
+    /// Whether a figure for each node would take too much of a frame.
+    pub fn is_large(&self) -> bool {
+        self.team.nodes.len() > MOST_LISTED
     }
 
     pub fn ids(&self) -> impl Iterator<Item = TypeId> + use<> {

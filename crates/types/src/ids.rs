@@ -4,9 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The most names that a team file or a roster may have. It is the largest size that has been tested, and only checks
-/// of an operator's input use it. Formats have room for [`NodeId::PLACES`].
-pub const MAX_NODES: usize = 32;
+/// The most names that a team file or a roster may have. Only checks of an operator's input use it: tables take room by the team.
+pub const MAX_NODES: usize = NodeId::PLACES;
 
 /// A node's place in [`Team::nodes`](crate::Team::nodes).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ pub const LONGEST_AIR: Duration = Duration::from_millis(375);
 pub struct Team {
     /// For people; the protocol ignores it.
     pub name: String,
-    /// The 2 to 32 node names. Their order is part of the team's identity.
+    /// The 2 to 128 node names. Their order is part of the team's identity.
     pub nodes: Vec<String>,
     /// How many of the last of them were added to the running team.
     pub newcomers: usize,

@@ -225,7 +225,7 @@ impl TeamFile {
         Err(Mistake::new(
             "node.0.role",
             cause,
-            "give role = \"voter\" to the few nodes that are most often in range",
+            "give role = \"voter\" to the few nodes that are most often in range, and \"member\" to other robots",
         ))
     }
 

@@ -124,12 +124,16 @@ fn a_mistake_is_reported_with_its_line_its_cause_and_a_fix() {
 }
 
 #[test]
-fn a_team_has_2_to_32_nodes() {
+fn a_team_has_2_to_128_nodes_of_which_at_most_32_vote() {
     let team = |size| (0..size).map(|index| format!("[[node]]\nname = \"n{index}\"\n")).collect::<String>();
     assert!(refusal(&team(0)).cause.contains("has 0"));
     assert!(refusal(&team(1)).cause.contains("has 1"));
     assert_eq!(TeamFile::parse(&team(32)).unwrap().team.disk_faults, 2);
-    assert_eq!(refusal(&team(33)).line.unwrap().0, 65);
+    assert!(refusal(&team(33)).cause.contains("33 nodes are voters"));
+    let member = |index| format!("[[node]]\nname = \"m{index}\"\nrole = \"member\"\n");
+    let with_members = |count| team(32) + &(0..count).map(member).collect::<String>();
+    assert_eq!(TeamFile::parse(&with_members(96)).unwrap().team.nodes.len(), 128);
+    assert_eq!(refusal(&with_members(97)).line.unwrap().0, 32 * 2 + 96 * 3 + 1);
 }
 
 #[test]

@@ -1,16 +1,19 @@
 //! How many hops away each teammate is, by distance vector. A faint link counts for the tries that it takes.
 //!
 //! A link counts until it has been silent for a while, so that the ways outlast an outage. Distances to a node that has
-//! gone count up to [`FAR`], which takes about 20 s at 1 Mbps.
+//! gone count up to a *horizon*, which takes about 20 s at 1 Mbps. In a large team the horizon moves out as far as there are nodes
+//! all along the way, like the gap in a push-relabel search. So a long line is covered, and a compact team counts no longer.
 
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::Links;
 
-/// No way is known.
-pub const FAR: u8 = 15;
+/// No way is known. It exceeds the longest line, and leaves room to add a link.
+pub const FAR: u8 = 200;
+/// The most that four bits hold.
+pub const LEAST_HORIZON: u8 = 15;
 
-/// What a link counts for that delivers a quarter of its frames. A way that is longer than [`FAR`] passes a node this near to it.
+/// What a link counts for that delivers a quarter of its frames. A way that is longer than the horizon passes a node this near to it.
 const FAINT_HOPS: u8 = 4;
 
 impl Links {
@@ -40,16 +43,37 @@ impl Links {
         let (unknown, known): (Vec<_>, Vec<_>) = hops.partition(|(_, hops)| *hops == FAR);
         (
             unknown.into_iter().map(|(node, _)| node).collect(),
-            known.iter().any(|(_, hops)| *hops >= FAR - FAINT_HOPS),
+            known.iter().any(|(_, hops)| *hops >= self.horizon - FAINT_HOPS),
         )
     }
 
-    pub(super) fn hops_to(&self, now: Time, target: NodeId) -> u8 {
+    pub fn hops_to(&self, now: Time, target: NodeId) -> u8 {
+        self.within_horizon(self.hops_through(self.linked(now), target))
+    }
+
+    /// Moves the horizon, and returns each node's distance.
+    pub(super) fn survey_distances(&mut self, now: Time) -> Vec<u8> {
+        let (team, linked) = (self.schema.team.everyone(), self.linked(now));
+        let hops: Vec<_> = team.iter().map(|node| self.hops_through(linked, node)).collect();
+        if self.schema.is_large() {
+            self.horizon = horizon(hops.clone());
+        }
+        hops.into_iter().map(|hops| self.within_horizon(hops)).collect()
+    }
+
+    fn within_horizon(&self, hops: u8) -> u8 {
+        if hops < self.horizon { hops } else { FAR }
+    }
+
+    fn linked(&self, now: Time) -> NodeSet {
         let is_linked = |node: &NodeId| {
             self.peer(*node).session.as_ref().is_some_and(|session| session.hears.contains(self.me))
         };
-        let through = |node| self.link_hops(node) + self.hops_from(node, target);
-        self.usual(now).iter().filter(is_linked).map(through).fold(FAR, u8::min)
+        self.usual(now).iter().filter(is_linked).collect()
+    }
+
+    fn hops_through(&self, linked: NodeSet, target: NodeId) -> u8 {
+        linked.iter().map(|node| self.link_hops(node) + self.hops_from(node, target)).fold(FAR, u8::min)
     }
 
     /// What a node that has been heard has said, or else what its last frame shows.
@@ -60,5 +84,28 @@ impl Links {
 
     fn link_hops(&self, node: NodeId) -> u8 {
         if self.well_heard(node).contains(self.me) { 1 } else { self.peer(node).reports.tries(self.me) }
+    }
+}
+
+/// The first distance that no way can have, because no node lies within a link's length before it.
+fn horizon(mut hops: Vec<u8>) -> u8 {
+    hops.sort_unstable();
+    let extend = |horizon: u8, hops: u8| {
+        if hops < horizon { (hops + FAINT_HOPS + 1).clamp(horizon, FAR) } else { horizon }
+    };
+    hops.into_iter().fold(LEAST_HORIZON, extend)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_horizon_passes_a_line_and_stops_short_of_nodes_that_have_counted_away_from_it() {
+        assert_eq!(horizon(vec![1, 2, 15, 16, FAR]), LEAST_HORIZON);
+        assert_eq!(horizon((1..=127).collect()), 132);
+        assert_eq!(horizon((1..=20).chain([24]).collect()), 29);
+        assert_eq!(horizon((1..=20).chain(25..40).collect()), 25);
+        assert_eq!(horizon((1..=FAR + 15).collect()), FAR);
     }
 }

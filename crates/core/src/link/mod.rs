@@ -18,6 +18,7 @@ mod layout;
 mod loss;
 mod quality;
 mod session;
+mod surroundings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct Links {
     /// Those of them that hear this node.
     pub neighbours: NodeSet,
     pub layout: Layout,
+    /// A distance from here on is of a node that has gone.
+    horizon: u8,
     /// When a node last came into range.
     pub met_at: Time,
     /// Whether this boot has sent an echo, without which no teammate takes its frames.
@@ -127,6 +130,7 @@ impl Links {
             heard: NodeSet::EMPTY,
             neighbours: NodeSet::EMPTY,
             layout: Layout::default(),
+            horizon: distance::LEAST_HORIZON,
             met_at: Time::ZERO,
             has_echoed: false,
             duplicate_node: None,
@@ -253,6 +257,10 @@ impl Links {
         let kinds = if same { Kinds::Same } else { Kinds::Listed(Vec::new()) };
         self.peers[envelope.sender.index()].session =
             Some(Session::open(now, envelope, preamble, echo, kinds, self.born));
+        if self.schema.is_large() {
+            // Reports then tell changes, and neither side may count on what another boot was told.
+            self.peers[envelope.sender.index()].reports = Default::default();
+        }
         self.heard.remove(envelope.sender);
         self.neighbours.remove(envelope.sender);
         self.update_sharing(envelope.sender);

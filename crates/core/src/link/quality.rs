@@ -8,6 +8,8 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::Links;
+use super::distance::{FAR, LEAST_HORIZON};
+use super::surroundings::ToldDistances;
 use crate::wire::{Draft, Item};
 
 /// A report gives each share in four bits.
@@ -18,9 +20,12 @@ const FAINT: f64 = 0.5;
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Default)]
 pub struct QualityReports {
-    /// From its last: four bits for how well it hears each node, and four for its distance.
+    /// From its last: four bits for how well it hears each node, and the highest of those.
     shares: Vec<u8>,
-    hops: Vec<u8>,
+    best_share: u8,
+    /// How far it has said that each node is.
+    hops: Vec<Option<u8>>,
+    pub told: ToldDistances,
     /// The nodes that it hears faintly, by that report.
     faint: NodeSet,
     next_at: Time,
@@ -28,24 +33,23 @@ pub struct QualityReports {
 
 impl QualityReports {
     pub fn hops(&self, target: NodeId) -> Option<u8> {
-        unpack(&self.hops, target)
+        *self.hops.get(target.index())?
     }
 
     /// How many frames of `sender` it takes to give this teammate as much as one frame on its best link.
     pub fn tries(&self, sender: NodeId) -> u8 {
-        let best = self.shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(1, u8::max);
-        best.div_ceil(unpack(&self.shares, sender).unwrap_or(0).max(1))
+        self.best_share.max(1).div_ceil(unpack(&self.shares, sender.index()).unwrap_or(0).max(1))
     }
 }
 
-fn pack(nodes: NodeSet, value: impl Fn(NodeId) -> u8) -> Vec<u8> {
-    let mut bytes = vec![0; nodes.len().div_ceil(2)];
-    nodes.iter().for_each(|node| bytes[node.index() / 2] |= value(node) << (node.0 % 2 * 4));
-    bytes
+/// Gives each value four bits.
+pub(super) fn pack(values: impl Iterator<Item = u8>) -> Vec<u8> {
+    let values: Vec<_> = values.collect();
+    values.chunks(2).map(|pair| pair.iter().rfold(0, |byte, value| byte << 4 | value)).collect()
 }
 
-fn unpack(bytes: &[u8], node: NodeId) -> Option<u8> {
-    bytes.get(node.index() / 2).map(|byte| byte >> (node.0 % 2 * 4) & 15)
+pub(super) fn unpack(bytes: &[u8], place: usize) -> Option<u8> {
+    bytes.get(place / 2).map(|byte| byte >> (place % 2 * 4) & 15)
 }
 
 impl Links {
@@ -59,15 +63,32 @@ impl Links {
         if !self.heard.contains(to) || !self.session(to).hears.contains(from) {
             return 0.0;
         }
-        match unpack(&self.peer(to).reports.shares, from).unwrap_or(0) {
+        match unpack(&self.peer(to).reports.shares, from.index()).unwrap_or(0) {
             0 => self.delivery(to, self.me),
             steps => f64::from(steps) / STEPS,
         }
     }
 
     pub fn take_report(&mut self, from: NodeId, shares: &[u8], hops: &[u8]) {
-        let reports = &mut self.peers[from.index()].reports;
-        (reports.shares, reports.hops) = (shares.to_vec(), hops.to_vec());
+        let widen = |hops| if hops < LEAST_HORIZON { hops } else { FAR };
+        let team = self.schema.team.everyone();
+        let hops = team.iter().filter_map(|node| Some((node, widen(unpack(hops, node.index())?))));
+        self.note_report(from, shares.to_vec(), hops);
+    }
+
+    pub(super) fn note_report(
+        &mut self,
+        from: NodeId,
+        shares: Vec<u8>,
+        hops: impl Iterator<Item = (NodeId, u8)>,
+    ) {
+        let (size, reports) = (self.schema.team.nodes.len(), &mut self.peers[from.index()].reports);
+        reports.hops.resize(size, None);
+        for (node, hops) in hops.filter(|(node, _)| node.index() < size) {
+            reports.hops[node.index()] = Some(hops);
+        }
+        reports.best_share = shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(0, u8::max);
+        reports.shares = shares;
         self.peers[from.index()].reports.faint = self.faint(from, self.session(from).hears);
         self.layout = super::Layout::of(self);
     }
@@ -108,11 +129,18 @@ impl Links {
         }
         self.peers[self.me.index()].reports.faint = self.faint(self.me, self.heard);
         let team = self.schema.team.everyone();
-        let shares = pack(team, |node| {
+        let shares = pack(team.iter().map(|node| {
             (self.delivery(node, self.me) * STEPS).round().max(self.heard.contains(node).into()) as u8
-        });
-        let hops = pack(team, |node| self.hops_to(now, node));
-        if draft.push(&Item::Hearing { shares: &shares, hops: &hops }) {
+        }));
+        let hops = self.survey_distances(now);
+        let fits = match self.schema.is_large() {
+            true => self.push_surroundings(listeners, &shares, &hops, draft),
+            false => {
+                let hops = pack(hops.iter().map(|hops| LEAST_HORIZON.min(*hops)));
+                draft.push(&Item::Hearing { shares: &shares, hops: &hops })
+            }
+        };
+        if fits {
             audience.iter().for_each(|node| self.peers[node.index()].reports.next_at = now + self.report_gap);
         }
     }

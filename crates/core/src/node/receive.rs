@@ -182,6 +182,9 @@ impl Node {
                     self.links.doubt(now, from);
                 }
             }
+            Item::Surroundings { heard, shares, nodes, hops } => {
+                self.links.take_surroundings(from, (heard, shares), (nodes, hops))
+            }
             Item::Past(item) => self.urgent.take_past_item(now, &self.links, from, item),
             Item::Save { .. } if !self.store.roles().readers().contains(me) => {}
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {

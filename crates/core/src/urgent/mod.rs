@@ -148,7 +148,7 @@ impl Urgent {
             lateness: Lateness::default(),
             level: UrgentLevel::default(),
             load: Load::new(&schema, intervals.clone()),
-            reports: TeamReports::new(&schema.team, &intervals, store.me),
+            reports: TeamReports::new(&schema, &intervals, store.me),
             thinning: BTreeMap::new(),
             mutual_at: vec![now; size],
             repeat_count: 0,

@@ -7,12 +7,13 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use super::load::MOST_SHARE;
 use crate::Waiting;
 use crate::intervals::{Intervals, ms};
 use crate::link::Links;
+use crate::schema::Schema;
 use crate::wire::{AirDemand, Draft, Envelope, Feedback, Item, Owed, Report};
 
 /// The share of the air for all first-hand reports, and as much again for those that are passed on.
@@ -36,6 +37,8 @@ pub struct TeamReports {
     period: Duration,
     relay_period: Duration,
     entries: Vec<Option<ReportEntry>>,
+    /// The nodes for which a report has a figure of their own. A large team's has none, and the most for any stands in.
+    listed: NodeSet,
 }
 
 struct ReportEntry {
@@ -60,13 +63,16 @@ impl ReportEntry {
 }
 
 impl TeamReports {
-    pub fn new(team: &Team, intervals: &Intervals, me: NodeId) -> Self {
+    pub fn new(schema: &Schema, intervals: &Intervals, me: NodeId) -> Self {
+        let team = &schema.team;
+        let listed = if schema.is_large() { NodeSet::EMPTY } else { team.everyone() };
         let size = team.nodes.len() as u32;
         let copies = if team.radio.broadcast { 1 } else { size - 1 };
-        let round = (intervals.base_rate.bytes_time(REPORT_BYTES + size as usize) * size * copies)
+        let round = (intervals.base_rate.bytes_time(REPORT_BYTES + listed.len()) * size * copies)
             .div_f64(REPORT_SHARE);
         Self {
             me,
+            listed,
             period: round.max(LEAST_PERIOD),
             relay_period: (round * (size - 1)).max(LEAST_PERIOD),
             entries: team.nodes.iter().map(|_| None).collect(),
@@ -76,7 +82,7 @@ impl TeamReports {
     /// Takes the mission-critical and the key bytes that each node is owed.
     pub fn set_waiting(&mut self, now: Time, owed: &PerNode<[u64; 2]>) {
         let most = [0, 1].map(|class| owed.values().map(|owed| owed[class]).max().unwrap_or(0));
-        let each = NodeSet::all(self.entries.len()).iter().map(|node| owed[node].iter().sum()).collect();
+        let each = self.listed.iter().map(|node| owed[node].iter().sum()).collect();
         let own = self.entry(self.me);
         (own.waiting, own.made_at) = (Owed { most, each }, now.0 as i64);
     }
@@ -116,8 +122,9 @@ impl TeamReports {
     /// What a teammate last said that it has waiting.
     pub fn waiting(&self, now: Time, node: NodeId) -> Option<Waiting> {
         let entry = self.entries[node.index()].as_ref()?;
-        let ([mission_critical, key], for_this_node) =
-            (entry.waiting.most, *entry.waiting.each.get(self.me.index())?);
+        let Owed { most: [mission_critical, key], ref each } = entry.waiting;
+        let for_this_node =
+            if each.is_empty() { mission_critical + key } else { *each.get(self.me.index())? };
         Some(Waiting { age: entry.age(now), mission_critical, key, for_this_node, period: self.relay_period })
     }
 

@@ -83,6 +83,13 @@ pub enum Item<'a> {
         shares: &'a [u8],
         hops: &'a [u8],
     },
+    /// The same in a large team: four bits for each node that is `heard`, and a byte for each of some `nodes`.
+    Surroundings {
+        heard: NodeSet,
+        shares: &'a [u8],
+        nodes: NodeSet,
+        hops: &'a [u8],
+    },
     /// The bytes for which full nodes are to open their last room, and the nodes that have agreed to that.
     Transit {
         round: u64,
@@ -214,6 +221,13 @@ impl<'a> Item<'a> {
                 out.put_sized(shares);
                 out.extend(*hops);
             }
+            Self::Surroundings { heard, shares, nodes, hops } => {
+                out.push(ItemKind::Surroundings.tag(&[]));
+                put_nodes(out, *heard);
+                out.extend(*shares);
+                put_nodes(out, *nodes);
+                out.extend(*hops);
+            }
             Self::Transit { round, proposer, run, end, signed } => {
                 out.extend([ItemKind::Transit.tag(&[]), proposer.0]);
                 run.encode(out, said);
@@ -304,6 +318,11 @@ impl<'a> Item<'a> {
             ItemKind::Hearing => {
                 let shares = input.sized()?;
                 Self::Hearing { shares, hops: input.bytes(shares.len())? }
+            }
+            ItemKind::Surroundings => {
+                let heard = take_nodes(input)?;
+                let (shares, nodes) = (input.bytes(heard.len().div_ceil(2))?, take_nodes(input)?);
+                Self::Surroundings { heard, shares, nodes, hops: input.bytes(nodes.len())? }
             }
             ItemKind::Transit => Self::Transit {
                 proposer: take_node(input)?,

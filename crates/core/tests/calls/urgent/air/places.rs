@@ -1,4 +1,4 @@
-//! The formats hold a team of 128 places, although team files do not yet allow one.
+//! A team of 128 places.
 
 use rille_types::NodeId;
 
