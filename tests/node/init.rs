@@ -93,3 +93,14 @@ fn running_it_again_knows_the_nodes_that_were_added() {
         assert_eq!((remade.founders().len(), remade.nodes.len()), (2, 3));
     }
 }
+
+#[test]
+fn only_a_new_team_of_over_32_has_a_limit_for_poses_written_into_its_file() {
+    for (size, hops) in [(32, None), (33, Some(2))] {
+        let names: Vec<_> = (0..size).map(|node| format!("n{node}")).collect();
+        let team = Team::init(&["--nodes", &names.join(","), "--roles", "n1=relay"]);
+        let types = Identity::read(&team.dir("n0")).unwrap().team.types.clone();
+        let limited = types.iter().filter_map(|def| Some((def.name.as_str(), def.limits?.hops?)));
+        assert_eq!(Vec::from_iter(limited), Vec::from_iter(hops.map(|hops| ("pose", hops))));
+    }
+}

@@ -16,7 +16,7 @@ use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
 use crate::promises::starvation::Starvation;
-use crate::promises::{p1_batches, p1_saved, p2_replicated, p4_in_step, p5_expiry};
+use crate::promises::{hops, p1_batches, p1_saved, p2_replicated, p4_in_step, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::world::Moment;
@@ -339,6 +339,7 @@ impl Checker {
                     self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
                 }
                 p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
+                hops::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 return Some(entry);
             }
             Err(objection) => objection,

@@ -60,6 +60,8 @@ pub struct World {
     radios: Vec<Vec<NodeSet>>,
     /// The same on any radio.
     links: Vec<NodeSet>,
+    /// For each node, those that it has had a link with, in either direction. It is empty until the first links are given.
+    ever_linked: Vec<NodeSet>,
     powered: NodeSet,
     paused: NodeSet,
     /// For each node; [`Time::NEVER`] while it is off or frozen.
@@ -88,6 +90,7 @@ impl World {
         let mut world = Self {
             radios: vec![vec![everyone; size]],
             links: vec![everyone; size],
+            ever_linked: Vec::new(),
             powered: everyone,
             paused: NodeSet::EMPTY,
             awake_from: vec![Time::ZERO; size],
@@ -120,6 +123,19 @@ impl World {
             self.links = (0..self.links.len()).map(on_any).collect();
             self.radios = radios;
             self.begin_moment(at);
+        }
+        self.remember_links();
+    }
+
+    pub fn ever_linked(&self, node: NodeId) -> NodeSet {
+        *self.ever_linked.get(node.index()).unwrap_or(&self.links[node.index()])
+    }
+
+    fn remember_links(&mut self) {
+        self.ever_linked.resize(self.links.len(), NodeSet::EMPTY);
+        for node in NodeSet::all(self.links.len()).iter() {
+            self.ever_linked[node.index()] |= self.links[node.index()];
+            self.links[node.index()].iter().for_each(|other| self.ever_linked[other.index()].insert(node));
         }
     }
 

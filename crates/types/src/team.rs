@@ -143,7 +143,7 @@ pub enum Urgency {
     Key,
 }
 
-/// The lifetime and the budget of a time-sensitive type.
+/// The lifetime, the budget and the range of a time-sensitive type.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct UrgentLimits {
     /// A record older than this is never delivered.
@@ -152,6 +152,8 @@ pub struct UrgentLimits {
     pub max_bytes: usize,
     /// Records a second from one node. Two seconds' worth may come in a burst.
     pub max_rate: f64,
+    /// How many hops a record goes from its writer. `None` means any number.
+    pub hops: Option<u8>,
 }
 
 impl UrgentLimits {
@@ -160,7 +162,7 @@ impl UrgentLimits {
         let max_bytes =
             max_bytes.unwrap_or((radio.rate_bps as usize / 500).clamp(512, 16_384).next_multiple_of(64));
         let max_rate = max_rate.unwrap_or((radio.rate_bps / 10_000).clamp(20, 1000) as f64);
-        Self { expiry, max_bytes, max_rate }
+        Self { expiry, max_bytes, max_rate, hops: None }
     }
 }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::team_checks::check_names;
 use crate::{
-    DurationText, FILE_NOTES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef, Urgency,
-    UrgentLimits, any_case,
+    DurationText, FILE_NOTES, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef,
+    Urgency, UrgentLimits, any_case,
 };
 
 /// The most types that a team can declare.
@@ -38,6 +38,8 @@ pub struct TypeTable {
     pub max_bytes: Option<usize>,
     /// See [`UrgentLimits::max_rate`].
     pub max_rate: Option<f64>,
+    /// See [`UrgentLimits::hops`].
+    pub hops: Option<i64>,
     /// See [`TypeDef::compress`].
     #[serde(default = "yes")]
     pub compress: bool,
@@ -63,6 +65,7 @@ impl TypeTable {
             expiry: None,
             max_bytes: None,
             max_rate: None,
+            hops: None,
             compress: true,
             files: false,
         }
@@ -127,7 +130,22 @@ impl TypeTable {
         }
         // Records that are never sent take no air, so only a rate that is stated limits them.
         let is_local = self.policy == Policy::None;
-        Ok(UrgentLimits::new(expiry, self.max_bytes, self.max_rate.or(is_local.then_some(1e6)), radio))
+        let limits =
+            UrgentLimits::new(expiry, self.max_bytes, self.max_rate.or(is_local.then_some(1e6)), radio);
+        Ok(UrgentLimits { hops: self.hops.map(|hops| self.check_hops(hops)).transpose()?, ..limits })
+    }
+
+    fn check_hops(&self, hops: i64) -> Result<u8, Mistake> {
+        let (name, most) = (&self.name, MAX_NODES as u8 - 1);
+        if self.policy == Policy::None {
+            let cause = format!("{name:?} has policy `none`, so it goes nowhere");
+            return Err(Mistake::new("hops", cause, "remove the line, or give another policy"));
+        }
+        u8::try_from(hops).ok().filter(|hops| (1..=most).contains(hops)).ok_or_else(|| {
+            let fix =
+                format!("give 1 to {most}, where 1 means neighbours only, or remove the line for no limit");
+            Mistake::new("hops", format!("records of {name:?} cannot go {hops} hops"), fix)
+        })
     }
 
     fn refuse_limits(&self) -> Result<(), Mistake> {
@@ -135,6 +153,7 @@ impl TypeTable {
             self.expiry.map(|_| "expiry"),
             self.max_bytes.map(|_| "max_bytes"),
             self.max_rate.map(|_| "max_rate"),
+            self.hops.map(|_| "hops"),
         ];
         stated.into_iter().flatten().next().map_or(Ok(()), |key| {
             let cause = format!("`{key}` is for time-sensitive types, and {:?} is not one", self.name);

@@ -196,3 +196,22 @@ fn a_node_has_a_role_and_a_budget_of_its_own() {
         assert!(refusal(&text).to_string().contains(cause), "{}", refusal(&text));
     }
 }
+
+#[test]
+fn only_a_shared_time_sensitive_type_has_hops() {
+    let file = |keys: &str| {
+        format!("node = [{{ name = 'a' }}, {{ name = 'b' }}]\ntype = [{{ name = 't', {keys} }}]")
+    };
+    let pose = |more| file(&format!("policy = 'latest', urgency = 'time-sensitive', expiry = '2s'{more}"));
+    let hops = |text: String| TeamFile::parse(&text).unwrap().team.types[0].limits.unwrap().hops;
+    assert_eq!(["", ", hops = 1", ", hops = 127"].map(pose).map(hops), [None, Some(1), Some(127)]);
+    for wrong in [", hops = 0", ", hops = -1", ", hops = 128", ", hops = 258"] {
+        assert!(refusal(&pose(wrong)).fix.contains("give 1 to 127"), "{wrong}");
+    }
+    assert!(refusal(&pose(", hops = 2").replace("latest", "none")).cause.contains("goes nowhere"));
+    assert!(
+        refusal(&file("policy = 'all', urgency = 'key', hops = 2"))
+            .cause
+            .contains("for time-sensitive types")
+    );
+}

@@ -10,6 +10,9 @@ use rille_types::{
 
 const DEFAULT_NODES: [&str; 3] = ["lander", "rover-1", "rover-2"];
 const NO_TRANSPORT: &str = "# [transport]\n# kind = \"multicast\"\n# interface = \"wlan0\"\n";
+/// A team of more nodes than this is spread out, and has no air to pass every pose on to everybody.
+const MOST_WITHOUT_HOPS: usize = 32;
+const POSE_HOPS: &str = "\nhops = 2  # In a team of this size, only nearby nodes get a pose.";
 
 /// What the command line can put in a new team file.
 #[derive(clap::Args, Default, PartialEq)]
@@ -81,6 +84,7 @@ impl Choices {
             rate_bps = file.radio.rate_bps,
             mtu = file.radio.mtu,
             transport = transport,
+            pose_hops = if file.nodes.len() > MOST_WITHOUT_HOPS { POSE_HOPS } else { "" },
             nodes = file.nodes.iter().map(node).collect::<anyhow::Result<Vec<_>>>()?.join("\n"),
         ))
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::hops;
 use crate::NodeChange;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -81,12 +82,14 @@ fn witnesses(
     setup.team.everyone().iter().filter(|_| setup.loses_little).filter(is_witness).collect()
 }
 
-/// Whether a team that is together at `at` must get the record to all who have not passed it.
-pub fn is_owed(facts: &Facts, entry: &Entry, at: Time) -> bool {
+/// Whether a team that is together at `at` must get the record to `node`, unless that has passed it.
+pub fn is_owed(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool {
     let has_copy = |node| last_stop(facts, node, at) < Some(entry.write.called);
+    let in_range = || hops::in_range(facts, (entry.origin, entry.kind), at, at);
     is_kept(facts, entry, at)
+        && in_range().contains(node)
         && (first_reboot(facts, entry).is_none()
-            || entry.write.given.iter().any(has_copy)
+            || (entry.write.given & in_range()).iter().any(has_copy)
             || !witnesses(facts, entry, at, last_break).is_empty())
 }
 

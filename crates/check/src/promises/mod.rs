@@ -1,5 +1,6 @@
 //! The promises, what may be pruned, and what a working node never does: starve a class, or refuse needlessly.
 
+pub mod hops;
 mod living;
 pub mod needless;
 pub mod over_rate;

@@ -278,7 +278,7 @@ impl Order {
             unread.map(move |write| stream.entry(run, write))
         });
         let must_come = move |entry: &Entry| {
-            if is_urgent { living::is_owed(facts, entry, now) } else { !may_be_lost(facts, entry) }
+            if is_urgent { living::is_owed(facts, entry, node, now) } else { !may_be_lost(facts, entry) }
         };
         unread.filter(move |entry| !reader.may_begin_after(stream, start, entry) && must_come(entry))
     }

@@ -351,9 +351,9 @@ impl Latest {
         };
         let is_owed = !lacking.is_empty()
             && is_order_promised(facts, entry.origin)
-            && living::is_owed(facts, &entry, now)
             && !facts.history.unanswered().any(may_replace);
-        lacking.into_iter().filter(|_| is_owed).map(|node| (node, entry)).collect()
+        let owed = lacking.into_iter().filter(|node| is_owed && living::is_owed(facts, &entry, *node, now));
+        owed.map(|node| (node, entry)).collect()
     }
 
     /// The value on top of `slot`, if it beats a surviving write that came after it, and that write.

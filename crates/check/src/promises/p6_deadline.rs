@@ -9,6 +9,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rustc_hash::FxHashMap;
 
+use super::hops;
 use crate::Promise;
 use crate::facts::Facts;
 use crate::figures::UrgentTally;
@@ -151,7 +152,8 @@ fn judge(
     let neighbours = throughout(DEADLINE, |neighbours, _| neighbours);
     let relayed = throughout(RELAY_WINDOW, |neighbours, group| group - neighbours);
 
-    for node in ((neighbours | relayed) & facts.setup.cast.readers).iter() {
+    let in_range = hops::in_range(facts, (origin, kind), watch.called, watch.called + RELAY_WINDOW);
+    for node in ((neighbours | relayed & in_range) & facts.setup.cast.readers).iter() {
         let (arrival, relayed) = (watch.arrivals[node.index()], relayed.contains(node));
         if arrival != Time::NEVER {
             tally.delays(relayed).add(arrival - watch.called);

@@ -1,6 +1,7 @@
 //! Feeds the checker made-up histories: broken ones for each promise, and small ones whose figures are known.
 
 mod figures;
+mod hops;
 mod integrity;
 mod living;
 mod needless;

@@ -38,7 +38,7 @@ use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
 
 pub struct Links {
     schema: Arc<Schema>,
-    me: NodeId,
+    pub me: NodeId,
     boot: BootId,
     base_rate: Rate,
     echo_round: Duration,

@@ -49,6 +49,9 @@ pub struct Feed {
     pub has_ended: bool,
     /// The earlier boots whose survivors have come in it, or that its records name.
     pub follows: BTreeSet<BootId>,
+    /// Its type's limit of [hops](super::hops), and how many of them its newest part had left here.
+    pub hops: Option<u8>,
+    pub hops_left: u8,
     expiry_margin: Duration,
     /// In order. Superseded parts stay a moment, because they show how long a neighbour has gone without.
     pub parts: VecDeque<Held>,
@@ -156,6 +159,8 @@ impl Feed {
             has_survived: false,
             has_ended: false,
             follows: BTreeSet::new(),
+            hops: def.limits.and_then(|limits| limits.hops),
+            hops_left: 0,
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
             parts: VecDeque::new(),
             recent_time: def.limits.map_or(NEAR_TIME, |limits| NEAR_TIME.min(limits.expiry + DEADLINE)),
@@ -179,6 +184,7 @@ impl Feed {
 
     /// Looks at the newest parts, where nearly all changes are.
     pub fn check_invariants(&self) {
+        assert!(self.hops.is_none_or(|hops| self.hops_left < hops), "a part has gained hops on its way");
         let Some(last) = self.parts.back() else { return };
         assert!(
             self.parts.iter().nth_back(1).is_none_or(|before| before.seq < last.seq),
@@ -208,7 +214,8 @@ impl Feed {
 
     /// Whether `node` takes its parts. An origin takes back the lasting values of its earlier boots, which it may have lost.
     pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
-        node != self.origin || self.is_latest && self.is_lasting && links.session(node).boot != self.boot
+        (node != self.origin || self.is_latest && self.is_lasting && links.session(node).boot != self.boot)
+            && self.is_within_hops(links, node)
     }
 
     /// What stands for its boot in a frontier.

@@ -144,7 +144,7 @@ impl Urgent {
         });
         let Some((feed, (_, newest))) = heir else { return false };
         if !feed.is_for(links, node) {
-            return feed.boot == session.boot;
+            return feed.boot == session.boot || !feed.is_within_hops(links, node);
         }
         owed.part.take_if(|(boot, _)| *boot != feed.boot);
         let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));

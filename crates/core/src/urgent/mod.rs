@@ -23,6 +23,7 @@ mod floors;
 mod flow;
 mod hold;
 mod holdings;
+mod hops;
 mod inquiries;
 mod lateness;
 mod level;

@@ -38,7 +38,7 @@ impl Urgent {
         }
         let (dead_before, dead_from) = feed.dead_around(now, index);
         let part = Part {
-            relayed: relayed(feed, held.doubt.as_millis() as u64),
+            relayed: relayed(feed, links, held.doubt.as_millis() as u64),
             kind: feed.kind,
             seq: held.seq,
             dead_before,
@@ -79,7 +79,7 @@ impl Urgent {
             });
             let Some((seq, bytes)) = feed.bases.offer().filter(|_| has_listeners) else { continue };
             let base = Part {
-                relayed: relayed(feed, 0),
+                relayed: relayed(feed, links, 0),
                 kind,
                 seq,
                 dead_before: seq,
@@ -98,6 +98,11 @@ impl Urgent {
     }
 }
 
-fn relayed(feed: &Feed, doubt_millis: u64) -> Option<Relayed> {
-    (!feed.is_own).then_some(Relayed { origin: feed.origin, boot: feed.boot, doubt_millis })
+fn relayed(feed: &Feed, links: &Links, doubt_millis: u64) -> Option<Relayed> {
+    (!feed.is_own).then(|| Relayed {
+        origin: feed.origin,
+        boot: feed.boot,
+        doubt_millis,
+        hops_left: feed.hops_left(links),
+    })
 }

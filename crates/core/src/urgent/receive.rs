@@ -42,11 +42,13 @@ impl Urgent {
                 part.relayed.is_none() && self.schema[kind].policy == Policy::All,
             );
         }
+        let Some(hops_left) = self.hops_left_of(now, links, (kind, origin), part) else { return false };
         let index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);
         let listeners = links.earshot(envelope.sender).iter().filter(is_in_reach).collect();
         let feed = &mut self.feeds[index];
+        feed.note_hops_left(part.seq, hops_left);
         // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.
         let is_doubtful = held.expires <= now && !feed.is_past_hope(now, &held);
         // A new link's bound on the age is loose, and its first records may have waited for it.

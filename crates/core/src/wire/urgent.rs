@@ -180,6 +180,27 @@ pub struct Relayed {
     pub boot: BootId,
     /// How much younger than its stated age the part may be.
     pub doubt_millis: u64,
+    /// How many hops it may go from the sender, if its type has a limit. With none left it is only for those that hear the origin.
+    pub hops_left: Option<u8>,
+}
+
+impl Relayed {
+    /// Set in the origin's byte if the hops that are left follow.
+    const HAS_HOPS: u8 = 0x80;
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.origin.0 | self.hops_left.map_or(0, |_| Self::HAS_HOPS));
+        out.extend(self.hops_left);
+        out.extend(self.boot.0);
+        out.put_varint(self.doubt_millis);
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        let first = input.byte()?;
+        let hops_left = if first & Self::HAS_HOPS == 0 { None } else { Some(input.byte()?) };
+        let origin = NodeId::at(first & !Self::HAS_HOPS)?;
+        Some(Self { origin, hops_left, boot: input.boot()?, doubt_millis: take_millis(input)? })
+    }
 }
 
 impl<'a> Part<'a> {
@@ -198,11 +219,7 @@ impl<'a> Part<'a> {
             self.kind.0 | self.coding.number().map_or(0, |_| Coding::FLAG),
         ]);
         self.coding.number().into_iter().for_each(|number| out.put_varint(number));
-        if let Some(Relayed { origin, boot, doubt_millis }) = self.relayed {
-            out.push(origin.0);
-            out.extend(boot.0);
-            out.put_varint(doubt_millis);
-        }
+        self.relayed.iter().for_each(|relayed| relayed.encode(out));
         out.put_varint(self.seq);
         if sliced {
             out.put_varint(self.index);
@@ -224,14 +241,7 @@ impl<'a> Part<'a> {
         let coding =
             if kind & Coding::FLAG == 0 { Coding::Plain } else { Coding::from_number(input.varint()?) };
         let kind = TypeId(kind & !Coding::FLAG);
-        let relayed = match relayed {
-            true => Some(Relayed {
-                origin: take_node(input)?,
-                boot: input.boot()?,
-                doubt_millis: take_millis(input)?,
-            }),
-            false => None,
-        };
+        let relayed = if relayed { Some(Relayed::decode(input)?) } else { None };
         let seq = input.varint()?;
         let (index, count) = if sliced { (input.varint()?, input.varint()?) } else { (0, 1) };
         let first = seq.checked_sub(index).filter(|_| index < count)?;

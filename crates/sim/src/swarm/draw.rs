@@ -20,6 +20,8 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
         Focus::Restarts => draw.restarts(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
+        Focus::Hops => return draw.case_with_hops(seed),
+        Focus::Large => return draw.large_case(seed),
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));

@@ -19,6 +19,10 @@ pub enum Focus {
     Roles,
     /// A case of another focus, whose bulk `all` records are small messages that share their bases.
     Messages,
+    /// A case of another focus, whose time-sensitive types go only a few hops.
+    Hops,
+    /// Teams of 33 to 128 places, with a line of relays, and faults of disks.
+    Large,
 }
 
 impl Focus {
@@ -26,9 +30,7 @@ impl Focus {
     pub(super) fn pick<T>(self, everything: T, small: T) -> T {
         match self {
             Self::Everything => everything,
-            Self::Disks | Self::Contacts | Self::Room | Self::Restarts | Self::Roles | Self::Messages => {
-                small
-            }
+            _ => small,
         }
     }
 

@@ -12,6 +12,7 @@ mod restarts;
 mod roles;
 mod room;
 mod skipped;
+mod spread;
 mod traffic;
 
 use std::error::Error;

@@ -66,7 +66,7 @@ impl Draw {
     }
 
     /// No promise limits these.
-    fn relays_faults(&mut self, node: usize) {
+    pub fn relays_faults(&mut self, node: usize) {
         for _ in 0..self.one_of([0, 0, 1, 4]) {
             let kind = self.one_of(["kill", "wipe", "wipe", "rollback", "damage"]);
             self.fault_at_any_time(node, kind);

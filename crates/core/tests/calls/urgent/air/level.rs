@@ -6,7 +6,7 @@ use rille_core::Keys;
 use super::*;
 
 /// Plays `step` until a node is in step, for at most `millis`. Returns how many values it then shows.
-fn values_in_step(
+pub fn values_in_step(
     (team, kind): (&mut Script, TypeId),
     node: usize,
     millis: u64,

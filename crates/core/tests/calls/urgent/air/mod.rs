@@ -7,6 +7,7 @@ mod departures;
 mod feedback;
 mod floors;
 mod freezes;
+mod hops;
 mod level;
 mod low_versions;
 mod marks;
