@@ -1,5 +1,7 @@
 # Scenarios with several radios, before nodes know of them
 
+Nodes have since been [told of every radio](several-radios.md).
+
 ## The problem
 Real teams have a dock, a cable or a modem beside their mesh, and the radio model had one channel with one rate. The model had to come first, so that changes of
 the scheduler can be measured. But nodes are still told of one radio.

@@ -72,7 +72,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         create(dir, &text, &team)?
     };
-    if transports.is_empty() {
+    if transports.iter().flatten().all(Option::is_none) {
         said.push(format!(
             "\nThe nodes will send nothing until {} has a [transport] table.",
             team_file.display()

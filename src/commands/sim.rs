@@ -36,7 +36,7 @@ pub struct Args {
     /// Play random teams, radios, loads and faults, one case for each seed
     #[arg(long, conflicts_with = "scenario")]
     swarm: bool,
-    /// What the swarm draws: `everything`, or small teams with lost `disks`, brief `contacts`, little `room` or many `restarts`, or any of those with `roles`
+    /// What the swarm draws: `everything`, or small teams with lost `disks`, brief `contacts`, little `room` or many `restarts`, or any of those with `roles` or several `radios`
     #[arg(long, default_value_t, conflicts_with = "scenario", value_parser = focus)]
     focus: Focus,
     /// The swarm's seeds, with both ends

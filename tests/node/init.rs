@@ -20,7 +20,7 @@ fn a_new_team_has_one_private_key_and_names_nowhere_to_send() {
     assert!(
         rover.key == lander.key && rover.key != Identity::read(&Team::init(&[]).dir("lander")).unwrap().key
     );
-    assert_eq!(rover.transport, None);
+    assert_eq!(rover.transports, [None]);
     assert_eq!((mode(team.path().join("team.key")), mode(team.dir("lander").key_file())), (0o600, 0o600));
 }
 

@@ -99,11 +99,11 @@ async fn without_a_transport_a_node_works_alone_and_says_so() {
 async fn a_port_in_use_is_named_and_taken_once_it_is_free() {
     let team = Team::pair();
     let Some(rille_types::Transport::Unicast { addresses, .. }) =
-        rille_daemon::Identity::read(&team.dir("a")).unwrap().transport
+        rille_daemon::Identity::read(&team.dir("a")).unwrap().transports.remove(0)
     else {
         panic!("a pair uses unicast")
     };
-    let squatter = std::net::UdpSocket::bind(addresses[0]).unwrap();
+    let squatter = std::net::UdpSocket::bind(addresses[&rille_types::NodeId(0)]).unwrap();
     let (a, b) = (team.start("a").await, team.start("b").await);
     a.problem("Cannot listen").await;
     drop(squatter);

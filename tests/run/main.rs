@@ -263,11 +263,11 @@ fn the_radio_alone_passes_bare_frames_and_ignores_rubbish() {
     let address = radio.line().rsplit(' ').next().unwrap().to_owned();
     let [sender, listener] = [0, 1].map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
     listener.set_read_timeout(Some(PATIENCE)).unwrap();
-    listener.send_to(&datagram::encode(NodeId(1), None, Usage::default(), b""), &address).unwrap();
+    listener.send_to(&datagram::encode(0, NodeId(1), None, Usage::default(), b""), &address).unwrap();
     sender.send_to(b"not a datagram of this format", &address).unwrap();
     // One frame in ten is lost.
     for _ in 0..20 {
-        sender.send_to(&datagram::encode(NodeId(0), None, Usage::default(), b"frame"), &address).unwrap();
+        sender.send_to(&datagram::encode(0, NodeId(0), None, Usage::default(), b"frame"), &address).unwrap();
     }
     let mut buffer = [0; 100];
     let length = listener.recv(&mut buffer).unwrap();

@@ -67,6 +67,7 @@ fn setup() -> Setup {
         roles: Default::default(),
         types,
         radio,
+        radio_plan: Default::default(),
         disk_faults: 2,
         disk_budget: None,
     };
@@ -85,6 +86,7 @@ fn setup() -> Setup {
         is_quiet: false,
         clocks_are_right: true,
         further_radios: Vec::new(),
+        distant_radios: Vec::new(),
         may_prune: false,
         named_cursors: rille_types::NodeSet::EMPTY,
         applications_may_lag: false,

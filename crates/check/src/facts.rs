@@ -18,11 +18,7 @@ pub struct Facts {
 
 impl Facts {
     pub fn new(setup: Setup) -> Self {
-        Self {
-            history: History::new(&setup.team),
-            world: World::new(setup.team.nodes.len(), &setup.cast),
-            setup,
-        }
+        Self { history: History::new(&setup.team), world: World::new(&setup.team, &setup.cast), setup }
     }
 
     pub fn team_size(&self) -> usize {

@@ -12,6 +12,8 @@ use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
 const CALM_LOSS: f64 = 0.15;
 /// On a quiet one, the records take no more than this share of the air, even if every node sends each.
 const QUIET_AIR: f64 = 0.25;
+/// Of several radios, one with this latency makes no neighbours for the 500 ms.
+const NEIGHBOUR_LATENCY: Duration = Duration::from_millis(150);
 
 use crate::Cast;
 
@@ -28,6 +30,8 @@ pub struct Setup {
     pub cast: Cast,
     /// The names of the radios after the first.
     pub further_radios: Vec<String>,
+    /// The places of the radios whose latency makes no neighbours for the 500 ms.
+    pub distant_radios: Vec<usize>,
     /// Whether a disk or its budget can run short. Gaps for pruned records are allowed only then.
     pub may_prune: bool,
     /// Traffic and faults happen from [`Time::ZERO`] until this much later, when the shares are taken.
@@ -64,6 +68,11 @@ impl Setup {
             cast: Cast::of(scenario),
             further_radios: scenario.radios.iter().filter_map(|radio| radio.name.clone()).collect(),
             may_prune: scenario.nodes.iter().any(|node| node.disk_budget.is_some()) || fills_a_disk(scenario),
+            distant_radios: (0..scenario.radios.len())
+                .filter(|radio| {
+                    scenario.radios.len() > 1 && scenario.radios[*radio].settings.latency >= NEIGHBOUR_LATENCY
+                })
+                .collect(),
             duration: scenario.duration,
             settle: scenario.settle,
             slowest_sync: scenario.slowest_sync(),

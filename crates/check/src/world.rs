@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use rille_scenario::MAX_RADIOS;
-use rille_types::{NodeId, NodeSet, Team, Time};
+use rille_types::{MAX_RADIOS, NodeId, NodeSet, Team, Time};
 
 use crate::{Cast, NodeChange};
 
@@ -17,9 +16,15 @@ pub struct Moment {
     /// For each radio, whether a frame could pass from one running node to another.
     pub usable: [bool; MAX_RADIOS],
     pub places: Vec<Place>,
+    /// With several radios, the neighbours of each node on each.
+    by_radio: Vec<Vec<NodeSet>>,
 }
 
 impl Moment {
+    pub fn neighbours_on(&self, radio: usize, node: NodeId) -> NodeSet {
+        self.by_radio.get(radio).map_or(self.places[node.index()].neighbours, |nodes| nodes[node.index()])
+    }
+
     pub fn has_usable_link(&self) -> bool {
         self.usable.contains(&true)
     }
@@ -35,9 +40,10 @@ impl Moment {
 pub struct Place {
     /// The nodes with power that its frames reach, if it has power itself.
     pub reaches: NodeSet,
-    /// The awake nodes with a link to it in both directions, if it is awake itself.
+    /// The awake nodes with a link to it in both directions, if it is awake itself. Of several radios, only those count that
+    /// carry every type.
     pub neighbours: NodeSet,
-    /// Itself, its neighbours, theirs, and so on. Empty unless it is awake.
+    /// Itself, its neighbours on any radio, theirs, and so on. Empty unless it is awake.
     pub group: NodeSet,
 }
 
@@ -58,7 +64,9 @@ struct Motion {
 pub struct World {
     /// For each radio and node, the nodes in its range.
     radios: Vec<Vec<NodeSet>>,
-    /// The same on any radio.
+    /// The radios that carry every type.
+    full_radios: Vec<usize>,
+    /// For each node, those in its range on any radio.
     links: Vec<NodeSet>,
     /// For each node, those that it has had a link with, in either direction. It is empty until the first links are given.
     ever_linked: Vec<NodeSet>,
@@ -85,10 +93,16 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(size: usize, cast: &Cast) -> Self {
+    pub fn new(team: &Team, cast: &Cast) -> Self {
+        let size = team.nodes.len();
         let everyone = NodeSet::all(size);
         let mut world = Self {
             radios: vec![vec![everyone; size]],
+            full_radios: team
+                .radios()
+                .filter(|radio| team.type_ids().all(|kind| radio.carries(kind)))
+                .map(|radio| radio.index)
+                .collect(),
             links: vec![everyone; size],
             ever_linked: Vec::new(),
             powered: everyone,
@@ -214,7 +228,22 @@ impl World {
             running.iter().any(|node| !((links[node.index()] & running) - NodeSet::of(node)).is_empty())
         };
         let usable = std::array::from_fn(|radio| self.radios.get(radio).is_some_and(is_usable));
-        self.moments.push(Moment { since, awake, usable, places });
+        let on_radio = |links: &Vec<NodeSet>| {
+            let of = |node: NodeId| {
+                (places[node.index()].neighbours & links[node.index()])
+                    .iter()
+                    .filter(|other| links[other.index()].contains(node))
+                    .collect()
+            };
+            NodeSet::all(places.len()).iter().map(of).collect()
+        };
+        let by_radio: Vec<Vec<NodeSet>> =
+            self.radios.iter().filter(|_| self.radios.len() > 1).map(on_radio).collect();
+        for node in awake.iter().filter(|_| !by_radio.is_empty()) {
+            places[node.index()].neighbours =
+                self.full_radios.iter().flat_map(|radio| by_radio[*radio][node.index()].iter()).collect();
+        }
+        self.moments.push(Moment { since, awake, usable, places, by_radio });
         self.spread_motions(since);
     }
 

@@ -1,10 +1,10 @@
-//! Intervals and sizes that follow from the radio and the size of the team.
+//! Intervals and sizes that follow from a radio and the number of its nodes.
 //!
 //! The constants were chosen in simulation; `journal/` has the runs.
 
 use std::time::Duration;
 
-use rille_types::{Team, Urgency};
+use rille_types::{Team, TeamRadio, Urgency};
 
 use crate::rate::{PACKET_HEADER_BYTES, Rate};
 use crate::wire::{SEAL_BYTES, TICK_MICROS, extra_set_bytes};
@@ -14,6 +14,10 @@ const ECHO_BYTES: usize = 20;
 
 /// On a slow radio frames are kept this short, or a warning would wait too long behind a few.
 const LONGEST_FRAME: Duration = ms(20);
+
+/// A link whose rate is not declared starts at this share of the nominal one. At all of it, one of 128 kbit/s had seconds of queue
+/// before it was measured.
+const FIRST_SHARE: f64 = 0.125;
 
 /// News of key records waits for this many times the air that a round of summaries takes.
 const SUMMARY_ROUNDS: u32 = 28;
@@ -29,10 +33,17 @@ pub const fn ms(millis: u64) -> Duration {
 
 #[derive(Clone, Debug)]
 pub struct Intervals {
-    /// The rate that every link is taken to have at least.
+    /// The rate that slots and limits go by.
     pub base_rate: Rate,
+    /// The rate that every link is taken to have until it is measured, and the most that it is then taken to have.
+    pub first_rate: Rate,
+    pub top_rate: Rate,
+    /// Whether a time-sensitive record may have to wait behind its frames.
+    is_timed: bool,
     /// Whether one frame reaches every neighbour.
     pub broadcast: bool,
+    /// Whether each link has air of its own.
+    pub is_dedicated: bool,
     /// The largest UDP payload.
     pub frame_bytes: usize,
     /// What a reserve for a set of nodes needs more in a team of this size.
@@ -64,12 +75,20 @@ pub struct Intervals {
 }
 
 impl Intervals {
-    pub fn new(team: &Team) -> Self {
-        let rate = Rate::of(&team.radio);
+    pub fn new(team: &Team, radio: TeamRadio) -> Self {
+        let (rate, broadcast) = (Rate::of(&radio.figures), radio.figures.broadcast && !radio.is_dedicated);
+        let has_deadlines =
+            team.type_ids().any(|kind| radio.carries(kind) && team.types[kind.index()].limits.is_some());
+        let is_timed = has_deadlines || !radio.is_dedicated;
+        let most_bytes = if is_timed { longest_packet(rate) } else { usize::MAX };
         let mut intervals = Self {
             base_rate: rate,
-            broadcast: team.radio.broadcast,
-            frame_bytes: team.radio.mtu.min(rate.bytes_in(LONGEST_FRAME).max(250)) - PACKET_HEADER_BYTES,
+            first_rate: if radio.is_auto && !broadcast { rate.times(FIRST_SHARE) } else { rate },
+            is_timed,
+            top_rate: if radio.is_auto { Rate::MOST } else { rate },
+            is_dedicated: radio.is_dedicated,
+            broadcast,
+            frame_bytes: radio.figures.mtu.min(most_bytes) - PACKET_HEADER_BYTES,
             extra_set_bytes: extra_set_bytes(team.nodes.len()),
             stamp_micros: TICK_MICROS,
             full_frame: Duration::ZERO,
@@ -84,11 +103,12 @@ impl Intervals {
             claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
         };
-        if rate.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
+        if intervals.top_rate.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
             intervals.stamp_micros = 1;
         }
-        let size = LARGEST_CROWD.min(team.nodes.len() as u32);
-        let copies = if team.radio.broadcast { 1 } else { size - 1 };
+        // The nodes that share the air.
+        let size = if radio.is_dedicated { 2 } else { (radio.nodes.len() as u32).clamp(2, LARGEST_CROWD) };
+        let copies = if broadcast { 1 } else { size - 1 };
         let beacon_round = rate.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
         intervals.full_frame = rate.airtime(intervals.frame_bytes);
         (intervals.beacon_round, intervals.answer_gap) = (beacon_round, beacon_round * 2 / copies);
@@ -100,8 +120,7 @@ impl Intervals {
         intervals.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
         intervals.pressed_greeting_gap = (beacon_round / 2).max(ms(30));
         // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
-        intervals.claims_gap =
-            (beacon_round * if team.radio.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
+        intervals.claims_gap = (beacon_round * if broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin, so the cost of a round of summaries is quadratic.
         let summary_round = rate.bytes_time(40) * size * size;
         intervals.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
@@ -109,6 +128,15 @@ impl Intervals {
         intervals.receiving_beacon =
             (intervals.summary_delay * 5 / 4).clamp(intervals.fast_beacon, intervals.idle_beacon);
         intervals
+    }
+
+    /// The largest UDP payload on a shared link that has been measured at `rate`.
+    pub fn frame_bytes_at(&self, rate: Rate) -> usize {
+        self.frame_bytes.min(if self.is_timed {
+            longest_packet(rate) - PACKET_HEADER_BYTES
+        } else {
+            usize::MAX
+        })
     }
 
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.
@@ -124,6 +152,10 @@ impl Intervals {
     pub fn flight_time(&self, summary_delay: Duration) -> Duration {
         summary_delay.mul_f64(FLIGHT_DELAYS) + self.fast_beacon + self.full_frame * 4
     }
+}
+
+fn longest_packet(rate: Rate) -> usize {
+    rate.bytes_in(LONGEST_FRAME).max(250)
 }
 
 /// The send order of runs, first to last.

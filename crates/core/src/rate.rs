@@ -13,15 +13,49 @@ pub const PACKET_HEADER_BYTES: usize = 28;
 /// A guess at the preamble and the wait before each frame. An error shows as delay, which the pacer answers.
 pub const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
 
-/// How fast a radio or a link is declared to be.
-#[derive(Clone, Copy, Debug)]
+/// On the wire a rate has steps of 6%, so that a byte reaches from 10 kbit/s to 25 Gbit/s.
+const STEPS_A_DOUBLING: f64 = 12.0;
+
+/// How fast a radio or a link is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rate {
     bits_a_second: u64,
 }
 
 impl Rate {
+    /// The bounds of what is measured.
+    pub const LEAST: Self = Self { bits_a_second: 10_000 };
+    pub const MOST: Self = Self { bits_a_second: 1_000_000_000 };
+
+    /// At which `bytes` take `time`.
+    pub fn of_bytes(bytes: usize, time: Duration) -> Self {
+        Self { bits_a_second: bytes as u64 * 8_000_000 / (time.as_micros() as u64).max(1) }
+    }
+
+    pub fn times(self, factor: f64) -> Self {
+        Self { bits_a_second: (self.bits_a_second as f64 * factor) as u64 }
+    }
+
+    /// How many times faster it is than `other`.
+    pub fn over(self, other: Self) -> f64 {
+        self.bits_a_second as f64 / other.bits_a_second as f64
+    }
+
+    /// Its form on the wire, which rounds it up.
+    pub fn step(self) -> u8 {
+        (self.over(Self::LEAST).log2() * STEPS_A_DOUBLING).ceil() as u8
+    }
+
+    pub fn of_step(step: u8) -> Self {
+        Self::LEAST.times((f64::from(step) / STEPS_A_DOUBLING).exp2())
+    }
+
     pub fn of(radio: &Radio) -> Self {
         Self { bits_a_second: radio.rate_bps }
+    }
+
+    pub fn bits_a_second(self) -> u64 {
+        self.bits_a_second
     }
 
     pub fn bytes_a_second(self) -> f32 {

@@ -4,7 +4,7 @@ use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_types::{NodeSet, Policy, Team, TypeDef, TypeId, Urgency};
+use rille_types::{NodeSet, Policy, Team, TeamRadio, TypeDef, TypeId, Urgency};
 
 /// A time-sensitive type that lives no longer than this is taken not to outlast a power cut.
 pub const BRIEF: Duration = Duration::from_secs(10);
@@ -19,7 +19,7 @@ pub struct Schema {
     pub claims: TypeId,
     /// Covers the founders' names in order, and their first roles.
     pub roster_digest: u32,
-    /// Covers the type names in order with their fingerprints, and the radio.
+    /// Covers the type names in order with their fingerprints, and the radios.
     pub types_digest: u32,
 }
 
@@ -43,10 +43,12 @@ impl Schema {
             files: false,
         });
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
+        let of_radio =
+            |TeamRadio { figures, .. }| digest(&(&listed, figures.rate_bps, figures.mtu, figures.broadcast));
         Self {
             claims: TypeId(team.types.len() as u8),
             roster_digest: digest(&(team.founders(), team.roles.first(team.founders().len()))),
-            types_digest: digest(&(listed, team.radio.rate_bps, team.radio.mtu, team.radio.broadcast)),
+            types_digest: team.radios().map(of_radio).fold(0, |all: u32, one| all.rotate_left(1) ^ one),
             types,
             team,
         }
@@ -95,9 +97,9 @@ impl Schema {
         !self.is_urgent(kind) && self[kind].policy != Policy::All
     }
 
-    /// Whether any type is owed to neighbours within 500 ms.
-    pub fn has_urgent(&self) -> bool {
-        self.types.iter().any(|def| def.limits.is_some() && def.policy != Policy::None)
+    /// Whether the type is owed to neighbours within 500 ms.
+    pub fn has_deadline(&self, kind: TypeId) -> bool {
+        self.is_urgent(kind) && self[kind].policy != Policy::None
     }
 }
 

@@ -60,6 +60,8 @@ pub struct PeerStatus {
     pub node: NodeId,
     /// Whether frames pass.
     pub link: Link,
+    /// The radios on which they pass both ways, fastest first.
+    pub radios: Vec<RadioLink>,
     /// The time since its last frame, if this boot has heard one.
     pub last_heard: Option<Duration>,
     /// The share of its recent frames that were lost.
@@ -76,6 +78,17 @@ pub struct PeerStatus {
     pub drain: Duration,
     /// What waits on it, if this boot has had its word, directly or through teammates.
     pub waiting: Option<Waiting>,
+}
+
+/// A link that is up on one radio.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RadioLink {
+    /// The radio's place among the team's.
+    pub radio: usize,
+    /// The rate at which this node sends on it.
+    pub rate_bps: u64,
+    /// The steady time that a frame is in flight.
+    pub delay: Duration,
 }
 
 /// The bytes of records that a teammate holds and that others have not acknowledged, within 5%.

@@ -30,8 +30,8 @@ pub struct Identity {
     pub me: NodeId,
     /// The team's secret.
     pub key: TeamKey,
-    /// How its frames travel, if the team file says.
-    pub transport: Option<Transport>,
+    /// For each of the team's radios, how its frames travel, if it has the radio and the team file says.
+    pub transports: Vec<Option<Transport>>,
     pub(crate) files: TeamFiles,
 }
 
@@ -65,8 +65,9 @@ impl Identity {
 
     fn new(files: TeamFiles, me: NodeId, key: TeamKey) -> Result<Self> {
         let deployment = files.check()?;
+        let transports = deployment.transports.iter().map(|radio| radio[me.index()].clone()).collect();
         let team = Arc::new(deployment.team_of(me));
-        Ok(Self { team, me, key, transport: deployment.transports.into_iter().nth(me.index()), files })
+        Ok(Self { team, me, key, transports, files })
     }
 
     /// The same node in a team that has grown. Files that have been edited since wait for the next start.

@@ -56,9 +56,9 @@ pub fn check_key(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-fn address_of(Identity { team, transport, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {
-    let Some(Transport::Unicast { addresses, .. }) = transport else { return None };
-    Some(addresses[team.node_id(name)?.index()])
+fn address_of(Identity { team, transports, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {
+    let Some(Transport::Unicast { addresses, .. }) = &transports[0] else { return None };
+    addresses.get(&team.node_id(name)?).copied()
 }
 
 /// The mistake is in the request, and not at any line of the team file.

@@ -20,8 +20,8 @@ pub(crate) fn make_team(root: &Path, scenario: &Scenario) -> Result<Vec<NodeDir>
 /// The directories that an earlier run of this team has left in `root`. Those of real robots are never taken for them.
 pub(crate) fn find_team(root: &Path, scenario: &Scenario) -> Option<Vec<NodeDir>> {
     let check = |(node, dir)| {
-        let Identity { team, me, transport, .. } = Identity::read(&dir).ok()?;
-        let is_emulated = matches!(transport, Some(Transport::Emulated { .. }));
+        let Identity { team, me, transports, .. } = Identity::read(&dir).ok()?;
+        let is_emulated = matches!(transports.iter().flatten().next(), Some(Transport::Emulated { .. }));
         // Nodes may have been added by hand since.
         let founders = Team { nodes: team.founders().into(), newcomers: 0, ..(*team).clone() };
         (founders == *scenario.team && me == node && is_emulated).then_some(dir)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use rille_radio::Settings;
 use rille_scenario::{RadioSpec, Scenario, Topology};
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, TeamFile};
 
 /// The most that Rille is designed for.
 const PERFECT_RATE_BPS: u64 = 20_000_000;
@@ -24,6 +24,10 @@ pub(crate) fn keep_last(scenario: &Scenario, size: usize) -> Result<Scenario> {
     let mut smaller = scenario.clone();
     smaller.nodes.drain(..dropped);
     smaller.team_file.nodes.drain(..dropped);
+    let TeamFile { radio, radios, .. } = &mut smaller.team_file;
+    for names in radios.values_mut().flat_map(|radio| &mut radio.nodes).chain(&mut radio.nodes) {
+        names.retain(|name| scenario.team.nodes[dropped..].contains(name));
+    }
     smaller.team_file.disk_faults = smaller.team_file.disk_faults.map(|faults| faults.min(size / 2));
     smaller.team = Arc::new(smaller.team_file.check().map_err(|mistake| anyhow!("{mistake:?}"))?.team);
     for radio in &mut smaller.radios {
@@ -62,6 +66,7 @@ pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
         topology: Vec::new(),
     }];
     perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
+    perfect.team_file.radios.clear();
     always_connected(&perfect)
 }
 

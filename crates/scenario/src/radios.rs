@@ -81,22 +81,10 @@ impl<Tag: Clone + Send + Sync + 'static> Radios<Tag> {
         self.radios.iter_mut().for_each(|radio| radio.channel.set_power(now, node, on));
     }
 
-    /// Gives a frame to each radio of its sender, as a node with several interfaces does. A unicast frame goes only to
-    /// those that its addressee has too, if there is one. Returns the radios whose queue was full.
-    pub fn send(&mut self, now: Time, frame: Frame<Tag>) -> Vec<usize> {
-        let ends: NodeSet = frame.to.into_iter().chain([frame.from]).collect();
-        let is_shared = self.radios.iter().any(|radio| radio.spec.nodes.covers(ends));
-        let needed = if is_shared { ends } else { NodeSet::of(frame.from) };
-        let mut full = Vec::new();
-        for (index, radio) in self.radios.iter_mut().enumerate() {
-            if radio.spec.nodes.covers(needed)
-                && !radio.swallows(&frame)
-                && radio.channel.send(now, frame.clone()) == Err(Dropped::QueueFull)
-            {
-                full.push(index);
-            }
-        }
-        full
+    /// Gives a frame to a radio, if the team has that one. Returns false if its queue was full.
+    pub fn send(&mut self, now: Time, radio: usize, frame: Frame<Tag>) -> bool {
+        let radio = self.radios.get_mut(radio).filter(|radio| !radio.swallows(&frame));
+        radio.is_none_or(|radio| radio.channel.send(now, frame) != Err(Dropped::QueueFull))
     }
 
     /// No event is due before this, unless more is sent.

@@ -9,9 +9,6 @@ use rille_content::Content;
 use rille_radio::{Mischief, Settings, Speed};
 use rille_types::{NodeId, NodeSet, Role, Roles, Team, TeamFile, TeamKey, Time, TypeId};
 
-/// The most radios of a team.
-pub const MAX_RADIOS: usize = 8;
-
 /// A team, its radios, its traffic and its faults.
 #[derive(Clone, Debug)]
 pub struct Scenario {

@@ -48,13 +48,8 @@ fn each_mistake_is_named_at_its_line() {
         ("[radio]\nheader_bytes = 900".into(), "`header_bytes` cannot be 900"),
         ("[radio]\nnodes = [\"a\", \"b\"]".into(), "\"c\" has no radio"),
         ("[radio]\nnodes = [\"a-*\"]".into(), "no node is named \"a-*\""),
-        ("[radio]\ndeclared = false".into(), "cannot yet measure"),
         ("[radio]\noutages = { up = 0.5, mean_up = \"1s\" }".into(), "a table of their own"),
-        ("[radios.modem]\ntypes = []".into(), "cannot yet keep a type off"),
         ("[radios.modem]\ntypes = [\"tyle\"]".into(), "no type is named \"tyle\""),
-        ("[radios.modem]\nrate_bps = 57600".into(), "cannot yet be slower"),
-        ("[radios.modem]\nmtu = 250".into(), "cannot yet carry smaller frames"),
-        ("[radios.modem]\nlatency = \"1s\"".into(), "cannot yet have a latency"),
         ("[radios.modem.outages]\nmean_up = \"1s\"\nup = 2".into(), "`up` cannot be 2"),
         ("[[topology]]\nradio = \"cable\"".into(), "no radio is named \"cable\""),
         (

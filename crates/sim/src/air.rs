@@ -13,15 +13,18 @@ use rille_types::{NodeId, NodeSet, Time};
 use crate::judge::Judge;
 use crate::recorder::{Effect, Entry, frame_bytes};
 
-pub type Frame = rille_radio::Frame<FrameBytes>;
+/// A frame's radio, and what its bytes are for.
+type Tag = (usize, FrameBytes);
+
+pub type Frame = rille_radio::Frame<Tag>;
 /// A frame, and who gets it.
 pub type Arrival = (Arc<Frame>, NodeSet);
 
 pub struct Air {
-    pub radios: Radios<FrameBytes>,
+    pub radios: Radios<Tag>,
     pub queue_drops: u64,
-    /// What the nodes are told.
-    mtu: usize,
+    /// What the nodes are told of each radio.
+    mtus: Vec<usize>,
     /// See [`Scenario::frame_damage`].
     damage: f64,
     /// Whether a machine may cut its own power, and with it a frame that is on the air.
@@ -38,7 +41,7 @@ impl Air {
         Self {
             radios: Radios::new(scenario, rng.random()),
             queue_drops: 0,
-            mtu: scenario.team.radio.mtu,
+            mtus: scenario.team.radios().map(|radio| radio.figures.mtu).collect(),
             damage: scenario.frame_damage,
             has_crashes: scenario.has(Trouble::Crash),
             recorded: None,
@@ -66,15 +69,14 @@ impl Air {
     }
 
     fn send(&mut self, now: Time, from: NodeId, transmit: Transmit, judge: &mut Judge) {
-        let frame = Frame { from, to: transmit.to, payload: transmit.frame, tag: transmit.bytes };
+        let (radio, mtu) = (transmit.radio, self.mtus[transmit.radio]);
+        let frame = Frame { from, to: transmit.to, payload: transmit.frame, tag: (radio, transmit.bytes) };
         let size = frame.payload.len() + IP_UDP_HEADER_BYTES;
-        if size > self.mtu {
-            return judge.show(
-                now,
-                Observation::Failure(from, format!("sent {size} bytes, with an MTU of {}", self.mtu)),
-            );
+        if size > mtu {
+            return judge
+                .show(now, Observation::Failure(from, format!("sent {size} bytes, with an MTU of {mtu}")));
         }
-        for radio in self.radios.send(now, frame) {
+        if !self.radios.send(now, radio, frame) {
             judge.show(now, Observation::QueueDrop(radio));
             self.queue_drops += 1;
         }
@@ -95,7 +97,7 @@ impl Air {
             listeners: sent.listeners.len() as u8,
             heard: sent.heard.len() as u8,
             collided: sent.collided.len() as u8,
-            parts: Some(frame_bytes(sent.frame.tag)),
+            parts: Some(frame_bytes(sent.frame.tag.1)),
         };
         judge.show(sent.end - sent.airtime, Observation::Frame(frame));
         Some((sent.frame, sent.delivered))

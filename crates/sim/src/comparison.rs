@@ -144,10 +144,15 @@ fn with_neighbours(
         let [own, theirs] = [node, other].map(|each| {
             let mut versions = None;
             crew.with(each, |machine| versions = machine.versions(now));
+            let crosses_any_link = |kind| {
+                scenario.team.radios().all(|radio| {
+                    radio.carries(kind) || !radio.nodes.contains(node) || !radio.nodes.contains(other)
+                })
+            };
             let is_for_both = |to: NodeSet| to.contains(node) && to.contains(other);
-            versions
-                .as_mut()?
-                .retain(|(kind, ..), _| scenario.team.types[kind.index()].to.is_none_or(is_for_both));
+            versions.as_mut()?.retain(|(kind, ..), _| {
+                scenario.team.types[kind.index()].to.is_none_or(is_for_both) && crosses_any_link(*kind)
+            });
             versions
         });
         let (own, theirs) = own.zip(theirs)?;

@@ -176,8 +176,9 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         trace::enter(now, Some(self.me));
         if !self.paused {
-            let local = self.clock.monotonic(now);
-            self.recorder.step("a frame", || process.node.handle_frame(local, &frame.payload));
+            let (local, (radio, _)) = (self.clock.monotonic(now), frame.tag);
+            self.recorder
+                .step("a frame", || process.node.handle_queued_frame(local, local, radio, &frame.payload));
             self.drive(now);
         } else if process.socket.len() < SOCKET_FRAMES {
             process.socket.push(frame.clone());

@@ -5,6 +5,7 @@ mod newcomers;
 mod node_dir;
 mod node_set;
 mod per_node;
+mod radios;
 mod roles;
 mod team;
 mod team_checks;
@@ -22,6 +23,7 @@ pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use node_set::NodeSet;
 pub use per_node::PerNode;
+pub use radios::{FIRST_RADIO, FurtherRadioTable, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio};
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,
@@ -29,8 +31,8 @@ pub use team::{
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{
-    DEFAULT_GROUP, DEFAULT_PORT, Deployment, Interfaces, NodeTable, RadioTable, TEAM_FILE_FORMAT, TeamFile,
-    TransportKind, TransportTable,
+    DEFAULT_GROUP, DEFAULT_PORT, Deployment, Interfaces, NodeTable, RadioTable, RateSetting,
+    TEAM_FILE_FORMAT, TeamFile, TransportKind, TransportTable,
 };
 pub use text_file::read_text_file;
 pub use text_values::{DurationText, OffsetText, any_case};

@@ -30,8 +30,10 @@ pub struct Team {
     pub roles: Roles,
     /// At most 100 types, whose names have at most 64 bytes.
     pub types: Vec<TypeDef>,
-    /// The channel's nominal figures.
+    /// The first radio's nominal figures.
     pub radio: Radio,
+    /// The rest of what [`radios`](Self::radios) gives.
+    pub radio_plan: crate::RadioPlan,
     /// How many disks may be lost or rolled back at once without a double grant.
     pub disk_faults: usize,
     /// The most that a node's directory may hold, in bytes. A node with a budget of its own is given that here.
@@ -69,10 +71,11 @@ impl Team {
         (0..self.types.len() as u8).map(TypeId)
     }
 
-    /// A sentence for each time-sensitive type whose largest record cannot arrive in time even on an idle channel.
+    /// A sentence for each time-sensitive type whose largest record cannot arrive in time even on an idle channel,
+    /// and for each type that cannot reach a node.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let bytes_a_second = self.radio.rate_bps as f64 / 8.0;
-        self.types.iter().filter(|def| def.policy != Policy::None).filter_map(move |def| {
+        let too_large = self.types.iter().filter(|def| def.policy != Policy::None).filter_map(move |def| {
             let (name, max_bytes) = (&def.name, def.limits?.max_bytes);
             let seconds = max_bytes as f64 / bytes_a_second;
             let is_raised = max_bytes > UrgentLimits::new(DEADLINE, None, None, &self.radio).max_bytes;
@@ -83,7 +86,8 @@ impl Team {
                      send such records as mission-critical"
                 )
             })
-        })
+});
+        too_large.chain(self.radio_warnings())
     }
 }
 

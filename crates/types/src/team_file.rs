@@ -1,5 +1,6 @@
 //! The team file: its written form, and the checks that make a [`Team`] and a [`Transport`](crate::Transport) of it.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 
@@ -17,6 +18,9 @@ pub const TEAM_FILE_FORMAT: u32 = 1;
 pub const DEFAULT_PORT: u16 = 7455;
 /// The multicast group of a transport that names none.
 pub const DEFAULT_GROUP: Ipv4Addr = Ipv4Addr::new(239, 255, 74, 55);
+/// The nominal rate of a radio that states none.
+const USUAL_RATE_BPS: u64 = 1_000_000;
+
 /// Below this the log could not hold a working set beside its own upkeep.
 const LEAST_DISK_BUDGET: ByteSize = ByteSize::mib(4);
 
@@ -33,10 +37,13 @@ pub struct TeamFile {
     /// See [`Team::disk_budget`]. Bytes, or text such as `"20 GB"`.
     #[serde(serialize_with = "exact_bytes")]
     pub disk_budget: Option<ByteSize>,
-    /// The channel's nominal figures.
+    /// The first radio.
     pub radio: RadioTable,
     /// Without one, the node works locally and sends nothing.
     pub transport: Option<TransportTable>,
+    /// The `[radios.NAME]` tables.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub radios: BTreeMap<String, crate::FurtherRadioTable>,
     /// The `[[node]]` tables.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeTable>,
@@ -51,26 +58,74 @@ fn exact_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> 
 }
 
 /// The `[radio]` table.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioTable {
     /// See [`Radio::rate_bps`].
-    pub rate_bps: u64,
+    pub rate_bps: RateSetting,
     /// See [`Radio::mtu`].
     pub mtu: usize,
     /// See [`Radio::broadcast`]. It follows from every transport but the emulated one.
     pub broadcast: Option<bool>,
+    /// False if each direction of each link has air of its own.
+    pub shared: Option<bool>,
+    /// Who has the radio, if not all.
+    pub nodes: Option<Vec<String>>,
+    /// What it carries, if not all.
+    pub types: Option<Vec<String>>,
+}
+
+/// The value of a `rate_bps` key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", expecting = "expected bits a second, such as 1_000_000, or \"auto\"")]
+pub enum RateSetting {
+    /// The nodes measure it.
+    Auto,
+    /// Bits a second. No link is used faster.
+    #[serde(untagged)]
+    Bits(u64),
+}
+
+impl RateSetting {
+    /// The rate that limits and slots go by.
+    pub fn nominal(self) -> u64 {
+        if let Self::Bits(bits) = self { bits } else { USUAL_RATE_BPS }
+    }
 }
 
 impl Default for RadioTable {
     fn default() -> Self {
-        Self { rate_bps: 1_000_000, mtu: 1500, broadcast: None }
+        Self {
+            rate_bps: RateSetting::Bits(USUAL_RATE_BPS),
+            mtu: 1500,
+            broadcast: None,
+            shared: None,
+            nodes: None,
+            types: None,
+        }
     }
 }
 
 impl From<Radio> for RadioTable {
     fn from(Radio { rate_bps, mtu, broadcast }: Radio) -> Self {
-        Self { rate_bps, mtu, broadcast: Some(broadcast) }
+        Self { rate_bps: RateSetting::Bits(rate_bps), mtu, broadcast: Some(broadcast), ..Self::default() }
+    }
+}
+
+impl RadioTable {
+    pub(crate) fn check(&self, transport: Option<&TransportTable>) -> Result<Radio, Mistake> {
+        let Self { rate_bps, mtu, broadcast: stated, .. } = *self;
+        let broadcast = match transport.map(|table| table.kind) {
+            Some(TransportKind::Multicast | TransportKind::Broadcast) => true,
+            Some(TransportKind::Unicast) => false,
+            Some(TransportKind::Emulated) | None => stated.unwrap_or(true),
+        };
+        if stated.is_some_and(|stated| stated != broadcast) {
+            let fix = "remove the line; a radio without broadcast needs the transport kind \"unicast\"";
+            return Err(Mistake::new("radio.broadcast", "`broadcast` contradicts the transport's kind", fix));
+        }
+        let radio = Radio { rate_bps: rate_bps.nominal(), mtu, broadcast };
+        check_radio(&radio).map(|()| radio)
     }
 }
 
@@ -157,8 +212,8 @@ pub enum TransportKind {
 pub struct Deployment {
     /// What the protocol needs.
     pub team: Team,
-    /// For each node, how its frames travel. Empty if the file names no transport.
-    pub transports: Vec<crate::Transport>,
+    /// For each radio and node, how its frames travel, if it has the radio and the file names a transport.
+    pub transports: Vec<Vec<Option<crate::Transport>>>,
     /// For each node, its own disk budget or else the team's.
     pub budgets: Vec<Option<u64>>,
 }
@@ -190,7 +245,7 @@ impl TeamFile {
         }
         let nodes: Vec<String> = self.nodes.iter().map(|node| node.name.clone()).collect();
         check_nodes(&nodes)?;
-        let (radio, roles) = (self.radio()?, self.roles()?);
+        let (radio, roles) = (self.radio.check(self.transport.as_ref())?, self.roles()?);
         let team = Team {
             name: self.name.clone(),
             types: check_types(&self.types, &nodes, &radio)?,
@@ -200,15 +255,16 @@ impl TeamFile {
             nodes,
             newcomers: 0,
             radio,
+            radio_plan: self.radio_plan()?,
         };
-        let transports = self.transport.as_ref().map(|table| table.check(&self.nodes)).transpose()?;
+        let transports = self.transports(&team)?;
         let budget = |(index, node): (usize, &NodeTable)| {
             check_budget(node.disk_budget.or(self.disk_budget))
                 .map_err(|mistake| mistake.within(format_args!("node.{index}")))
         };
         let budgets = self.nodes.iter().enumerate().map(budget).collect::<Result<_, _>>()?;
         check_recipients(&team)?;
-        Ok(Deployment { team, transports: transports.unwrap_or_default(), budgets })
+        Ok(Deployment { team, transports, budgets })
     }
 
     /// How many of its nodes vote.
@@ -227,21 +283,6 @@ impl TeamFile {
             cause,
             "give role = \"voter\" to the few nodes that are most often in range, and \"member\" to other robots",
         ))
-    }
-
-    fn radio(&self) -> Result<Radio, Mistake> {
-        let RadioTable { rate_bps, mtu, broadcast: stated } = self.radio;
-        let broadcast = match self.transport.as_ref().map(|table| table.kind) {
-            Some(TransportKind::Multicast | TransportKind::Broadcast) => true,
-            Some(TransportKind::Unicast) => false,
-            Some(TransportKind::Emulated) | None => stated.unwrap_or(true),
-        };
-        if stated.is_some_and(|stated| stated != broadcast) {
-            let fix = "remove the line; a radio without broadcast needs the transport kind \"unicast\"";
-            return Err(Mistake::new("radio.broadcast", "`broadcast` contradicts the transport's kind", fix));
-        }
-        let radio = Radio { rate_bps, mtu, broadcast };
-        check_radio(&radio).map(|()| radio)
     }
 
     pub(crate) fn disk_faults(&self) -> Result<usize, Mistake> {

@@ -1,8 +1,12 @@
 //! How a node's frames travel, and the checks of the team file's `[transport]` table.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use crate::{DEFAULT_GROUP, DEFAULT_PORT, Interfaces, Mistake, NodeTable, TransportKind, TransportTable};
+use crate::{
+    DEFAULT_GROUP, DEFAULT_PORT, Interfaces, Mistake, NodeId, NodeSet, NodeTable, TransportKind,
+    TransportTable,
+};
 
 /// The longest name that Linux gives a network interface.
 const MAX_INTERFACE_BYTES: usize = 15;
@@ -23,8 +27,8 @@ pub enum Transport {
     Unicast {
         /// The only interfaces to use, if any are named.
         interfaces: Vec<String>,
-        /// Every node's address, this one's too.
-        addresses: Vec<SocketAddrV4>,
+        /// The address of every node that has the radio, this one's too.
+        addresses: BTreeMap<NodeId, SocketAddrV4>,
     },
     /// Datagrams go to the emulated radio, which passes them on.
     Emulated {
@@ -33,9 +37,35 @@ pub enum Transport {
     },
 }
 
+impl Transport {
+    /// Whether both listen at one port, and may do so on one interface.
+    pub(crate) fn shares_socket_with(&self, other: &Self) -> bool {
+        let (Some((ours, our_ports)), Some((theirs, their_ports))) = (self.sockets(), other.sockets()) else {
+            return false;
+        };
+        our_ports.iter().any(|port| their_ports.contains(port))
+            && (ours.is_empty() || theirs.is_empty() || ours.iter().any(|name| theirs.contains(name)))
+    }
+
+    /// The interfaces and the ports of a transport that listens at fixed ones.
+    fn sockets(&self) -> Option<(&[String], Vec<u16>)> {
+        match self {
+            Self::Shared { interfaces, destination } => Some((interfaces, vec![destination.port()])),
+            Self::Unicast { interfaces, addresses } => {
+                Some((interfaces, addresses.values().map(|it| it.port()).collect()))
+            }
+            Self::Emulated { .. } => None,
+        }
+    }
+}
+
 impl TransportTable {
-    /// Each node's transport.
-    pub(crate) fn check(&self, nodes: &[NodeTable]) -> Result<Vec<Transport>, Mistake> {
+    /// Each node's transport, if it is one of the radio's `members`.
+    pub(crate) fn check(
+        &self,
+        nodes: &[NodeTable],
+        members: NodeSet,
+    ) -> Result<Vec<Option<Transport>>, Mistake> {
         self.refuse_unused_keys()?;
         let port = self.port.map_or(DEFAULT_PORT, Into::into);
         let shared = |index, address| {
@@ -51,11 +81,12 @@ impl TransportTable {
             TransportKind::Broadcast => shared(index, Ipv4Addr::BROADCAST),
             TransportKind::Unicast => Ok(Transport::Unicast {
                 interfaces: self.interfaces_of(index, &nodes[index])?,
-                addresses: addresses(nodes, port)?,
+                addresses: addresses(nodes, members, port)?,
             }),
             TransportKind::Emulated => Ok(Transport::Emulated { shim: self.shim()? }),
         };
-        (0..nodes.len()).map(transport_of).collect()
+        let team = NodeSet::all(nodes.len()).iter();
+        team.map(|node| members.contains(node).then(|| transport_of(node.index())).transpose()).collect()
     }
 
     fn refuse_unused_keys(&self) -> Result<(), Mistake> {
@@ -121,16 +152,23 @@ impl Interfaces {
     }
 }
 
-fn addresses(nodes: &[NodeTable], port: u16) -> Result<Vec<SocketAddrV4>, Mistake> {
-    let mut addresses = Vec::new();
-    for (index, NodeTable { name, address, .. }) in nodes.iter().enumerate() {
+fn addresses(
+    nodes: &[NodeTable],
+    members: NodeSet,
+    port: u16,
+) -> Result<BTreeMap<NodeId, SocketAddrV4>, Mistake> {
+    let mut addresses = BTreeMap::new();
+    for node in members.iter() {
+        let (index, NodeTable { name, address, .. }) = (node.index(), &nodes[node.index()]);
         let parsed = address.as_deref().map(|text| parse_address(text.trim(), port));
         let cause = match parsed {
             None => format!("unicast needs an `address` for {name:?}"),
             Some(None) => format!("the address of {name:?} is not the IPv4 address of one host"),
-            Some(Some(address)) if addresses.contains(&address) => format!("two nodes are at {address}"),
+            Some(Some(address)) if addresses.values().any(|other| *other == address) => {
+                format!("two nodes are at {address}")
+            }
             Some(Some(address)) => {
-                addresses.push(address);
+                addresses.insert(node, address);
                 continue;
             }
         };

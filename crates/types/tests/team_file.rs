@@ -56,7 +56,7 @@ fn a_good_file_gives_its_values_and_the_defaults() {
 
     let destination = "239.255.74.55:7455".parse().unwrap();
     let on = |interface: &str| Transport::Shared { interfaces: vec![interface.into()], destination };
-    assert_eq!(deployment.transports, [on("wlan0"), on("mesh0")]);
+    assert_eq!(deployment.transports, [[on("wlan0"), on("mesh0")].map(Some)]);
 }
 
 #[test]
@@ -138,7 +138,10 @@ fn a_team_has_2_to_128_nodes_of_which_at_most_32_vote() {
 
 #[test]
 fn without_a_transport_nothing_is_named_to_send_to() {
-    assert_eq!(TeamFile::parse("node = [{ name = 'a' }, { name = 'b' }]").unwrap().transports, []);
+    assert_eq!(
+        TeamFile::parse("node = [{ name = 'a' }, { name = 'b' }]").unwrap().transports,
+        [[None, None]]
+    );
 }
 
 #[test]
@@ -147,7 +150,13 @@ fn unicast_addresses_take_the_transport_port_unless_they_have_one() {
                 node = [{ name = 'a', address = '192.0.2.1' }, { name = 'b', address = '192.0.2.1:10' }]";
     let deployment = TeamFile::parse(text).unwrap();
     let addresses = vec!["192.0.2.1:9".parse().unwrap(), "192.0.2.1:10".parse().unwrap()];
-    assert_eq!(deployment.transports[1], Transport::Unicast { interfaces: Vec::new(), addresses });
+    assert_eq!(
+        deployment.transports[0][1],
+        Some(Transport::Unicast {
+            interfaces: Vec::new(),
+            addresses: deployment.team.everyone().iter().zip(addresses).collect()
+        })
+    );
     assert!(!deployment.team.radio.broadcast);
     assert!(refusal(&text.replace(":10", ":9")).cause.contains("two nodes are at 192.0.2.1:9"));
 }

@@ -12,7 +12,7 @@ use super::Printable;
 use super::text::{list, percent, safe, size, span, table};
 
 /// The headings of [`peer_row`]. The three classes are bytes owed to the peer, and the rest is what waits on it.
-pub const PEER_HEADINGS: [&str; 11] = [
+pub const PEER_HEADINGS: [&str; 12] = [
     "PEER",
     "LINK",
     "HEARD",
@@ -24,11 +24,14 @@ pub const PEER_HEADINGS: [&str; 11] = [
     "WAITING",
     "AS OF",
     "FOR THIS NODE",
+    "RADIOS",
 ];
 
 /// A peer as a row of a table.
-pub fn peer_row(peer: &Peer) -> [String; 11] {
+pub fn peer_row(peer: &Peer) -> [String; 12] {
     let waiting = |cell: fn(Waiting) -> String| peer.waiting.map_or("-".into(), cell);
+    let radios: Vec<_> =
+        peer.radios.iter().map(|link| format!("{} {} kbit/s", link.radio, link.rate_bps / 1000)).collect();
     [
         safe(other_role(&peer.role).map_or(peer.node.clone(), |role| format!("{} ({role})", peer.node))),
         link(peer).into(),
@@ -41,6 +44,7 @@ pub fn peer_row(peer: &Peer) -> [String; 11] {
         waiting(|waiting| size(waiting.mission_critical + waiting.key)),
         waiting(|waiting| micros(waiting.age_us) + " ago"),
         waiting(|waiting| size(waiting.for_this_node)),
+        if radios.is_empty() { "-".into() } else { safe(radios.join(", ")) },
     ]
 }
 
@@ -137,6 +141,11 @@ impl Printable for Status {
                 "link": link(peer),
                 "last_heard_ms": peer.last_heard_us.map(millis),
                 "loss": peer.loss,
+                "radios": Value::from_iter(peer.radios.iter().map(|link| json!({
+                    "radio": link.radio,
+                    "rate_bps": link.rate_bps,
+                    "delay_ms": millis(link.delay_us),
+                }))),
                 "owed_bytes": {
                     "time_sensitive": peer.owed_time_sensitive,
                     "mission_critical": peer.owed_mission_critical,

@@ -62,7 +62,7 @@ impl Choices {
         let file = TeamFile {
             name: self.name.as_deref().unwrap_or(default_name).to_owned(),
             radio: RadioTable {
-                rate_bps: self.rate_bps.unwrap_or(usual.rate_bps),
+                rate_bps: self.rate_bps.map_or(usual.rate_bps, rille_types::RateSetting::Bits),
                 mtu: self.mtu.unwrap_or(usual.mtu),
                 ..usual
             },
@@ -81,7 +81,7 @@ impl Choices {
             include_str!("team.toml.in"),
             name = toml::Value::from(file.name.as_str()),
             disk_faults = default_disk_faults(file.voters()),
-            rate_bps = file.radio.rate_bps,
+            rate_bps = file.radio.rate_bps.nominal(),
             mtu = file.radio.mtu,
             transport = transport,
             pose_hops = if file.nodes.len() > MOST_WITHOUT_HOPS { POSE_HOPS } else { "" },

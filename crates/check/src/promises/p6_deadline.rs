@@ -15,6 +15,7 @@ use crate::facts::Facts;
 use crate::figures::UrgentTally;
 use crate::history::{Call, Entry, Rank, Write};
 use crate::violation::Violations;
+use crate::world::Moment;
 
 /// From the call to `write` until a neighbour's application has the record.
 pub const DEADLINE: Duration = Duration::from_millis(500);
@@ -140,17 +141,21 @@ fn judge(
 ) {
     let acquaintances = facts.world.acquaintances(&facts.setup.team, origin, watch.called);
     // A window that the end of the run cuts short counts for nobody.
-    let throughout = |window, pick: fn(NodeSet, NodeSet) -> NodeSet| {
+    let throughout = |window, pick: &dyn Fn(&Moment) -> NodeSet| {
         let start = if watch.called + window <= now { acquaintances } else { NodeSet::EMPTY };
-        let places = facts
-            .world
-            .during(watch.called, watch.called + window)
-            .iter()
-            .map(|at| at.places[origin.index()]);
-        places.fold(start - NodeSet::of(origin), |set, place| set & pick(place.neighbours, place.group))
+        let moments = facts.world.during(watch.called, watch.called + window).iter();
+        moments.fold(start - NodeSet::of(origin), |set, moment| set & pick(moment))
     };
-    let neighbours = throughout(DEADLINE, |neighbours, _| neighbours);
-    let relayed = throughout(RELAY_WINDOW, |neighbours, group| group - neighbours);
+    let (mut neighbours, mut equipped) = (NodeSet::EMPTY, NodeSet::EMPTY);
+    for radio in facts.setup.team.radios().filter(|radio| radio.carries(kind)) {
+        equipped |= radio.nodes;
+        if !facts.setup.distant_radios.contains(&radio.index) {
+            neighbours |= throughout(DEADLINE, &|moment| moment.neighbours_on(radio.index, origin));
+        }
+    }
+    let beyond =
+        |moment: &Moment| moment.places[origin.index()].group - moment.places[origin.index()].neighbours;
+    let relayed = (throughout(RELAY_WINDOW, &beyond) & equipped) - neighbours;
 
     let in_range = hops::in_range(facts, (origin, kind), watch.called, watch.called + RELAY_WINDOW);
     for node in ((neighbours | relayed & in_range) & facts.setup.cast.readers).iter() {

@@ -49,6 +49,7 @@ pub fn setup() -> Setup {
         roles: Default::default(),
         types,
         radio,
+        radio_plan: Default::default(),
         disk_faults: 1,
         disk_budget: None,
     };
@@ -68,6 +69,7 @@ pub fn setup() -> Setup {
         is_quiet: false,
         clocks_are_right: false,
         further_radios: Vec::new(),
+        distant_radios: Vec::new(),
         may_prune: false,
         named_cursors: NodeSet::EMPTY,
         applications_may_lag: false,

@@ -54,7 +54,7 @@ use self::values::digests::DigestTeller;
 pub use self::values::level::Level;
 use self::values::matching::Matching;
 use crate::intervals::{Class, Intervals};
-use crate::link::Links;
+use crate::link::{AllLinks, Links};
 use crate::store::Store;
 use crate::wire::Draft;
 
@@ -72,6 +72,8 @@ pub struct Bulk {
     active: Vec<BTreeSet<RunNo>>,
     /// The neighbours as this module last saw them.
     neighbours: NodeSet,
+    /// For each type, the teammates to which it then had a way.
+    takers: Vec<NodeSet>,
     weights: Weights,
     fairness: Fairness,
     sources: Sources,
@@ -152,6 +154,8 @@ struct NodeView {
     rooted: bool,
     /// Its last summary allows for all that was sent by then.
     told_at: Time,
+    /// The stamp of that summary.
+    told_stamp: Time,
     /// When its prefix last moved, or it had nothing to wait for.
     moved_at: Time,
     /// When it last had bytes that no node in hearing had sent it.
@@ -164,25 +168,30 @@ struct NodeView {
 pub struct Context<'a> {
     pub now: Time,
     pub store: &'a mut Store,
-    pub links: &'a Links,
+    pub links: &'a AllLinks,
+    /// Those of the radio whose frame is being read or filled, and otherwise of the node's first.
+    pub radio: &'a Links,
 }
 
 impl Bulk {
-    pub fn new(store: &Store, intervals: Intervals, audiences: &[NodeSet]) -> Self {
+    /// `outlets` has the radio and the audience of each.
+    pub fn new(store: &Store, links: &AllLinks, outlets: &[(usize, NodeSet)]) -> Self {
+        let intervals = links.intervals.clone();
         let size = store.schema.team.nodes.len();
         Self {
             views: Vec::new(),
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
+            takers: store.schema.ids().map(|kind| links.takers(kind)).collect(),
             weights: Weights::new(&store.schema, intervals.frame_bytes),
             fairness: Fairness::new(intervals.base_rate.bytes_a_second()),
             sources: Sources::default(),
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),
-            teller: Teller::new(audiences, size),
+            teller: Teller::new(links, outlets, size),
             follow_ups: FollowUps::new(size),
-            hearsay: RelayedAcks::new(&intervals, audiences.len()),
+            hearsay: RelayedAcks::new(&intervals, outlets.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             present: None,
@@ -265,9 +274,13 @@ impl Bulk {
 
     /// How long news of a run may wait for a summary. Every node works this out alike, as long as it hears the run.
     fn summary_delay(&self, cx: &Context, no: RunNo) -> Duration {
+        self.summary_delay_on(cx, cx.radio, no)
+    }
+
+    fn summary_delay_on(&self, cx: &Context, radio: &Links, no: RunNo) -> Duration {
         let steady =
             |View { growing, .. }: &View| growing.start + STEADY < cx.now && cx.now < growing.end + PAUSE;
-        self.intervals.summary_delay(cx.class(no), self.views.get(no as usize).is_some_and(steady))
+        radio.intervals.summary_delay(cx.class(no), self.views.get(no as usize).is_some_and(steady))
     }
 
     /// Notes that damage has taken bytes of a run, which peers must send again.
@@ -355,6 +368,7 @@ impl Bulk {
     pub fn due(&self, outlet: usize) -> (Time, Time) {
         let listeners = self.teller.audience(outlet) & self.neighbours;
         match self.lineage.has_news(listeners) {
+            _ if listeners.is_empty() => (Time::NEVER, Time::NEVER),
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
             false if self.matching.has_backlog(listeners) => (Time::ZERO, self.teller.due(outlet).1),
@@ -364,10 +378,14 @@ impl Bulk {
 
     /// Adds whatever this node has to say about runs.
     pub fn fill_control(&mut self, cx: &mut Context, outlet: usize, listeners: NodeSet, draft: &mut Draft) {
+        let listeners = listeners & cx.radio.talkers();
+        if listeners.is_empty() {
+            return;
+        }
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
-        self.lineage.fill(cx.store, cx.now, self.intervals.fast_beacon, listeners, draft);
+        self.lineage.fill(cx.store, cx.now, cx.radio.intervals.fast_beacon, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);
@@ -391,7 +409,7 @@ impl Context<'_> {
 
     /// The neighbours that have probably heard a frame of `sender` which this node heard.
     fn overhearers(&self, sender: NodeId) -> NodeSet {
-        if self.store.schema.team.radio.broadcast { self.links.earshot(sender) } else { NodeSet::EMPTY }
+        if self.radio.intervals.broadcast { self.links.earshot(sender) } else { NodeSet::EMPTY }
     }
 
     /// The neighbours that can be relied on for a run. What a retired one holds may be given up.

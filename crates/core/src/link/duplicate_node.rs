@@ -52,7 +52,7 @@ impl Links {
     /// Echoes the last such frame. Without broadcast no frame goes to a copy.
     pub(super) fn fill_duplicate_node(&mut self, now: Time, draft: &mut Draft) {
         if let Some(last) =
-            self.duplicate_node.as_mut().filter(|last| !last.is_echoed && self.schema.team.radio.broadcast)
+            self.duplicate_node.as_mut().filter(|last| !last.is_echoed && self.intervals.broadcast)
         {
             last.is_echoed = draft.push(&Item::Echo(echo_of(&self.schema, last.frame, now - last.at)));
         }

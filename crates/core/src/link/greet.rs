@@ -130,8 +130,8 @@ impl Links {
             self.last_heard(*node).is_some_and(|at| now < at + PRESSED_TIME)
                 && !(self.neighbours.contains(*node) && now >= self.session(*node).since + NEW_TIME)
         };
-        team.radio.broadcast
-            && self.echo_round > LONG_ROUND
+        self.intervals.broadcast
+            && self.intervals.echo_round > LONG_ROUND
             && self.writers * 2 > team.nodes.len()
             && team.everyone().iter().filter(is_new).count() * 2 > team.nodes.len()
     }
@@ -170,14 +170,18 @@ impl Links {
                 peer.greeted_at = now;
             }
             // When a large team meets, its echoes take longer than a time-sensitive record may.
-            if self.echo_round > LONG_ROUND && !is_racing && !pressed.is_empty() && !pressed.contains(node) {
+            if self.intervals.echo_round > LONG_ROUND
+                && !is_racing
+                && !pressed.is_empty()
+                && !pressed.contains(node)
+            {
                 continue;
             }
             let Some((newest, at)) = peer.newest.filter(|_| self.unanswered.contains(node)) else { continue };
             let session = peer.session.as_ref().filter(|session| session.boot == newest.boot);
             let has_heard = session.is_some() && self.neighbours.contains(node);
             let echo = Echo {
-                ask: session.is_none_or(|session| session.needs_echo(now, self.echo_round)),
+                ask: session.is_none_or(|session| session.needs_echo(now, self.intervals.echo_round)),
                 ask_types: session.is_some_and(|session| !session.kinds.is_known()),
                 greeting: if has_heard {
                     Greeting { top: 0, has_met: false, ..greeting(node, newest.boot) }
@@ -190,9 +194,9 @@ impl Links {
                 (peer.echo_sent, self.has_echoed) = (now, true);
                 // On a poor link its next question may be long in getting through, so it is answered until it hears.
                 // A large team has air for that only where a record waits, and not for everybody's.
-                let persists = self.echo_round <= LONG_ROUND
+                let persists = self.intervals.echo_round <= LONG_ROUND
                     || is_racing && !is_thronged
-                    || !self.schema.team.radio.broadcast;
+                    || !self.intervals.broadcast;
                 if now >= peer.asked_until || self.neighbours.contains(node) || !persists {
                     self.unanswered.remove(node);
                 }
@@ -202,7 +206,6 @@ impl Links {
             }
         }
         self.fill_duplicate_node(now, draft);
-        self.fill_report(now, audience, draft);
     }
 
     /// Adds the lines of the type table that `audience` has asked for, in up to `most_bytes`.
@@ -211,7 +214,7 @@ impl Links {
         let lines = self.schema.ids().zip(&mut self.type_askers);
         for (kind, askers) in lines.filter(|(_, askers)| !(**askers & audience).is_empty()) {
             let def = &self.schema[kind];
-            let radio = (kind.0 + 1 == count).then_some(self.schema.team.radio);
+            let radio = (kind.0 + 1 == count).then_some(self.figures);
             let line = Item::Type { kind, count, fingerprint: fingerprint(def), name: &def.name, radio };
             if !draft.push_sparing(&line, spare) {
                 break;

@@ -4,6 +4,7 @@ use rille_types::TypeId;
 
 use crate::schema::{Schema, fingerprint};
 
+#[derive(Clone)]
 pub enum Kinds {
     /// The digests match, so the numbers do.
     Same,

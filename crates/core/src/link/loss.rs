@@ -45,7 +45,7 @@ pub struct Losses {
 impl Losses {
     pub fn new(team: &Team, intervals: &Intervals) -> Self {
         // A radio repeats a frame that has one addressee.
-        let (share, frames) = if team.radio.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
+        let (share, frames) = if intervals.broadcast { (0.1, SHARE_FRAMES) } else { (0.002, FIRST_FRAMES) };
         let radio = Tally {
             share,
             stray_share: share,
@@ -58,7 +58,7 @@ impl Losses {
         let speed = PRIOR_ROUND
             .div_duration_f64(intervals.beacon_round)
             .min(PRIOR_FRAME.div_duration_f64(intervals.full_frame));
-        let is_frugal = !team.radio.broadcast && intervals.beacon_round > PRIOR_ROUND * 2;
+        let is_frugal = !intervals.broadcast && intervals.beacon_round > PRIOR_ROUND * 2;
         let prior_persistence = if is_frugal { 0.0 } else { PRIOR_PERSISTENCE * speed.min(1.0) };
         Self { radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
     }
@@ -67,6 +67,11 @@ impl Losses {
     pub fn note(&mut self, node: NodeId, missed: u8) {
         self.radio.note(missed, PRIOR_RADIO_FRAMES);
         self.links[node.index()].note(missed, PRIOR_LINK_FRAMES);
+    }
+
+    /// Takes over what `other` knows of the link to `node`.
+    pub fn adopt(&mut self, other: &Self, node: NodeId) {
+        self.links[node.index()] = other.links[node.index()];
     }
 
     /// The share of `node`'s frames that are lost.

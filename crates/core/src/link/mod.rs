@@ -1,4 +1,4 @@
-//! Sessions with teammates: who is there, who hears whom, and which frames are fresh.
+//! Sessions with teammates on each radio: who is there, who hears whom, and which frames are fresh.
 //!
 //! A frame counts only once its sender's boot has echoed a stamp of this boot, and only if its own stamp is newer
 //! than the last. So a recorded frame, played back at any time, can at most provoke a greeting.
@@ -8,6 +8,7 @@
 //! - The layout is that of the nodes which are heard now.
 //! - No anchor dates a frame later than it arrived, or a record could pass for younger than it is (P5).
 
+mod all;
 pub mod clock;
 mod distance;
 mod duplicate_node;
@@ -23,8 +24,9 @@ mod surroundings;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Radio, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Radio, TeamRadio, Time, TypeId};
 
+pub use self::all::AllLinks;
 use self::duplicate_node::DuplicateNode;
 use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
@@ -36,12 +38,21 @@ use crate::rate::Rate;
 use crate::schema::Schema;
 use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
 
+/// The links of one radio.
 pub struct Links {
     schema: Arc<Schema>,
     pub me: NodeId,
     boot: BootId,
-    base_rate: Rate,
-    echo_round: Duration,
+    /// The radio's place among the team's, and the teammates that have it.
+    pub radio: usize,
+    pub members: NodeSet,
+    /// What the team file says of it, and what follows from that.
+    pub figures: Radio,
+    pub intervals: Intervals,
+    /// For each type that it carries, the teammates to which it is the [way](AllLinks).
+    ways: Vec<Option<NodeSet>>,
+    /// The node's neighbours on any radio.
+    pub all_neighbours: NodeSet,
     /// The gap between greetings to a node whose time-sensitive parts wait for its echo.
     pressed_gap: Duration,
     /// The gap between reports of how well this node hears.
@@ -64,6 +75,8 @@ pub struct Links {
     pub has_echoed: bool,
     pub losses: Losses,
     duplicate_node: Option<DuplicateNode>,
+    /// The nodes that are heard and have told a rate.
+    measured: NodeSet,
     /// The nodes that are owed an echo.
     unanswered: NodeSet,
     /// For each type, the nodes known to have it.
@@ -72,7 +85,7 @@ pub struct Links {
     type_askers: Vec<NodeSet>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peer {
     pub session: Option<Session>,
     /// Its newest frame, and when that came. It may be of a boot without a session.
@@ -112,17 +125,22 @@ pub enum Arrival {
 }
 
 impl Links {
-    pub fn new(schema: Arc<Schema>, intervals: &Intervals, me: NodeId, boot: BootId, born: Time) -> Self {
+    pub fn new(schema: Arc<Schema>, radio: TeamRadio, me: NodeId, boot: BootId, born: Time) -> Self {
+        let intervals = Intervals::new(&schema.team, radio);
         Self {
             peers: schema.team.nodes.iter().map(|_| Peer::default()).collect(),
-            losses: Losses::new(&schema.team, intervals),
+            losses: Losses::new(&schema.team, &intervals),
             type_askers: vec![NodeSet::EMPTY; schema.types.len()],
             sharing: vec![NodeSet::EMPTY; schema.types.len()],
             writers: 0,
-            base_rate: intervals.base_rate,
-            echo_round: intervals.echo_round,
+            radio: radio.index,
+            members: if radio.nodes.contains(me) { radio.nodes - NodeSet::of(me) } else { NodeSet::EMPTY },
+            figures: radio.figures,
+            ways: schema.ids().map(|kind| radio.carries(kind).then_some(NodeSet::ANYBODY)).collect(),
+            all_neighbours: NodeSet::EMPTY,
             pressed_gap: intervals.answer_gap.max(ms(5)),
             report_gap: intervals.idle_beacon * 3,
+            intervals,
             schema,
             me,
             boot,
@@ -135,6 +153,7 @@ impl Links {
             has_echoed: false,
             duplicate_node: None,
             unanswered: NodeSet::EMPTY,
+            measured: NodeSet::EMPTY,
         }
     }
 
@@ -155,9 +174,43 @@ impl Links {
         &self.peers[node.index()]
     }
 
-    /// The rate of a frame between this node and `audience`. Every link has the team file's.
-    pub fn rate(&self, _audience: NodeSet) -> Rate {
-        self.base_rate
+    /// Whether the radio carries a type.
+    pub fn carries(&self, kind: TypeId) -> bool {
+        self.ways[kind.index()].is_some()
+    }
+
+    /// The teammates to which a type's runs go by this radio.
+    pub fn takers(&self, kind: TypeId) -> NodeSet {
+        self.ways[kind.index()].unwrap_or(NodeSet::EMPTY)
+    }
+
+    /// Those to which all that is said about runs does. It goes with the claim messages, which any radio carries.
+    pub fn talkers(&self) -> NodeSet {
+        self.takers(self.schema.claims)
+    }
+
+    /// The neighbours to which anything but time-sensitive records goes by this radio.
+    pub fn served(&self) -> NodeSet {
+        self.ways.iter().flatten().fold(NodeSet::EMPTY, |all, nodes| all | *nodes) & self.neighbours
+    }
+
+    /// The place of the link to `node` among those of all radios.
+    pub fn slot(&self, node: NodeId) -> usize {
+        self.radio * self.peers.len() + node.index()
+    }
+
+    /// The rate of this node's frames for `audience`. The listeners of a broadcast measure the same, and err on the low side.
+    pub fn rate(&self, audience: NodeSet) -> Rate {
+        let measured =
+            (audience & self.measured).iter().filter_map(|node| self.peer(node).session.as_ref()?.rate);
+        measured.max().unwrap_or(self.intervals.first_rate)
+    }
+
+    /// Takes the rate that a node has measured.
+    pub fn take_rate(&mut self, from: NodeId, rate: Rate) {
+        self.measured.insert(from);
+        let session = self.peers[from.index()].session.as_mut().expect("it has just been heard");
+        session.rate = Some(rate.min(self.intervals.top_rate));
     }
 
     /// How long a UDP payload of `bytes` for `audience` holds the channel.
@@ -205,7 +258,7 @@ impl Links {
         self.session(a).hears.contains(b) && self.session(b).hears.contains(a)
     }
 
-    pub fn receive(
+    fn receive(
         &mut self,
         now: Time,
         arrived: Time,
@@ -230,9 +283,6 @@ impl Links {
             (peer.greetings_left, peer.called_at, self.met_at) = (GREETINGS, now, now);
         }
         peer.newest = Some((envelope, now));
-        // Only a boot that outlived the last one to be heard from can echo a later stamp.
-        let echo =
-            echo.filter(|echo| !first || peer.session.as_ref().is_none_or(|old| echo.stamp > old.echoed));
         if let Some(echo) = echo {
             peer.other_roster = echo.roster_digest != self.schema.roster_digest;
         }
@@ -291,18 +341,18 @@ impl Links {
         let peer = &mut self.peers[from.index()];
         let session = peer.session.as_mut().expect("opened by now");
         // Without broadcast, many probes go into an outage, and are no sign of loss.
-        if was_heard && (self.schema.team.radio.broadcast || !session.ends_outage(now, preamble)) {
+        if was_heard && (self.intervals.broadcast || !session.ends_outage(now, preamble)) {
             self.losses.note(from, session.missed_before(preamble));
         }
         // A link is down once a silence is too long to be chance: about one in 10^5.
-        let least_loss = if self.schema.team.radio.broadcast { 0.05 } else { 0.005 };
+        let least_loss = if self.intervals.broadcast { 0.05 } else { 0.005 };
         let frames = (-5.0 / self.losses.share(from).clamp(least_loss, 0.8).log10()).min(30.0);
         let has_moved = !was_heard || session.hears != preamble.hears;
         let wait = session.note_frame(now, arrived, envelope, preamble, airtime, frames);
         if !was_heard {
             (self.met_at, session.heard_since) = (now, now);
         }
-        let renew = session.needs_echo(now, self.echo_round) || !session.kinds.is_known();
+        let renew = session.needs_echo(now, self.intervals.echo_round) || !session.kinds.is_known();
         self.heard.insert(from);
         if preamble.hears.contains(self.me) {
             if !self.neighbours.contains(from) {
@@ -358,9 +408,10 @@ impl Links {
     }
 
     /// Drops the nodes that have been silent for too long.
-    pub fn expire(&mut self, now: Time) {
+    fn expire(&mut self, now: Time) {
         let heard = self.heard.iter().filter(|&node| self.session(node).heard_until > now).collect();
         if heard != self.heard {
+            self.measured &= heard;
             (self.heard, self.neighbours) = (heard, self.neighbours & heard);
             self.layout = Layout::of(self);
         }

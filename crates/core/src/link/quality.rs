@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::Links;
 use super::distance::{FAR, LEAST_HORIZON};
 use super::surroundings::ToldDistances;
+use super::{AllLinks, Links};
 use crate::wire::{Draft, Item};
 
 /// A report gives each share in four bits.
@@ -18,7 +18,7 @@ const STEPS: f64 = 15.0;
 const FAINT: f64 = 0.5;
 
 /// What is known of the reports that have gone each way between this node and one teammate.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct QualityReports {
     /// From its last: four bits for how well it hears each node, and the highest of those.
     shares: Vec<u8>,
@@ -120,28 +120,32 @@ impl Links {
         let best = senders.iter().map(|node| self.delivery(node, listener)).fold(0.0, f64::max);
         senders.iter().filter(|node| self.delivery(*node, listener) < best * FAINT).collect()
     }
+}
 
-    /// Adds this node's report, if a neighbour in `audience` is due one.
-    pub(super) fn fill_report(&mut self, now: Time, audience: NodeSet, draft: &mut Draft) {
-        let listeners = audience & self.neighbours;
-        if listeners.iter().all(|node| now < self.peer(node).reports.next_at) {
+impl AllLinks {
+    /// Adds this node's report on a radio, if a neighbour in `audience` is due one. Its distances count all radios.
+    pub fn fill_report(&mut self, now: Time, radio: usize, audience: NodeSet, draft: &mut Draft) {
+        let (links, team, me) = (&self[radio], self.schema.team.everyone(), self.me);
+        if (audience & links.neighbours).iter().all(|node| now < links.peer(node).reports.next_at) {
             return;
         }
-        self.peers[self.me.index()].reports.faint = self.faint(self.me, self.heard);
-        let team = self.schema.team.everyone();
+        self[radio].peers[me.index()].reports.faint = links.faint(me, links.heard);
+        let hops = self.view_mut().survey_distances(now);
+        let links = &mut self[radio];
         let shares = pack(team.iter().map(|node| {
-            (self.delivery(node, self.me) * STEPS).round().max(self.heard.contains(node).into()) as u8
+            (links.delivery(node, me) * STEPS).round().max(links.heard.contains(node).into()) as u8
         }));
-        let hops = self.survey_distances(now);
-        let fits = match self.schema.is_large() {
-            true => self.push_surroundings(listeners, &shares, &hops, draft),
+        let fits = match links.schema.is_large() {
+            true => links.push_surroundings(audience & links.neighbours, &shares, &hops, draft),
             false => {
                 let hops = pack(hops.iter().map(|hops| LEAST_HORIZON.min(*hops)));
                 draft.push(&Item::Hearing { shares: &shares, hops: &hops })
             }
         };
         if fits {
-            audience.iter().for_each(|node| self.peers[node.index()].reports.next_at = now + self.report_gap);
+            audience
+                .iter()
+                .for_each(|node| links.peers[node.index()].reports.next_at = now + links.report_gap);
         }
     }
 }

@@ -7,6 +7,7 @@ use rille_types::{BootId, NodeSet, Radio, Time};
 use super::Kinds;
 use super::clock::{Anchor, LagMeter};
 use crate::intervals::ms;
+use crate::rate::Rate;
 use crate::wire::{Echo, Envelope, Preamble};
 
 /// The bound on a neighbour's clock loosens by a millisecond a second, and a slow echo gives a loose one.
@@ -25,18 +26,22 @@ const COMMON_CHANCE: f64 = 0.05;
 const OUTAGE_FRAMES: u8 = 3;
 const OUTAGE_SILENCE: Duration = ms(700);
 
+#[derive(Clone)]
 pub struct Session {
     pub boot: BootId,
     pub kinds: Kinds,
     /// What its team file says of the radio. It is told only if the files differ.
     pub radio: Option<Radio>,
+    /// The rate that it has measured for this node's frames.
+    pub(super) rate: Option<Rate>,
     pub anchor: Anchor,
     /// The newest of our stamps that it has echoed.
     pub(super) echoed: Time,
     echoed_at: Time,
     /// How many different stamps it has echoed since the first.
     echoes: u8,
-    pub(super) stamp: Time,
+    /// Of its newest frame on this radio.
+    pub stamp: Time,
     count: u8,
     pub(super) lag: LagMeter,
     pub opened_at: Time,
@@ -67,6 +72,7 @@ impl Session {
             boot: envelope.boot,
             kinds,
             radio: None,
+            rate: None,
             anchor: anchor(envelope, echo, born),
             echoed: echo.stamp,
             echoed_at: now,

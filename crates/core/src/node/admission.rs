@@ -80,7 +80,7 @@ impl Node {
         let sizes = Sizes::of(&self.schema, records);
         let ticket = self.urgent.admit(
             now,
-            &self.links,
+            &self.links[self.links.main],
             Measured(records, &sizes),
             self.admission.is_behind(records),
         )?;
@@ -123,7 +123,12 @@ impl Node {
             }
             let due = self.urgent.known_at(write.ticket).min(write.since + LONGEST_WAIT);
             let outcome = self.check_storable(records).and_then(|()| {
-                self.urgent.admit_waiting(now, &self.links, Measured(records, &write.sizes), due <= now)
+                self.urgent.admit_waiting(
+                    now,
+                    &self.links[self.links.main],
+                    Measured(records, &write.sizes),
+                    due <= now,
+                )
             });
             match outcome {
                 Ok(true) => {

@@ -41,7 +41,7 @@ impl Node {
     }
 
     /// Adds the lines that are due for one node of `audience`.
-    pub(super) fn introduce(&mut self, now: Time, audience: NodeSet, draft: &mut Draft) {
+    pub(super) fn introduce(&mut self, now: Time, radio: usize, audience: NodeSet, draft: &mut Draft) {
         let (me, founders) = (self.store.me, self.schema.team.founders().len());
         // Only what the claims have chosen is passed on. This boot's team may have been written by hand.
         let newcomers =
@@ -53,11 +53,11 @@ impl Node {
             return;
         }
         let is_due = |node: &NodeId| {
-            let peer = self.links.peer(*node);
-            let may_ignore = match self.links.is_calling(now, *node) {
+            let peer = self.links[radio].peer(*node);
+            let may_ignore = match self.links[radio].is_calling(now, *node) {
                 true => peer.called_at + UNANSWERED <= now && !peer.other_roster,
                 // Without broadcast, nothing is heard of a node that lacks this one's address.
-                false => !self.schema.team.radio.broadcast && !self.links.heard.contains(*node),
+                false => !self.links[radio].intervals.broadcast && !self.links[radio].heard.contains(*node),
             };
             let told_at = self.introductions.told.get(node).map_or(self.links.born, |(at, _)| *at);
             may_ignore && told_at + GAP <= now

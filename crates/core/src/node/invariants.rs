@@ -15,7 +15,7 @@ impl Node {
         self.bulk.check_invariants(&self.store);
         self.urgent.check_invariants();
         self.links.check_invariants();
-        self.scheduler.check_invariants();
+        self.radios.iter().for_each(|radio| radio.scheduler.check_invariants());
         self.subscriptions
             .values()
             .for_each(|subscription| subscription.runs().check_invariants(&self.store));

@@ -7,6 +7,7 @@ mod introductions;
 mod invariants;
 mod memory;
 mod pieces;
+mod radio;
 mod read;
 mod receive;
 mod report;
@@ -29,6 +30,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
+use self::radio::RadioState;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
@@ -36,15 +38,12 @@ use self::tidy::Tidying;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
-use crate::intervals::Intervals;
-use crate::link::Links;
-use crate::scheduler::{Scheduler, Tuning};
+use crate::link::AllLinks;
 use crate::schema::Schema;
 use crate::store::values::EntryBudget;
 use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
 use crate::subscription::{DeadMarks, Subscription, cursors};
 use crate::urgent::Urgent;
-use crate::wire::Sealer;
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 
 /// How often chores are done, and every how many times the slow ones.
@@ -73,6 +72,8 @@ pub struct Config {
 /// A frame to give to the radio at once.
 #[derive(Clone, Debug)]
 pub struct Transmit {
+    /// The radio, by its place among [`Team::radios`].
+    pub radio: usize,
     /// The addressee, or `None` for a broadcast.
     pub to: Option<NodeId>,
     /// The UDP payload.
@@ -91,11 +92,9 @@ pub struct Transmit {
 /// 4. sleeps until the next input or [`poll_at`](Self::poll_at).
 pub struct Node {
     schema: Arc<Schema>,
-    intervals: Intervals,
-    sealer: Sealer,
     store: Store,
-    links: Links,
-    scheduler: Scheduler,
+    links: AllLinks,
+    radios: Vec<RadioState>,
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
@@ -113,8 +112,6 @@ pub struct Node {
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
     last_id: u64,
-    /// The stamp of the last frame.
-    stamp: Time,
     started: Time,
     tick_at: Time,
     ticks: u64,
@@ -135,17 +132,18 @@ impl Node {
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
         let Config { team, key, me, boot, clock, fingerprint } = config;
-        let (schema, intervals) = (Arc::new(Schema::new(team.clone())), Intervals::new(&team));
+        let schema = Arc::new(Schema::new(team.clone()));
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
         cursors::drop_unwanted_disputes(&mut store);
-        let scheduler = Scheduler::new(&team, &intervals, Tuning::DEFAULT, me, now);
-        let audiences: Vec<_> = scheduler.medium.audiences().collect();
-        let urgent = Urgent::new(&mut store, intervals.clone(), now, clock);
+        let links = AllLinks::new(&schema, me, boot, now);
+        let radios = RadioState::all(&schema, &key, &links, me);
+        let outlets = radios.iter().enumerate().flat_map(|(index, radio)| {
+            radio.scheduler.medium.audiences().map(move |audience| (index, audience))
+        });
+        let outlets: Vec<_> = outlets.collect();
+        let urgent = Urgent::new(&mut store, &links, now, clock);
         let mut node = Self {
-            sealer: Sealer::new(&key),
-            links: Links::new(schema.clone(), &intervals, me, boot, now),
-            scheduler,
-            bulk: Bulk::new(&store, intervals.clone(), &audiences),
+            bulk: Bulk::new(&store, &links, &outlets),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
             introductions: Default::default(),
             admission: Admission::new(&schema.types, now),
@@ -154,21 +152,21 @@ impl Node {
             urgent,
             commits: Commits::default(),
             waits: Waits::default(),
-            outbox: Outbox::new(&audiences),
+            outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
             last_id: 0,
-            stamp: Time::ZERO,
             started: now,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),
             scratch: Vec::new(),
             schema,
-            intervals,
+            links,
+            radios,
             store,
         };
         let runs: Vec<_> = node.store.runs().map(|(no, _)| no).collect();
@@ -209,9 +207,17 @@ impl Node {
         CallId(self.last_id)
     }
 
-    /// The bulk protocol, with what it works on.
+    /// The bulk protocol, with what it works on between frames.
     fn bulk(&mut self, now: Time) -> (&mut Bulk, Context<'_>) {
-        (&mut self.bulk, Context { now, store: &mut self.store, links: &self.links })
+        self.bulk_on(now, self.links.main)
+    }
+
+    /// The same for a frame of `radio`.
+    fn bulk_on(&mut self, now: Time, radio: usize) -> (&mut Bulk, Context<'_>) {
+        (
+            &mut self.bulk,
+            Context { now, store: &mut self.store, links: &self.links, radio: &self.links[radio] },
+        )
     }
 
     /// Passes newly durable bytes on to all that reads or sends them.

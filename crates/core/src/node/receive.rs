@@ -1,14 +1,14 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, Time, TypeId};
 
 use super::Node;
 use crate::bulk::Context;
 use crate::intervals::Class;
 use crate::link::Arrival;
+use crate::rate::Rate;
 use crate::scheduler::Heard;
-use crate::urgent::Channel;
-use crate::wire::{self, Envelope, Feedback, Item, Preamble};
+use crate::wire::{self, Envelope, Feedback, Item, Preamble, Schedule};
 
 /// Who made an authentic frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,22 +20,28 @@ pub enum Sender {
 }
 
 impl Node {
-    /// Takes a UDP payload that has only just arrived. Returns its sender, unless it is rejected or a repeat.
+    /// Takes a UDP payload that has only just arrived on the first radio. Returns its sender, unless it is rejected or a repeat.
     pub fn handle_frame(&mut self, now: Time, frame: &[u8]) -> Option<Sender> {
-        self.handle_queued_frame(now, now, frame)
+        self.handle_queued_frame(now, now, 0, frame)
     }
 
-    /// The same for one that reached the host at `arrived`, and has waited there for the node.
+    /// The same for one of any `radio` that reached the host at `arrived`, and has waited there for the node.
     ///
     /// `arrived` is never before the true arrival, nor after `now`. It may be before the `now` of earlier calls.
-    pub fn handle_queued_frame(&mut self, now: Time, arrived: Time, frame: &[u8]) -> Option<Sender> {
+    pub fn handle_queued_frame(
+        &mut self,
+        now: Time,
+        arrived: Time,
+        radio: usize,
+        frame: &[u8],
+    ) -> Option<Sender> {
         let mut body = std::mem::take(&mut self.scratch);
-        let envelope = self.sealer.open(frame, &mut body);
+        let envelope = self.radios[radio].sealer.open(frame, &mut body);
         let sender = match envelope.and_then(|envelope| Some((envelope, wire::parse(&body)?))) {
             Some((envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
-                    if self.links.hear_duplicate_node(now, envelope, &items) {
+                    if self.links[radio].hear_duplicate_node(now, envelope, &items) {
                         self.claims.machine.hear_copy(now);
                     }
                 }
@@ -45,10 +51,10 @@ impl Node {
                 self.hear_unlisted(now, &items);
                 None
             }
-            Some((envelope, (preamble, items))) => {
-                self.take_frame(now, arrived, envelope, preamble, &items, frame.len())
+            Some((envelope, (preamble, items))) if self.links[radio].members.contains(envelope.sender) => {
+                self.take_frame((now, arrived), radio, envelope, preamble, &items, frame.len())
             }
-            None => {
+            _ => {
                 self.counters.frames_rejected += 1;
                 None
             }
@@ -59,8 +65,8 @@ impl Node {
 
     fn take_frame(
         &mut self,
-        now: Time,
-        arrived: Time,
+        (now, arrived): (Time, Time),
+        radio: usize,
         envelope: Envelope,
         preamble: Preamble,
         items: &[Item],
@@ -73,21 +79,21 @@ impl Node {
         });
         // A new log in place of a used one gets its session once it has been told so, and holds its values back.
         let echo = echo.filter(|echo| !(echo.greeting.is_new && self.have_met().contains(from)));
-        let rate = self.links.rate(NodeSet::of(from));
+        let rate = self.radios[radio].scheduler.medium.rate_from(&self.links[radio], from);
         let heard = Heard { from, arrived, rate, bytes: size, preamble, items };
-        let arrival = self.links.receive(now, arrived, envelope, preamble, echo, rate.packet_time(size));
+        let arrival = self.links.receive((now, arrived), radio, envelope, preamble, echo, size);
         // Without broadcast, a node that does not hear this one asks only while it has a record for it.
-        let is_question = !self.schema.team.radio.broadcast
+        let is_question = !self.links[radio].intervals.broadcast
             && items.iter().any(|item| matches!(item, Item::Feedback(Feedback::Ask(_))));
         let (first, wait) = match arrival {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
                 tracing::trace!(from = from.0, stamp = envelope.stamp.0, "stranger");
-                self.scheduler.hear(now, &self.links, &heard, None);
+                self.radios[radio].scheduler.hear(now, &self.links[radio], &heard, None);
                 if is_question
                     || items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none()))
                 {
-                    self.links.press(now, from);
+                    self.links[radio].press(now, from);
                 }
                 return Some(Sender::Unproved(from));
             }
@@ -97,51 +103,46 @@ impl Node {
             }
         };
         if is_question && !preamble.hears.contains(me) {
-            self.links.press(now, from);
+            self.links[radio].press(now, from);
         }
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
-        self.scheduler.hear(now, &self.links, &heard, Some(wait));
+        self.radios[radio].scheduler.hear(now, &self.links[radio], &heard, Some(wait));
         if first {
             self.urgent.new_session(from);
         }
-        let (bulk, cx) = self.bulk(now);
+        let (bulk, cx) = self.bulk_on(now, radio);
         if first {
             bulk.new_session(&cx, from);
         }
         bulk.follow_links(&cx);
         if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
             self.take_greeting(now, from, echo.greeting);
-            self.urgent.take_echo(self.links.session(from));
+            self.urgent.take_echo(self.links[radio].session(from));
         }
         self.urgent.dating.sight(now, &mut self.store, envelope);
         let mut full = None;
         for item in items {
             match item {
-                Item::Feedback(Feedback::More) => self.make_way(now),
-                Item::Echo(echo) => self.links.overhear_echo(now, from, echo.node),
+                Item::Feedback(Feedback::More) => self.make_way(now, radio),
+                &Item::Schedule(Schedule::Speed { node, step, .. }) if node == me => {
+                    self.links[radio].take_rate(from, Rate::of_step(step))
+                }
+                Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
                 Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
-                _ => self.take_item(now, envelope, item),
+                _ => self.take_item(now, radio, envelope, item),
             }
         }
         self.urgent.date_survivors(now, &mut self.store);
-        let medium = &self.scheduler.medium;
-        let channel = Channel {
-            round: medium.round(),
-            latency: medium.latency(),
-            queue: medium.queue(now),
-            lasting_queue: medium.lasting_queue(now),
-            capacity: medium.capacity(),
-            is_idle: medium.is_idle(now),
-            is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
-        };
-        self.urgent.take_feedback(&self.links, envelope, items, channel);
-        self.follow_urgent_level(now, from, items);
-        if self.links.set_full(from, full) {
+        if self.links[radio].set_full(from, full) {
             self.bulk.meet_again(from);
         }
+        self.links.merge(from);
+        let channel = self.radios[radio].channel(now);
+        self.urgent.take_feedback(&self.links[radio], envelope, items, channel);
+        self.follow_urgent_level(now, from, items);
         let acknowledged = self.bulk.take_acknowledged();
         self.check_waits(&acknowledged);
         self.take_probe_answers(now);
@@ -168,35 +169,36 @@ impl Node {
         self.bulk.level.seeks_urgent = self.urgent.seeks_level();
     }
 
-    fn take_item(&mut self, now: Time, envelope: Envelope, item: &Item) {
+    fn take_item(&mut self, now: Time, radio: usize, envelope: Envelope, item: &Item) {
         let (me, from) = (self.store.me, envelope.sender);
         match *item {
-            Item::Type { kind, count, fingerprint, name, radio } => {
-                self.links.learn_radio(from, radio);
-                self.links.learn_type(from, kind, count, fingerprint, name);
+            Item::Type { kind, count, fingerprint, name, radio: figures } => {
+                self.links[radio].learn_radio(from, figures);
+                self.links[radio].learn_type(from, kind, count, fingerprint, name);
                 self.bulk.meet_again(from);
             }
-            Item::Hearing { shares, hops } => self.links.take_report(from, shares, hops),
+            Item::Hearing { shares, hops } => self.links[radio].take_report(from, shares, hops),
             Item::Part(part) => {
-                if self.urgent.receive(now, &mut self.store, &self.links, envelope, &part) {
-                    self.links.doubt(now, from);
+                if self.urgent.receive(now, &mut self.store, &self.links[radio], envelope, &part) {
+                    self.links[radio].doubt(now, from);
                 }
             }
             Item::Surroundings { heard, shares, nodes, hops } => {
-                self.links.take_surroundings(from, (heard, shares), (nodes, hops))
+                self.links[radio].take_surroundings(from, (heard, shares), (nodes, hops))
             }
-            Item::Past(item) => self.urgent.take_past_item(now, &self.links, from, item),
+            Item::Past(item) => self.urgent.take_past_item(now, &self.links[radio], from, item),
             Item::Save { .. } if !self.store.roles().readers().contains(me) => {}
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {
-                self.urgent.save(&mut self.store, &self.links, envelope, kind, seq);
+                self.urgent.save(&mut self.store, &self.links[radio], envelope, kind, seq);
             }
             Item::Saved { kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
-                let kind = self.links.session(from).kinds.ours(&self.schema, kind);
+                let kind = self.links[radio].session(from).kinds.ours(&self.schema, kind);
                 let is_keeper = self.store.roles().keepers().contains(from);
                 self.urgent.saved(from, is_keeper, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {
-                let mut cx = Context { now, store: &mut self.store, links: &self.links };
+                let mut cx =
+                    Context { now, store: &mut self.store, links: &self.links, radio: &self.links[radio] };
                 self.bulk.receive(&mut cx, from, item, &mut self.counters);
             }
         }

@@ -1,16 +1,16 @@
 //! Works out a node's status.
 
+mod radios;
+
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Radio, Role, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Role, Time, TypeId};
 
 use super::Node;
 use crate::intervals::Class;
 use crate::subscription::cursors;
 use crate::{Counters, Link, PeerStatus, Status, TypeBytes};
 
-/// A channel that has less than this share of its declared rate is worth a word.
-const SLOW_CAPACITY: f64 = 0.6;
 /// How long after a boot silence is worth a word.
 const SILENCE: Duration = Duration::from_secs(5);
 
@@ -41,8 +41,8 @@ impl Node {
             disk_used: self.store.disk_used(),
             disk_room: self.store.disk_room(),
             largest_record: self.schema.team.disk_budget.map(|_| self.largest_shared_record()),
-            channel_share: self.scheduler.medium.share(),
-            queue_delay: self.scheduler.medium.queue(now),
+            channel_share: self.radios[self.links.main].scheduler.medium.share(),
+            queue_delay: self.radios[self.links.main].scheduler.medium.queue(now),
             counters: self.counters(),
             type_bytes: self.type_bytes(),
         }
@@ -79,12 +79,13 @@ impl Node {
 
     /// [`Status::problems`] alone, which is as quick.
     pub fn problems(&self, now: Time) -> Vec<String> {
-        let of_peers = self.links(now).flat_map(|(node, link)| {
-            [self.radio_problem(node), self.peer_problem(now, node, link), self.loss_problem(now, node)]
-        });
+        let of_peers = self
+            .links(now)
+            .flat_map(|(node, link)| [self.peer_problem(now, node, link), self.loss_problem(now, node)]);
         let disputes = self.schema.team.type_ids().filter_map(|kind| self.dispute_problem(kind));
         of_peers
             .flatten()
+            .chain(self.radio_problems())
             .chain(self.own_problems(now))
             .chain(disputes)
             .chain(self.urgent.problems(now))
@@ -111,6 +112,7 @@ impl Node {
         PeerStatus {
             node,
             link,
+            radios: self.radio_links(node),
             last_heard,
             loss,
             owed_mission_critical,
@@ -129,29 +131,6 @@ impl Node {
              antennas, or put a teammate between the two.",
             loss * 100.0
         ))
-    }
-
-    fn radio_problem(&self, node: NodeId) -> Option<String> {
-        let settings = |radio: Radio| {
-            [
-                ("rate_bps", radio.rate_bps.to_string()),
-                ("mtu", radio.mtu.to_string()),
-                ("broadcast", radio.broadcast.to_string()),
-            ]
-        };
-        let theirs = settings(self.links.peer(node).session.as_ref()?.radio?);
-        let differences: Vec<_> = (theirs.into_iter().zip(settings(self.schema.team.radio)))
-            .filter(|(theirs, ours)| theirs != ours)
-            .map(|((setting, theirs), (_, ours))| format!("`{setting}` is {theirs} there and {ours} here"))
-            .collect();
-        (!differences.is_empty()).then(|| {
-            format!(
-                "The team file of {:?} differs: {}. Records may be late or stuck until every node has the same radio \
-                 settings.",
-                self.schema.team.nodes[node.index()],
-                differences.join("; ")
-            )
-        })
     }
 
     fn peer_problem(&self, now: Time, node: NodeId, link: Link) -> Option<String> {
@@ -203,22 +182,13 @@ impl Node {
     }
 
     fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
-        let (counters, radio) = (&self.counters, self.schema.team.radio);
+        let (counters, radio) = (&self.counters, self.links.figures);
         let unlisted = self.unlisted_problem(now);
         let silent = now - self.links.born > SILENCE
             && unlisted.is_none()
             && self.store.teammates().iter().all(|node| self.links.last_heard(node).is_none());
-        let capacity = self.scheduler.medium.capacity();
         let is_relay = self.store.role() == Role::Relay;
         let problems = [
-            (capacity < SLOW_CAPACITY && !self.links.neighbours.is_empty()).then(|| {
-                format!(
-                    "The channel carries about {:.0} kbit/s, and `rate_bps` says {} kbit/s. Records may be late. Look \
-                     for interference or other traffic, or lower `rate_bps` on every node.",
-                    radio.rate_bps as f64 * capacity / 1000.0,
-                    radio.rate_bps / 1000
-                )
-            }),
             unlisted,
             (silent && counters.frames_rejected > 0).then(|| {
                 format!("{} frames have come, but none was made with this node's key and wire format. Compare the key files, and `rille --version`.", counters.frames_rejected)

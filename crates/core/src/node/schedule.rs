@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
 
+use super::radio::STAMP_LEAD;
 use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::intervals::ms;
@@ -11,8 +12,6 @@ use crate::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
 use crate::urgent::Filled;
 use crate::wire::LAST_STAMP;
 
-/// How far stamps may run ahead of the clock to stay unique.
-const STAMP_LEAD: Duration = ms(2);
 /// A boot is to be replaced at this age, months before its stamps run out.
 const LONGEST_BOOT: Duration = Duration::from_secs(4 * 365 * 24 * 3600);
 
@@ -61,8 +60,8 @@ impl WaitingContent {
 }
 
 impl Outbox {
-    pub fn new(audiences: &[NodeSet]) -> Self {
-        let waiting = |&audience| WaitingContent {
+    pub fn new(outlets: &[(usize, NodeSet)]) -> Self {
+        let waiting = |&(_, audience)| WaitingContent {
             audience,
             has_claims: false,
             has_more_urgent: false,
@@ -72,7 +71,7 @@ impl Outbox {
             is_bulks_turn: false,
             quiet_until: Time::ZERO,
         };
-        Self { outlets: audiences.iter().map(waiting).collect(), wrote_at: Time::ZERO }
+        Self { outlets: outlets.iter().map(waiting).collect(), wrote_at: Time::ZERO }
     }
 
     /// Notes that this node has new claim messages.
@@ -120,22 +119,29 @@ impl Node {
         if self.bulk.take_news() {
             self.outbox.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
-        if self.stamp_at() > now || !self.has_stamps(now) {
+        (0..self.radios.len()).find_map(|radio| self.poll_radio(now, radio))
+    }
+
+    fn poll_radio(&mut self, now: Time, radio: usize) -> Option<Transmit> {
+        if self.links[radio].members.is_empty()
+            || self.radios[radio].stamp_at(self.links.born) > now
+            || !self.has_stamps(now)
+        {
             return None;
         }
         let traffic = Traffic {
-            pace: self.pace(now),
-            origins: self.urgent.writers(now, &self.links),
-            last_written: self.urgent.last_written(),
+            pace: self.pace(now, radio),
+            origins: self.urgent.writers(now, &self.links[radio]),
+            last_written: self.urgent.last_written(&self.links[radio]),
         };
-        self.links.writers = traffic.origins;
+        self.links[radio].writers = traffic.origins;
+        let outlets = self.radios[radio].scheduler.medium.audiences().count();
         loop {
-            let demands: Vec<_> =
-                (0..self.outbox.outlets.len()).map(|outlet| self.demand(now, outlet)).collect();
-            let grant = self.scheduler.poll(now, &self.links, &demands, &traffic)?;
-            let offers = self.offers_for(now, &grant);
+            let demands: Vec<_> = (0..outlets).map(|outlet| self.demand(now, radio, outlet)).collect();
+            let grant = self.radios[radio].scheduler.poll(now, &self.links[radio], &demands, &traffic)?;
+            let offers = self.offers_for(now, radio, &grant);
             if grant.reason != Reason::Bulk || offers.is_some() {
-                return Some(self.transmit(now, &grant, &traffic, offers));
+                return Some(self.transmit(now, radio, &grant, &traffic, offers));
             }
         }
     }
@@ -152,33 +158,32 @@ impl Node {
 
     /// Gives a node that has just been opened other constants, to see what they are worth.
     pub fn tune(&mut self, now: Time, tuning: Tuning) {
-        self.scheduler = Scheduler::new(&self.schema.team, &self.intervals, tuning, self.store.me, now);
+        for (index, radio) in self.radios.iter_mut().enumerate() {
+            radio.scheduler =
+                Scheduler::new(self.schema.team.nodes.len(), &self.links[index], tuning, self.store.me, now);
+        }
     }
 
     /// When a frame may next be due.
     pub(super) fn frame_at(&self) -> Time {
-        self.scheduler.poll_at().max(self.stamp_at())
+        let times =
+            self.radios.iter().map(|radio| radio.scheduler.poll_at().max(radio.stamp_at(self.links.born)));
+        times.fold(Time::NEVER, Time::min)
     }
 
-    /// From when there is a stamp for another frame.
-    fn stamp_at(&self) -> Time {
-        self.links.born + (self.stamp - Time::ZERO) - STAMP_LEAD
-    }
-
-    fn demand(&self, now: Time, index: usize) -> Demand {
-        let waiting = self.outbox.outlets[index];
-        let urgent = self.urgent.due(now, &self.links, waiting.audience);
-        let to = waiting.audience.iter().next().filter(|_| !self.schema.team.radio.broadcast);
-        let greeting = self.links.due(now, waiting.audience, self.greeting_gap(now));
-        let answer = if urgent.is_asked {
-            self.scheduler.medium.after(index, self.intervals.answer_gap)
-        } else {
-            Time::NEVER
-        };
+    fn demand(&self, now: Time, radio: usize, index: usize) -> Demand {
+        let (links, medium) = (&self.links[radio], &self.radios[radio].scheduler.medium);
+        let outlet = self.radios[radio].first_outlet + index;
+        let waiting = self.outbox.outlets[outlet];
+        let urgent = self.urgent.due(now, links, waiting.audience);
+        let to = waiting.audience.iter().next().filter(|_| !links.intervals.broadcast);
+        let greeting = links.due(now, waiting.audience, self.greeting_gap(now, radio));
+        let answer =
+            if urgent.is_asked { medium.after(index, links.intervals.answer_gap) } else { Time::NEVER };
         let (mut report, mut bulk) = (Time::NEVER, Time::NEVER);
-        if !(waiting.audience & self.links.neighbours).is_empty() {
-            let (summary, claims_summary) = self.bulk.due(index);
-            let summary = summary.max(self.scheduler.medium.after(index, self.intervals.fast_beacon));
+        if !(waiting.audience & links.served()).is_empty() {
+            let (summary, claims_summary) = self.bulk.due(outlet);
+            let summary = summary.max(medium.after(index, links.intervals.fast_beacon));
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
             bulk = if waiting.overflow_frames() > 0 { Time::ZERO } else { waiting.quiet_until };
         }
@@ -197,82 +202,86 @@ impl Node {
             bulk,
             is_asked: urgent.is_asked,
             is_surging: self.urgent.is_surging(now),
-            is_bursting: self.urgent.is_bursting(now, &self.links),
-            unacknowledged: to.and_then(|node| self.urgent.unacknowledged(now, &self.links, node)),
+            is_bursting: self.urgent.is_bursting(now, links),
+            unacknowledged: to.and_then(|node| self.urgent.unacknowledged(now, links, node)),
         }
     }
 
     /// The bulk that should fill the frame of a grant, if any. Tells the scheduler how much there is.
-    fn offers_for(&mut self, now: Time, grant: &Grant) -> Option<Offers> {
-        let waiting = self.outbox.outlets[grant.outlet];
+    fn offers_for(&mut self, now: Time, radio: usize, grant: &Grant) -> Option<Offers> {
+        let outlet = self.radios[radio].first_outlet + grant.outlet;
+        let waiting = self.outbox.outlets[outlet];
         if grant.is_doubtful || !grant.takes_bulk && !grant.is_home {
             return None;
         }
-        let listeners = grant.audience & self.links.neighbours;
-        let (bulk, cx) = self.bulk(now);
+        let listeners = grant.audience & self.links[radio].served();
+        let (bulk, cx) = self.bulk_on(now, radio);
         let offers = bulk.offers(&cx, listeners, false);
-        let frame = self.intervals.frame_bytes as u64;
+        let frame = self.links[radio].intervals.frame_bytes as u64;
         let overflow = frame * waiting.overflow_frames();
         let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;
 
         let (last_bulk, writes_end) =
-            (self.scheduler.medium.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
+            (self.radios[radio].scheduler.medium.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
         let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
-            0 => now + self.intervals.fast_beacon,
+            0 => now + self.links[radio].intervals.fast_beacon,
             _ if is_plenty => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),
             _ => gathered_at,
         };
         let is_sent = grant.takes_bulk && due <= now;
         let left = if is_sent { size.saturating_sub(grant.bytes as u64) } else { size };
-        self.scheduler.medium.set_backlog(grant.outlet, if due <= now { left } else { 0 });
-        self.outbox.outlets[grant.outlet].quiet_until = due;
+        self.radios[radio].scheduler.medium.set_backlog(grant.outlet, if due <= now { left } else { 0 });
+        self.outbox.outlets[outlet].quiet_until = due;
         is_sent.then_some(offers)
     }
 
     /// Holds back all that can wait, while an origin works through a backlog or saves a record from being late.
-    pub(super) fn make_way(&mut self, now: Time) {
-        let until = self.scheduler.medium.make_way(now);
-        self.urgent.make_way(now, until);
+    pub(super) fn make_way(&mut self, now: Time, radio: usize) {
+        let until = self.radios[radio].scheduler.medium.make_way(now);
+        self.urgent.make_way(now, radio, until);
     }
 
     /// The longest that an outlet may stay silent.
-    fn pace(&self, now: Time) -> Duration {
+    fn pace(&self, now: Time, radio: usize) -> Duration {
+        let (links, medium) = (&self.links[radio], &self.radios[radio].scheduler.medium);
         // With nobody in range the air is free, and the first warning after the outage must get through.
-        let is_alone = self.links.heard.is_empty() && self.schema.has_urgent();
+        let is_alone = links.heard.is_empty()
+            && self.schema.ids().any(|kind| links.carries(kind) && self.schema.has_deadline(kind));
         if !is_alone
-            && self.scheduler.medium.is_guarded
-            && self.urgent.is_active(now)
-            && self.urgent.is_sparse(now, &self.links)
+            && medium.is_guarded
+            && self.urgent.is_active(now, links)
+            && self.urgent.is_sparse(now, links)
         {
             // A part that arrives is acknowledged in the next home slot all the same.
-            (self.scheduler.medium.round() * 2).min(SPARSE_PACE).max(self.intervals.fast_beacon)
-        } else if is_alone || self.urgent.is_active(now) {
-            self.intervals.fast_beacon
-        } else if self.bulk.is_receiving(now) {
-            self.intervals.receiving_beacon
+            (medium.round() * 2).min(SPARSE_PACE).max(links.intervals.fast_beacon)
+        } else if is_alone || self.urgent.is_active(now, links) {
+            links.intervals.fast_beacon
+        } else if self.bulk.is_receiving(now, radio) {
+            links.intervals.receiving_beacon
         } else {
-            self.intervals.idle_beacon
+            links.intervals.idle_beacon
         }
     }
 
     /// How long a greeting is given to be answered.
-    pub(super) fn greeting_gap(&self, now: Time) -> Duration {
+    pub(super) fn greeting_gap(&self, now: Time, radio: usize) -> Duration {
+        let (links, medium) = (&self.links[radio], &self.radios[radio].scheduler.medium);
         // No listener can use a time-sensitive record before it has an echo, so their writers greet more often.
-        let is_pressed = self.schema.team.radio.broadcast && self.urgent.is_racing(now);
+        let is_pressed = links.intervals.broadcast && self.urgent.is_racing(now, links);
         // Their echoes then take half of the air at most.
-        let echoes = self.intervals.echo_round * 2 * self.urgent.origins() as u32
+        let echoes = links.intervals.echo_round * 2 * self.urgent.origins() as u32
             / self.schema.team.nodes.len() as u32;
         // In a throng an echo is repeated only when it is asked for, so rounds get shorter as nodes are met.
-        let unmet = 1.0 - self.links.neighbours.len() as f64 / self.schema.team.nodes.len() as f64;
-        let echoes = if self.links.is_thronged(now) { echoes.mul_f64(unmet.sqrt()) } else { echoes };
+        let unmet = 1.0 - links.neighbours.len() as f64 / self.schema.team.nodes.len() as f64;
+        let echoes = if links.is_thronged(now) { echoes.mul_f64(unmet.sqrt()) } else { echoes };
         let gap = if is_pressed {
-            self.intervals.pressed_greeting_gap.max(echoes)
+            links.intervals.pressed_greeting_gap.max(echoes)
         } else {
-            self.intervals.greeting_gap
+            links.intervals.greeting_gap
         };
-        gap.max(self.scheduler.medium.queue(now) * 3 / 2)
+        gap.max(medium.queue(now) * 3 / 2)
     }
 }

@@ -24,29 +24,34 @@ impl Node {
     pub(super) fn transmit(
         &mut self,
         now: Time,
+        radio: usize,
         grant: &Grant,
         traffic: &Traffic,
         offers: Option<Offers>,
     ) -> Transmit {
-        let mut draft = self.scheduler.draft(now, &self.links, grant, traffic);
-        if self.intervals.stamp_micros < TICK_MICROS {
+        let outlet = self.radios[radio].first_outlet + grant.outlet;
+        let mut draft = self.radios[radio].scheduler.draft(now, &self.links[radio], grant, traffic);
+        if self.links[radio].intervals.stamp_micros < TICK_MICROS {
             draft.allow_fine_stamp();
         }
         if self.store.is_full(Class::Key) {
             draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
         }
-        draft.reserve(self.outbox.reserved_room(grant.outlet, offers.is_some() || self.is_whole_home(grant)));
-        self.scheduler.fill(now, &self.links, grant, &mut draft);
-        let filled = self.fill_pressing(now, grant, &mut draft);
+        draft
+            .reserve(self.outbox.reserved_room(outlet, offers.is_some() || self.is_whole_home(radio, grant)));
+        self.radios[radio].scheduler.fill(now, &self.links[radio], grant, &mut draft);
+        let filled = self.fill_pressing(now, radio, grant, &mut draft);
         // A first meeting needs the air for its greetings.
-        let needs_way = grant.needs_way || grant.to.is_none() && self.links.is_holding_up(now);
-        if needs_way && self.urgent.ask_for_way(now, &mut draft) {
-            self.make_way(now);
+        let needs_way = grant.needs_way || grant.to.is_none() && self.links[radio].is_holding_up(now);
+        if needs_way && self.urgent.ask_for_way(now, &self.links[radio], &mut draft) {
+            self.make_way(now, radio);
         }
         // An announcement is as pressing as a retransmission, but needs no answer.
         let is_announcement = grant.reason == Reason::LastCall && draft.bytes.urgent == 0 && !grant.insists;
-        let asks = grant.asks && !is_announcement && self.urgent.ask(now, grant.audience, &mut draft);
-        self.introduce(now, grant.audience, &mut draft);
+        let asks = grant.asks
+            && !is_announcement
+            && self.urgent.ask(now, &self.links[radio], grant.audience, &mut draft);
+        self.introduce(now, radio, grant.audience, &mut draft);
 
         // All the rest is limited, or the links' return would bring a storm that makes warnings late.
         let essential = draft.bytes.total() as usize;
@@ -59,76 +64,94 @@ impl Node {
             Reports::InSlot => room.min(REPORT_BYTES),
             Reports::Always => REPORT_BYTES,
         });
-        self.links.fill_types(grant.audience, draft.room(), &mut draft);
-        self.urgent.fill_inquiries(now, &self.store, &self.links, grant.audience, &mut draft);
-        let has_more_reports = (!grant.is_doubtful).then(|| self.fill_bulk(now, grant, offers, &mut draft));
-        self.outbox.note_frame(grant.outlet, &filled, has_more_reports);
+        self.links[radio].fill_types(grant.audience, draft.room(), &mut draft);
+        self.urgent.fill_inquiries(
+            now,
+            &self.store,
+            &self.links,
+            grant.audience & self.links[radio].talkers(),
+            &mut draft,
+        );
+        let has_more_reports =
+            (!grant.is_doubtful).then(|| self.fill_bulk(now, radio, grant, offers, &mut draft));
+        self.outbox.note_frame(outlet, &filled, has_more_reports);
 
         let bytes = draft.bytes;
-        let frame = self.seal(now, draft);
+        let stamp = self.radios[radio].next_stamp(now, &self.links[radio]);
+        let frame = self.radios[radio]
+            .sealer
+            .seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp }, draft);
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
-        let sent = Sent {
-            frame: &frame,
-            stamp: self.stamp,
-            optional_bytes,
-            is_bulk,
-            has_overflow: filled.has_more,
-            asks,
-        };
-        self.scheduler.sent(now, &self.links, grant, traffic, &sent);
-        tracing::trace!(to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links.neighbours, scheduler = self.scheduler.describe(now), stamp = self.stamp.0, "frame");
+        let sent =
+            Sent { frame: &frame, stamp, optional_bytes, is_bulk, has_overflow: filled.has_more, asks };
+        self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
+        tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
         self.counters.frames_sent += 1;
         self.counters.sent += bytes;
-        Transmit { to: grant.to, frame, bytes }
+        Transmit { radio, to: grant.to, frame, bytes }
     }
 
     /// Whether a grant is for a home slot as long as a frame. The slowest radios have no other slots.
-    fn is_whole_home(&self, grant: &Grant) -> bool {
-        grant.is_home && grant.is_guarded && grant.bytes + SLACK_BYTES >= self.intervals.frame_bytes
+    fn is_whole_home(&self, radio: usize, grant: &Grant) -> bool {
+        grant.is_home
+            && grant.is_guarded
+            && grant.bytes + SLACK_BYTES >= self.links[radio].intervals.frame_bytes
     }
 
     /// Adds greetings and time-sensitive parts.
-    fn fill_pressing(&mut self, now: Time, grant: &Grant, draft: &mut Draft) -> Filled {
+    fn fill_pressing(&mut self, now: Time, radio: usize, grant: &Grant, draft: &mut Draft) -> Filled {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
-        let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now) };
-        self.links.fill(now, grant.audience, echo_gap, self.urgent.is_racing(now), draft, |node, boot| {
+        let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now, radio) };
+        let is_racing = self.urgent.is_racing(now, &self.links[radio]);
+        self.links[radio].fill(now, grant.audience, echo_gap, is_racing, draft, |node, boot| {
             self.urgent.hold.greeting(&self.store, node, boot)
         });
+        self.links.fill_report(now, radio, grant.audience, draft);
         // No part is of use to a listener that lacks the table, so parts must not keep it out.
-        self.links.fill_types(grant.audience, REPORT_BYTES, draft);
+        self.links[radio].fill_types(grant.audience, REPORT_BYTES, draft);
         if grant.is_guarded {
             let room = grant.bytes.saturating_sub(draft.bytes.total() as usize);
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;
             let needed =
-                if is_pressing { self.urgent.due(now, &self.links, grant.audience).bytes } else { 0 };
+                if is_pressing { self.urgent.due(now, &self.links[radio], grant.audience).bytes } else { 0 };
+            let outlet = self.radios[radio].first_outlet + grant.outlet;
             let spare =
-                self.outbox.reserved_room(grant.outlet, true) * usize::from(self.is_whole_home(grant));
+                self.outbox.reserved_room(outlet, true) * usize::from(self.is_whole_home(radio, grant));
             draft.limit_room(room.max(needed.max(spare) + FEEDBACK_BYTES));
         }
-        let filled = self.urgent.fill(now, &self.links, grant.audience, grant.insists, draft);
+        let filled = self.urgent.fill(now, &self.links[radio], grant.audience, grant.insists, draft);
         if filled.needs_way {
-            self.make_way(now);
+            self.make_way(now, radio);
         }
         filled
     }
 
     /// Adds summaries, and `offers` or else claim messages. Returns whether summaries that are due did not fit.
-    fn fill_bulk(&mut self, now: Time, grant: &Grant, offers: Option<Offers>, draft: &mut Draft) -> bool {
-        let (listeners, latency) = (grant.audience & self.links.neighbours, self.scheduler.medium.latency());
+    fn fill_bulk(
+        &mut self,
+        now: Time,
+        radio: usize,
+        grant: &Grant,
+        offers: Option<Offers>,
+        draft: &mut Draft,
+    ) -> bool {
+        let (listeners, latency) =
+            (grant.audience & self.links[radio].served(), self.radios[radio].scheduler.medium.latency());
         if listeners.is_empty() {
             return false;
         }
+        let outlet = self.radios[radio].first_outlet + grant.outlet;
         let has_offers = offers.as_ref().is_some_and(|offers| offers.size() > 0);
-        let is_bulks_turn = has_offers && self.outbox.is_bulks_turn(grant.outlet);
-        let (bulk, mut cx) = self.bulk(now);
+        let is_bulks_turn = has_offers && self.outbox.is_bulks_turn(outlet);
+        let (bulk, mut cx) = self.bulk_on(now, radio);
         let takes_bulk = offers.is_some();
         let mut offers = offers.unwrap_or_else(|| bulk.offers(&cx, listeners, true));
         if is_bulks_turn {
             draft.reserve(draft.room());
         }
-        bulk.fill_control(&mut cx, grant.outlet, listeners, draft);
+        bulk.fill_control(&mut cx, outlet, listeners, draft);
         draft.release();
         let room = draft.room() as f32;
         let (mut value, mut has_grown) = (0.0, true);
@@ -143,19 +166,16 @@ impl Node {
         }
         if draft.bytes.bulk > REPORT_BYTES as u64 {
             // A frame that is not full is worth less for its air, but not by all of the room that it leaves.
-            self.scheduler.medium.note_value(value / room.min(draft.bytes.bulk as f32 * 1.5), &self.links);
+            self.radios[radio].scheduler.medium.note_value(
+                value / room.min(draft.bytes.bulk as f32 * 1.5),
+                &self.links[radio],
+                grant.audience,
+            );
         }
-        let has_more_reports = self.bulk.due(grant.outlet).0 + self.intervals.fast_beacon <= now;
+        let has_more_reports = self.bulk.due(outlet).0 + self.links[radio].intervals.fast_beacon <= now;
         if has_offers {
-            self.outbox.note_bulk(grant.outlet, has_more_reports && draft.bytes.bulk == 0);
+            self.outbox.note_bulk(outlet, has_more_reports && draft.bytes.bulk == 0);
         }
         has_more_reports
-    }
-
-    fn seal(&mut self, now: Time, draft: Draft) -> Vec<u8> {
-        let since_boot = (now - self.links.born).as_micros() as u64;
-        let step = self.intervals.stamp_micros;
-        self.stamp = Time((since_boot - since_boot % step).max(self.stamp.0 + step));
-        self.sealer.seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp: self.stamp }, draft)
     }
 }

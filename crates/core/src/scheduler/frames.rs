@@ -5,14 +5,19 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::dedicated::USUAL_WAIT;
+use super::gauge::Passage;
 use super::latency::Latency;
 use super::{Access, Grant, Heard, Medium, Scheduler, Sent, Traffic};
-use crate::intervals::ms;
+use crate::intervals::{Intervals, ms};
 use crate::link::Links;
+use crate::rate::{PACKET_HEADER_BYTES, Rate};
 use crate::wire::{Congestion, Draft, Item, Preamble, Schedule};
 
 /// How often a neighbour is told the lag of its frames.
 const LAG_GAP: Duration = ms(1000);
+/// How often it is told their rate.
+const SPEED_GAP: Duration = ms(100);
 /// A receipt is repeated for this long, since the frame that first had it may be lost.
 const RECEIPT_TIME: Duration = ms(100);
 /// A neighbour whose promised frame is this late may be drowned out. One that is later has left.
@@ -54,6 +59,7 @@ impl Scheduler {
             slotted.fill(now, &self.medium, links, grant, draft);
         }
         self.medium.fill_lag(now, links, grant.audience, draft);
+        self.medium.fill_speed(now, links, grant.audience, draft);
         self.medium.fill_receipt(now, links, grant, draft);
     }
 
@@ -65,6 +71,7 @@ impl Scheduler {
         match access {
             Access::Slotted(slotted) => slotted.sent(now, medium, grant, sent, air),
             Access::Unicast(unicast) => unicast.sent(now, medium, links, grant, sent, (air, own_air)),
+            Access::Dedicated(dedicated) => dedicated.sent(now, grant.to, rate.packet_time(sent.frame.len())),
         }
         let pace = medium.pace(traffic);
         let outlet = &mut medium.outlets[grant.outlet];
@@ -80,10 +87,13 @@ impl Scheduler {
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
         let Self { medium, access, .. } = self;
+        let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
         match access {
             Access::Slotted(slotted) => slotted.hear(now, medium, links, heard, wait),
             Access::Unicast(unicast) => unicast.hear(now, medium, links, heard, wait),
+            Access::Dedicated(dedicated) if wait.is_some() => dedicated.hear(now, medium, heard),
+            Access::Dedicated(_) => {}
         }
         if wait.is_some() {
             medium.take_requests(now, links, heard);
@@ -139,6 +149,45 @@ impl Medium {
         if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
             self.pacer.hear_load(now, load, is_limited);
             self.slowdown.hear_step(now, slowness);
+        }
+    }
+
+    /// Has the gauge of a fresh frame note it. Returns as much of its `wait` as a slow link does not explain.
+    fn measure(&mut self, heard: &Heard, wait: Duration) -> Duration {
+        let Intervals { base_rate, top_rate, broadcast, is_dedicated, .. } = self.intervals;
+        let passage = Passage {
+            arrived: heard.arrived,
+            bytes: heard.bytes + PACKET_HEADER_BYTES,
+            is_large: heard.bytes > self.intervals.frame_bytes_at(heard.rate) * 2 / 3,
+            transit: wait + top_rate.packet_time(heard.bytes),
+            overhead: (!is_dedicated).then(|| self.airtime(Rate::MOST, 0)),
+        };
+        let gauge = self.gauge_of(heard.from);
+        if heard.has_bulk() {
+            self.bulk_sender = heard.from;
+        }
+        // The slots of a broadcast channel that is slower than that follow its `slowdown`.
+        self.gauges[gauge].hear(passage, [if broadcast { base_rate } else { Rate::LEAST }, top_rate]);
+        let wait = self.gauges[gauge].wait;
+        if !broadcast && !is_dedicated {
+            self.gauges.iter_mut().for_each(|gauge| gauge.note_wait(wait));
+        }
+        wait
+    }
+
+    /// Tells the addressee, or else the last node to send bulk, the rate of its frames, unless that has always been the declared one.
+    fn fill_speed(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        let audience = if self.intervals.broadcast { NodeSet::of(self.bulk_sender) } else { audience };
+        let Some(node) = (audience & links.heard).iter().next() else { return };
+        let index = self.gauge_of(node);
+        let gauge = &mut self.gauges[index];
+        let is_plain = gauge.rate == self.intervals.first_rate && gauge.told.1 == Time::ZERO;
+        let is_due = !is_plain && (gauge.has_news() || now >= gauge.told.1 + SPEED_GAP);
+        let wait_millis = gauge.wait.as_millis().try_into().unwrap_or(u8::MAX);
+        if (is_due || self.intervals.is_dedicated && gauge.wait > USUAL_WAIT)
+            && draft.push(&Item::Schedule(Schedule::Speed { node, step: gauge.rate.step(), wait_millis }))
+        {
+            gauge.told = (gauge.rate, now);
         }
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, PerNode, Team, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time};
 
 use super::delay::Delay;
+use super::gauge::Gauge;
 use super::latency::Latency;
 use super::outlet::Outlet;
 use super::pacer::{Conditions, Pacer};
@@ -23,6 +24,9 @@ const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
 
+/// A bid follows this power of its link's rate, so a link of a twentieth of the rate gets a tenth of the air.
+const SPEED_POWER: f64 = 0.3;
+
 pub struct Medium {
     pub(super) me: NodeId,
     teammates: NodeSet,
@@ -33,6 +37,10 @@ pub struct Medium {
     pub(super) delay: Delay,
     pub(super) slowdown: Slowdown,
     pub(super) flight: Latency,
+    /// For each sender. Broadcasts all have one rate, which this node's own place has.
+    pub(super) gauges: Vec<Gauge>,
+    /// The node whose bulk was last heard.
+    pub(super) bulk_sender: NodeId,
     worth: Worth,
     /// The slots' present grid. A radio without slots counts in the rounds of its first.
     pub(super) grid: Grid,
@@ -52,8 +60,8 @@ pub struct Medium {
 }
 
 impl Medium {
-    pub(super) fn new(team: &Team, intervals: &Intervals, tuning: Tuning, me: NodeId, now: Time) -> Self {
-        let teammates = team.everyone() - NodeSet::of(me);
+    pub(super) fn new(size: usize, links: &Links, tuning: Tuning, me: NodeId, now: Time) -> Self {
+        let (teammates, intervals) = (links.members, &links.intervals);
         Self {
             me,
             teammates,
@@ -64,8 +72,10 @@ impl Medium {
             delay: Delay::new(tuning, now),
             slowdown: Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes)),
             flight: Latency::default(),
+            gauges: vec![Gauge::new(intervals.first_rate); size],
+            bulk_sender: me,
             worth: Worth::new(intervals.broadcast, &tuning),
-            grid: Grid::new(intervals, team.nodes.len(), 0, &tuning),
+            grid: Grid::new(intervals, size, 0, &tuning),
             is_guarded: intervals.broadcast,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             pressed_until: Time::ZERO,
@@ -183,6 +193,17 @@ impl Medium {
         }
     }
 
+    /// The place of the gauge for the frames of `node`.
+    pub(super) fn gauge_of(&self, node: NodeId) -> usize {
+        if self.intervals.broadcast { self.me } else { node }.index()
+    }
+
+    /// The rate at which they come.
+    pub fn rate_from(&self, links: &Links, node: NodeId) -> Rate {
+        let rate = self.gauges[self.gauge_of(node)].rate;
+        if self.intervals.broadcast { rate.max(links.rate(links.neighbours)) } else { rate }
+    }
+
     /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
     pub(super) fn airtime(&self, rate: Rate, bytes: usize) -> Duration {
         let measured = self.flight.measured().map(|latency| latency.mul_f64(self.tuning.overhead));
@@ -206,9 +227,11 @@ impl Medium {
         self.outlets.iter().any(|outlet| outlet.backlog > 0)
     }
 
-    /// Notes what a byte of the last frame was worth.
-    pub fn note_value(&mut self, value: f32, links: &Links) {
-        self.worth.note(value.into(), links, &self.tuning);
+    /// Notes what a byte of the last frame for `audience` was worth.
+    pub fn note_value(&mut self, value: f32, links: &Links, audience: NodeSet) {
+        let speed = links.rate(audience).over(self.intervals.base_rate);
+        let speed = if self.intervals.broadcast { 1.0 } else { speed.powf(SPEED_POWER) };
+        self.worth.note(f64::from(value) * speed, links, &self.tuning);
     }
 
     /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
@@ -232,10 +255,12 @@ impl Medium {
 
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub fn latency(&self) -> Duration {
-        self.delay.long_wait()
-            + self.flight.measured().unwrap_or_default() * 2
-            + self.intervals.full_frame
-            + ms(1)
+        self.delay.long_wait() + self.flight_time() * 2 + self.intervals.full_frame + ms(1)
+    }
+
+    /// The steady time that a frame takes beside that of its bytes.
+    pub fn flight_time(&self) -> Duration {
+        self.flight.measured().unwrap_or_default()
     }
 
     /// The time from one of this node's home slots to its next.

@@ -7,10 +7,12 @@
 //! | --- | --- | --- |
 //! | `slotted` | Whose turn is it on a broadcast radio? | A shared `clock`, an `election` by the bids, `hidden` nodes |
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
+//! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
+//! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
 //!
-//! The first two are the kinds of [`Access`]. The [`Medium`] has what they share, and `frames` tells them of each frame
+//! The first three are the kinds of [`Access`]. The [`Medium`] has what they share, and `frames` tells them of each frame
 //! that is sent or heard.
 //!
 //! Invariants:
@@ -18,9 +20,11 @@
 //! - No more than a bounded wait is ever taken for no queue.
 //! - Only a broadcast radio has home slots, and it has one outlet.
 
+mod dedicated;
 mod delay;
 mod demand;
 mod frames;
+mod gauge;
 mod latency;
 mod medium;
 mod outlet;
@@ -34,14 +38,14 @@ mod tests;
 mod tuning;
 mod unicast;
 
-use rille_types::{NodeId, Team, Time};
+use rille_types::{NodeId, Time};
 
+use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
 use self::slotted::Slotted;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
-use crate::intervals::Intervals;
 use crate::link::Links;
 
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
@@ -58,6 +62,7 @@ pub struct Scheduler {
 enum Access {
     Slotted(Box<Slotted>),
     Unicast(Box<Unicast>),
+    Dedicated(Box<Dedicated>),
 }
 
 /// What an [`Access`] works the next frame out from.
@@ -83,13 +88,14 @@ struct Timer {
 }
 
 impl Scheduler {
-    pub fn new(team: &Team, intervals: &Intervals, tuning: Tuning, me: NodeId, now: Time) -> Self {
-        let size = team.nodes.len();
-        let access = match intervals.broadcast {
-            true => Access::Slotted(Box::new(Slotted::new(me, size, intervals, tuning, now))),
+    /// For the radio of `links`, in a team of `size`.
+    pub fn new(size: usize, links: &Links, tuning: Tuning, me: NodeId, now: Time) -> Self {
+        let access = match links.intervals.broadcast {
+            true => Access::Slotted(Box::new(Slotted::new(me, size, &links.intervals, tuning, now))),
+            false if links.intervals.is_dedicated => Access::Dedicated(Box::new(Dedicated::new(now))),
             false => Access::Unicast(Box::new(Unicast::new(me, size, tuning, now))),
         };
-        Self { medium: Medium::new(team, intervals, tuning, me, now), access, timer: None }
+        Self { medium: Medium::new(size, links, tuning, me, now), access, timer: None }
     }
 
     pub fn check_invariants(&self) {
@@ -108,6 +114,7 @@ impl Scheduler {
         match &mut self.access {
             Access::Slotted(slotted) => slotted.advance(now, &mut self.medium, links),
             Access::Unicast(unicast) => unicast.advance(now, &mut self.medium, links, traffic),
+            Access::Dedicated(_) => {}
         }
         let asked = Asked { now, medium: &self.medium, links, demands, traffic };
         // A home frame that a late wake-up has missed leaves all the same: a collision costs less than a lost round.
@@ -115,6 +122,7 @@ impl Scheduler {
         self.timer = missed.or_else(|| match &self.access {
             Access::Slotted(slotted) => slotted.next_frame(asked),
             Access::Unicast(unicast) => unicast.next_frame(asked),
+            Access::Dedicated(dedicated) => dedicated.next_frame(asked),
         });
         let timer = self.timer.filter(|timer| timer.at <= now)?;
         // The timer stays due, since only another poll shows whether more frames are.
@@ -122,6 +130,7 @@ impl Scheduler {
         Some(match &mut self.access {
             Access::Slotted(slotted) => slotted.grant(asked, timer),
             Access::Unicast(unicast) => unicast.grant(asked, timer),
+            Access::Dedicated(dedicated) => dedicated.grant(asked, timer),
         })
     }
 
@@ -136,6 +145,7 @@ impl Scheduler {
         let access = match &self.access {
             Access::Slotted(slotted) => slotted.describe(now),
             Access::Unicast(unicast) => unicast.describe(now),
+            Access::Dedicated(_) => String::new(),
         };
         format!("load={} rate={:.3} queue={queue:.1?} {access}", pacer.wire_load(), pacer.rate())
     }

@@ -13,7 +13,7 @@ use super::slotted::plan::{Plan, Round};
 use super::slotted::table::{Entry, Table};
 use super::slowdown::Slowdown;
 use super::{Demand, Scheduler, Traffic, Tuning, share};
-use crate::intervals::{Intervals, ms};
+use crate::intervals::ms;
 use crate::link::Links;
 use crate::schema::Schema;
 use crate::wire::{Bid, Schedule};
@@ -29,13 +29,19 @@ fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
         newcomers: 0,
         roles: Default::default(),
         types: Vec::new(),
+        radio_plan: Default::default(),
         disk_faults: 1,
         disk_budget: None,
     }
 }
 
+fn links(team: Team) -> Links {
+    let radio = team.radios().next().unwrap();
+    Links::new(Schema::new(team.clone().into()).into(), radio, NodeId(0), BootId::from_u64(1), Time::ZERO)
+}
+
 fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
-    Grid::new(&Intervals::new(&team(nodes, rate_bps, mtu)), nodes, 0, TUNING)
+    Grid::new(&links(team(nodes, rate_bps, mtu)).intervals, nodes, 0, TUNING)
 }
 
 /// Eight nodes in a row, each of which hears the next, with endless backlogs.
@@ -176,7 +182,7 @@ fn a_slow_channel_is_told_from_a_queue() {
 #[test]
 fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
     let team = team(2, 1_000_000, 1500);
-    let mut scheduler = Scheduler::new(&team, &Intervals::new(&team), *TUNING, NodeId(0), Time::ZERO);
+    let mut scheduler = Scheduler::new(2, &links(team), *TUNING, NodeId(0), Time::ZERO);
     let is_free = |now: &Time| {
         scheduler.medium.make_way(*now);
         scheduler.medium.pacer.pauses.until() <= *now
@@ -188,10 +194,8 @@ fn a_backlog_that_never_ends_leaves_turns_for_bulk() {
 /// The node may be out of stamps for the next poll, and then sleeps until the scheduler's time.
 #[test]
 fn a_grant_leaves_the_scheduler_due() {
-    let (team, me, never) = (team(2, 1_000_000, 1500), NodeId(0), Time::NEVER);
-    let intervals = Intervals::new(&team);
-    let mut scheduler = Scheduler::new(&team, &intervals, *TUNING, me, Time::ZERO);
-    let links = Links::new(Schema::new(team.into()).into(), &intervals, me, BootId::from_u64(1), Time::ZERO);
+    let (links, never) = (links(team(2, 1_000_000, 1500)), Time::NEVER);
+    let mut scheduler = Scheduler::new(2, &links, *TUNING, NodeId(0), Time::ZERO);
     let demand = Demand {
         overflow: never,
         record: Time::ZERO,

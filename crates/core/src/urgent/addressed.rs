@@ -38,44 +38,44 @@ impl Urgent {
                 if part.is_young(now) {
                     born = born.min(part.born_at());
                 }
-                match part.sent[node.index()] {
+                match part.sent[links.slot(node)] {
                     Time::ZERO => unsent += part.bytes.len(),
                     at => sent = sent.min(at),
                 }
             }
             let found = found.get_or_insert(Unacknowledged { born, sent, unsent_frames: 0.0 });
             (found.born, found.sent) = (found.born.min(born), found.sent.min(sent));
-            found.unsent_frames += unsent.div_ceil(self.intervals.frame_bytes) as f64;
+            found.unsent_frames += unsent.div_ceil(links.intervals.frame_bytes) as f64;
         }
         found
     }
 
     /// Asks the addressee of a frame to say at once what it has. Returns whether that fitted.
-    pub fn ask(&mut self, now: Time, audience: NodeSet, draft: &mut Draft) -> bool {
+    pub fn ask(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) -> bool {
         let room = draft.room();
-        self.questions.ask(now, audience, false, draft);
+        self.questions[links.radio].ask(now, audience, false, draft);
         draft.room() < room
     }
 
     /// Tells the addressee of a frame that bulk should make way, unless it has done so too often.
-    pub fn ask_for_way(&self, now: Time, draft: &mut Draft) -> bool {
-        self.budget.may_pause(now) && draft.push(&Item::Feedback(Feedback::More))
+    pub fn ask_for_way(&self, now: Time, links: &Links, draft: &mut Draft) -> bool {
+        self.budgets[links.radio].may_pause(now) && draft.push(&Item::Feedback(Feedback::More))
     }
 
     /// Whether a large part that is in doubt is more likely to wait in a flood's queue than to be lost. Its frame then only
     /// asks, which takes a fraction of the air.
-    pub(super) fn is_queued(&self, now: Time, pick: &Pick) -> bool {
+    pub(super) fn is_queued(&self, now: Time, links: &Links, pick: &Pick) -> bool {
         let feed = &self.feeds[pick.feed];
         pick.reason == Purpose::Guess
             && now < pick.waits_since + FLOOD_QUEUE
-            && feed.parts[pick.part].bytes.len() > self.intervals.frame_bytes / 4
+            && feed.parts[pick.part].bytes.len() > links.intervals.frame_bytes / 4
             && self.load.is_surging(now, feed.kind)
     }
 
     /// This node's feeds of the types that `node` has, or may have.
     fn feeds_for(&self, links: &Links, node: NodeId) -> impl Iterator<Item = (usize, &Feed)> {
         let session = links.peer(node).session.as_ref().filter(|session| session.kinds.is_known());
-        self.own_feeds()
+        self.own_feeds(links)
             .filter(move |(_, feed)| session.is_none_or(|session| session.kinds.shares(feed.kind)))
     }
 
@@ -115,7 +115,8 @@ struct Lack<'a> {
 impl Lack<'_> {
     /// An `all` record waits for every living one before it, so they are all as pressing as the newest.
     fn pick_stream(&self, start: u64, pick: &mut impl FnMut(Pick)) {
-        let Self { urgent: Urgent { intervals, budget, .. }, now, node, feed, .. } = *self;
+        let Self { urgent, now, links, node, feed, .. } = *self;
+        let (intervals, budget) = (&links.intervals, &urgent.budgets[links.radio]);
         let living = || feed.owed(now, node, start);
         let mut bytes = 0;
         let can_cross = living().all(|(_, part)| {
@@ -160,7 +161,12 @@ impl Lack<'_> {
         let old = feed.lacking(node).take_while(|(_, part)| !is_recent(part));
         let old = old.filter(|(_, part)| part.is_live(now)).chain(feed.closing(now, node));
         for (place, _) in old.take(WINDOW).filter(|(_, part)| self.is_denied(part)) {
-            pick(Pick::new(Purpose::Spare, self.index, place, urgent.budget.open_at(Purpose::Spare)));
+            pick(Pick::new(
+                Purpose::Spare,
+                self.index,
+                place,
+                urgent.budgets[self.links.radio].open_at(Purpose::Spare),
+            ));
         }
     }
 
@@ -171,19 +177,22 @@ impl Lack<'_> {
         match () {
             () if self.is_fresh(part) => from(Purpose::Fresh, part.arrived),
             () if self.is_needed(part) => Pick { hasty_at: self.now, ..from(Purpose::Repeat, self.now) },
-            () => Pick { waits_since: part.sent[self.node.index()], ..from(Purpose::Guess, Time::NEVER) },
+            () => Pick {
+                waits_since: part.sent[self.links.slot(self.node)],
+                ..from(Purpose::Guess, Time::NEVER)
+            },
         }
     }
 
     fn is_fresh(&self, part: &Held) -> bool {
-        part.sent[self.node.index()] == Time::ZERO && self.now < part.arrived + DEADLINE
+        part.sent[self.links.slot(self.node)] == Time::ZERO && self.now < part.arrived + DEADLINE
     }
 
     fn is_needed(&self, part: &Held) -> bool {
-        part.sent[self.node.index()] == Time::ZERO || self.is_denied(part)
+        part.sent[self.links.slot(self.node)] == Time::ZERO || self.is_denied(part)
     }
 
     fn is_denied(&self, part: &Held) -> bool {
-        self.links.neighbours.contains(self.node) && self.feed.is_denied(part, self.node)
+        self.links.neighbours.contains(self.node) && self.feed.is_denied(part, self.links.slot(self.node))
     }
 }

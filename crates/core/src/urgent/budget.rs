@@ -93,7 +93,6 @@ impl AirShare {
 pub struct Budget {
     intervals: Intervals,
     team_size: f64,
-    broadcast: bool,
     /// For other origins' parts, and for old values.
     spare: AirShare,
     help: Bucket,
@@ -114,7 +113,6 @@ impl Budget {
         Self {
             intervals: intervals.clone(),
             team_size: team.nodes.len() as f64,
-            broadcast: team.radio.broadcast,
             spare: AirShare::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             guesses: Bucket::new(GUESS_SHARE, GUESS_BURST, now),
@@ -171,7 +169,7 @@ impl Budget {
             Purpose::Fresh | Purpose::Repeat | Purpose::Backlog => Time::ZERO,
             Purpose::Guess => self.jammed_until.max(self.guesses_from),
             // Without broadcast nobody hears what the others send, and these parts leave in frames of their own.
-            Purpose::Late if !self.broadcast => self.late.equal.solvent_at().max(self.jammed_until),
+            Purpose::Late if !self.intervals.broadcast => self.late.equal.solvent_at().max(self.jammed_until),
             Purpose::Late => self.late.solvent_at().max(self.jammed_until),
             Purpose::Help => (self.spare.equal.solvent_at() - CREDIT).max(self.jammed_until),
             Purpose::Spare => self.spare.solvent_at().max(self.paused_until).max(self.jammed_until),

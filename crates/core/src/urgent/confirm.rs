@@ -174,9 +174,13 @@ impl Urgent {
     ) {
         self.confirmations.saved.retain(|&(Save { kind, origin, boot, seq }, _)| {
             let is_told = audience.contains(origin) && draft.push(&Item::Saved { kind, origin, boot, seq });
-            !is_told && links.neighbours.contains(origin)
+            !is_told && links.all_neighbours.contains(origin)
         });
-        if self.confirmations.take_turn_to_ask(now, audience & links.neighbours, links.neighbours) {
+        if self.confirmations.take_turn_to_ask(
+            now,
+            audience & links.neighbours & links.talkers(),
+            links.all_neighbours,
+        ) {
             self.fill_questions(now, draft);
         }
     }

@@ -76,7 +76,9 @@ pub struct Feed {
     pub acks: Vec<FeedAck>,
     /// Who knows what this node has.
     pub told: Tellings,
-    /// For each node, when a part was last sent within its hearing.
+    /// For each [link](Links::slot): what was sent on it until then had arrived or been lost when its node last spoke.
+    pub covers: Vec<Time>,
+    /// For each link, when a part was last sent on it.
     pub sent: Vec<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
     relayed: BTreeMap<(u64, NodeId), Relay>,
@@ -120,7 +122,7 @@ pub struct Held {
     pub superseded: bool,
     /// Whether a copy of its record is in the log.
     pub saved: bool,
-    /// For each node, when the last copy was sent within its hearing.
+    /// For each [link](Links::slot), when the last copy was sent on it.
     pub sent: Vec<Time>,
 }
 
@@ -147,6 +149,7 @@ impl Held {
 impl Feed {
     pub fn new(schema: &Schema, kind: TypeId, origin: NodeId, boot: BootId, is_own: bool) -> Self {
         let (def, team_size) = (&schema[kind], schema.team.nodes.len());
+        let links = team_size * schema.team.radios().count();
         Self {
             kind,
             origin,
@@ -175,7 +178,8 @@ impl Feed {
             updated: Time::ZERO,
             acks: vec![FeedAck::default(); team_size],
             told: Tellings::default(),
-            sent: vec![Time::ZERO; team_size],
+            covers: vec![Time::ZERO; links],
+            sent: vec![Time::ZERO; links],
             relayed: BTreeMap::new(),
             waiting: BTreeMap::new(),
             unshown: Vec::new(),
@@ -293,11 +297,11 @@ impl Feed {
         }
     }
 
-    pub fn note_sent(&mut self, seq: u64, listeners: NodeSet, now: Time) {
-        listeners.iter().for_each(|node| self.sent[node.index()] = now);
+    pub fn note_sent(&mut self, seq: u64, links: &Links, listeners: NodeSet, now: Time) {
+        listeners.iter().for_each(|node| self.sent[links.slot(node)] = now);
         if let Some(part) = self.get_mut(seq) {
             part.aired = part.aired.min(now);
-            listeners.iter().for_each(|node| part.sent[node.index()] = now);
+            listeners.iter().for_each(|node| part.sent[links.slot(node)] = now);
         }
     }
 
@@ -531,9 +535,9 @@ impl Feed {
         seq >= ack.frontier && !ack.islands.iter().any(|island| island.contains(&seq))
     }
 
-    /// Whether `node` has given its acknowledgement since the last copy of `part` should have reached it.
-    pub fn is_denied(&self, part: &Held, node: NodeId) -> bool {
-        part.sent[node.index()] < self.acks[node.index()].covers
+    /// Whether the node of a `link` has given its acknowledgement since the last copy of `part` should have reached it.
+    pub fn is_denied(&self, part: &Held, link: usize) -> bool {
+        part.sent[link] < self.covers[link]
     }
 }
 

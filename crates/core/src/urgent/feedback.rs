@@ -86,26 +86,29 @@ impl Urgent {
     /// Takes the feedback among a frame's items.
     pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], channel: Channel) {
         let (from, session) = (envelope.sender, links.session(envelope.sender));
-        self.budget.follow(session.heard_at, channel, links.has_hidden(session.heard_at));
-        self.load.capacity = channel.capacity;
+        self.budgets[links.radio].follow(session.heard_at, channel, links.has_hidden(session.heard_at));
+        if links.radio == self.main {
+            self.load.capacity = channel.capacity;
+        }
+        let questions = &mut self.questions[links.radio];
         let latency = channel.latency;
         if links.neighbours.contains(from) || links.met_at == session.heard_at {
-            self.mutual_at[from.index()] = session.heard_at;
+            self.mutual_at[links.slot(from)] = session.heard_at;
         }
         let feedback = items.iter().filter_map(|item| match item {
             Item::Feedback(feedback) => Some(feedback),
             _ => None,
         });
         // The many parts of a backlog may be held up in this node's own radio. Only an answer can tell.
-        let latency = if self.questions.asked.contains(from)
-            && session.heard_at < self.questions.asked_at[from] + ANSWER_PATIENCE
+        let latency = if questions.asked.contains(from)
+            && session.heard_at < questions.asked_at[from] + ANSWER_PATIENCE
         {
             latency + ANSWER_PATIENCE
         } else {
             latency
         };
         let (mut covers, mut is_whole) = (session.spoke_at - latency, session.kinds.is_known());
-        if !self.schema.team.radio.broadcast {
+        if !links.intervals.broadcast {
             // Frames leave in order, so a receipt shows exactly which have had their turn.
             let named = links.receipt_in(session.heard_at, items);
             covers = named.map_or(Time::ZERO, |(_, sent)| Time(sent.0 + TICK_MICROS).min(session.heard_at));
@@ -113,23 +116,23 @@ impl Urgent {
         let mut is_answer = false;
         for item in feedback.clone() {
             if let Feedback::Ask(_) = item {
-                self.questions.overheard_at[from] = session.heard_at;
+                questions.overheard_at[from] = session.heard_at;
             }
             match *item {
                 Feedback::Withheld => is_whole = false,
                 Feedback::Ask(nodes) if nodes.contains(self.me) => {
-                    self.questions.open.retain(|(node, _)| *node != from);
-                    self.questions.open.push((from, envelope.stamp));
+                    questions.open.retain(|(node, _)| *node != from);
+                    questions.open.push((from, envelope.stamp));
                     // In an answer it may have been passed on already, and would then go back and forth.
                     let is_first_hand = !feedback.clone().any(|item| matches!(item, Feedback::Answer { .. }));
                     if is_first_hand && feedback.clone().any(|item| matches!(item, Feedback::More)) {
-                        self.questions.need_way.insert(from);
+                        questions.need_way.insert(from);
                     }
                 }
-                Feedback::Unsure(nodes) if nodes.contains(self.me) => self.questions.unsure.insert(from),
+                Feedback::Unsure(nodes) if nodes.contains(self.me) => questions.unsure.insert(from),
                 Feedback::Answer { node, stamp } if node == self.me => {
-                    if links.born.0 + stamp.0 + TICK_MICROS >= self.questions.asked_at[from].0 {
-                        self.questions.asked.remove(from);
+                    if links.born.0 + stamp.0 + TICK_MICROS >= questions.asked_at[from].0 {
+                        questions.asked.remove(from);
                     }
                     is_answer = session.kinds.is_known();
                     covers = covers.max(Time(links.born.0 + stamp.0 + TICK_MICROS).min(session.heard_at));
@@ -156,7 +159,9 @@ impl Urgent {
                 _ => {}
             }
         }
-        for feeds in self.feeds.chunk_by_mut(|a, b| a.kind == b.kind) {
+        for feeds in
+            self.feeds.chunk_by_mut(|a, b| a.kind == b.kind).filter(|feeds| links.carries(feeds[0].kind))
+        {
             let kind = Some(feeds[0].kind);
             let told = feedback.clone().filter_map(|item| match item {
                 Feedback::Has { kind: theirs, holdings } => {
@@ -177,11 +182,12 @@ impl Urgent {
                 let (holding, is_own) = (of_origin.find(is_its), feed.is_own);
                 // An answer withholds nothing of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
-                    if !acknowledge(feed, from, holding, covers) {
-                        self.questions.ambiguous.insert(from);
+                    feed.covers[links.slot(from)] = feed.covers[links.slot(from)].max(covers);
+                    if !acknowledge(feed, from, holding, envelope.stamp) {
+                        questions.ambiguous.insert(from);
                     }
                     if is_own && links.neighbours.contains(from) && session.kinds.shares(feed.kind) {
-                        self.lateness.check(feed, from, session);
+                        self.lateness.check(feed, from, links);
                     }
                 }
             }

@@ -38,8 +38,8 @@ impl Urgent {
         draft: &mut Draft,
     ) -> Filled {
         self.fill_report(now, links, audience, draft);
-        self.questions.ask_for_exact(audience, draft);
-        self.questions.has_news = false;
+        self.questions[links.radio].ask_for_exact(audience, draft);
+        self.questions[links.radio].has_news = false;
         self.ask_origins_again(links);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
@@ -47,7 +47,7 @@ impl Urgent {
             pick.at <= now
                 || insists
                     && matches!(pick.reason, Purpose::Guess | Purpose::Repeat)
-                    && !self.is_queued(now, pick)
+                    && !self.is_queued(now, links, pick)
         };
         let mut keep = |pick| picks.extend(Some(pick).filter(is_due));
         self.pick_own(now, links, audience, &mut keep);
@@ -59,7 +59,7 @@ impl Urgent {
             let feed = &self.feeds[pick.feed];
             let priority = Reverse(self.schema[feed.kind].priority);
             (
-                pick.rank(now, self.schema.team.radio.broadcast),
+                pick.rank(now, links.intervals.broadcast),
                 priority,
                 pick.waits_since,
                 feed.parts[pick.part].since,
@@ -70,7 +70,7 @@ impl Urgent {
 
         // Feedback goes ahead of pressing parts only when it is asked for. Otherwise a little room is kept for it.
         let mut holdings = Some(self.holdings(now, links, audience));
-        if !draft.release() && self.questions.is_open(audience) {
+        if !draft.release() && self.questions[links.radio].is_open(audience) {
             let wanted = picks.first().filter(|pick| pick.reason < Purpose::Guess);
             let spare =
                 wanted.map_or(0, |pick| self.feeds[pick.feed].parts[pick.part].bytes.len() + Part::OVERHEAD);
@@ -84,17 +84,19 @@ impl Urgent {
             );
         }
         let confirmation_bytes = self.confirmation_bytes(now, links, audience);
-        let needs_way = self.budget.may_pause(now) && picks.iter().any(|pick| pick.needs_way)
+        let needs_way = self.budgets[links.radio].may_pause(now) && picks.iter().any(|pick| pick.needs_way)
             || self.is_bursting(now, links);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
-        let ask_bytes = ASK_BYTES + self.intervals.extra_set_bytes;
+        let ask_bytes = ASK_BYTES + links.intervals.extra_set_bytes;
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
             if let Some(holdings) = holdings.take_if(|_| reason == Purpose::Spare && !sent.is_empty()) {
                 self.fill_holdings(now, links, audience, holdings, ask_bytes, draft);
             }
-            if matches!(reason, Purpose::Help | Purpose::Spare) && self.budget.open_at(reason) > now {
+            if matches!(reason, Purpose::Help | Purpose::Spare)
+                && self.budgets[links.radio].open_at(reason) > now
+            {
                 continue;
             }
             let (size, record) =
@@ -104,8 +106,8 @@ impl Urgent {
                 continue;
             }
             let is_long =
-                draft.bytes.urgent as usize + size > self.intervals.frame_bytes / 4 && !sent.is_empty();
-            if guessers > 0 && is_long && self.budget.guess_at() > now {
+                draft.bytes.urgent as usize + size > links.intervals.frame_bytes / 4 && !sent.is_empty();
+            if guessers > 0 && is_long && self.budgets[links.radio].guess_at() > now {
                 continue;
             }
             if !sent.contains(&(feed, part)) {
@@ -116,9 +118,10 @@ impl Urgent {
                         confirmation_bytes + if holdings.is_some() { FEEDBACK_BYTES } else { 0 }
                     };
                 // What takes more than this node's part of the air leaves bulk some of each frame.
-                let is_surplus =
-                    reason == Purpose::Spare && !sent.is_empty() && self.budget.is_spare_surplus(now);
-                let spare = spare + if is_surplus { self.intervals.frame_bytes / 4 } else { 0 };
+                let is_surplus = reason == Purpose::Spare
+                    && !sent.is_empty()
+                    && self.budgets[links.radio].is_spare_surplus(now);
+                let spare = spare + if is_surplus { links.intervals.frame_bytes / 4 } else { 0 };
                 let room = draft.room();
                 if !self.push_part(now, links, audience, (feed, part), spare, draft) {
                     // Late parts that others have kept out must not call for frame after frame of those.
@@ -137,13 +140,25 @@ impl Urgent {
                 }
                 sent.push((feed, part));
                 has_late |= reason == Purpose::Late;
-                self.budget.pay(now, reason, room - draft.room(), pressed && sent.len() == 1, self.origins());
+                let origins = self.origins();
+                self.budgets[links.radio].pay(
+                    now,
+                    reason,
+                    room - draft.room(),
+                    pressed && sent.len() == 1,
+                    origins,
+                );
                 if guessers > 0 {
-                    self.budget.pay_guess(now, room - draft.room(), pressed && sent.len() == 1, guessers);
+                    self.budgets[links.radio].pay_guess(
+                        now,
+                        room - draft.room(),
+                        pressed && sent.len() == 1,
+                        guessers,
+                    );
                 }
                 self.repeat_count += u64::from(matches!(reason, Purpose::Repeat | Purpose::Guess));
                 let feed = &mut self.feeds[feed];
-                feed.note_sent(feed.parts[part].seq, reach, now);
+                feed.note_sent(feed.parts[part].seq, links, reach, now);
                 if !feed.is_own {
                     feed.note_relayed(feed.parts[part].seq, reach, now);
                 }
@@ -164,14 +179,18 @@ impl Urgent {
         if let Some(holdings) = holdings {
             self.fill_holdings(now, links, audience, holdings, ask_bytes, draft);
         }
-        self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
-        let is_behind = left.is_some() && self.load.congestion.is_lagging(now) && self.budget.may_pause(now);
+        if links.radio == self.main {
+            self.load.congestion.note_frame(now, audience, links.neighbours, left.is_some());
+        }
+        let is_behind = left.is_some()
+            && self.load.congestion.is_lagging(now)
+            && self.budgets[links.radio].may_pause(now);
         let needs_way = needs_way || is_behind || left == Some(Purpose::Backlog);
         if needs_way {
             draft.push(&Item::Feedback(Feedback::More));
         }
         if left != Some(Purpose::Repeat) {
-            self.questions.ask(now, asked, left == Some(Purpose::Backlog), draft);
+            self.questions[links.radio].ask(now, asked, left == Some(Purpose::Backlog), draft);
         }
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);

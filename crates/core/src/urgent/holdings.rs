@@ -82,8 +82,8 @@ impl Tellings {
 pub struct FeedAck {
     pub frontier: u64,
     pub islands: Vec<Range<u64>>,
-    /// What was sent until then had arrived or been lost when the node said this.
-    pub covers: Time,
+    /// Of the frame that said it.
+    stamp: Time,
     /// The first part that has come since its present boot was met. An earlier boot may have had those before.
     pub met_top: u64,
     /// The frontier and the islands of its last holding that named the boot. The others may have been of another feed,
@@ -109,21 +109,27 @@ impl Urgent {
         for feed in &mut self.feeds {
             let met_top = if feed.is_lasting { feed.top() } else { 0 };
             feed.acks[node.index()] = FeedAck { met_top, ..FeedAck::default() };
+            feed.covers
+                .iter_mut()
+                .skip(node.index())
+                .step_by(feed.acks.len())
+                .for_each(|at| *at = Time::ZERO);
         }
     }
 
     /// What `audience` is to be told. The origins among them that have asked come first.
     pub(super) fn holdings(&self, now: Time, links: &Links, audience: NodeSet) -> Holdings {
-        let (askers, listeners) = (self.questions.askers(audience), audience & links.heard);
-        let is_quiet = |feed: &Feed| now > feed.updated + self.intervals.fast_beacon * QUIET_BEACONS;
+        let (askers, listeners) = (self.questions[links.radio].askers(audience), audience & links.heard);
+        let is_quiet = |feed: &Feed| now > feed.updated + links.intervals.fast_beacon * QUIET_BEACONS;
         // An acknowledgement that names no boot is taken for the origin's present one.
         let may_be_past = |feed: &Feed| {
             feed.is_outlived(links) || !links.heard.contains(feed.origin) && now > feed.updated + UNHEARD_TIME
         };
-        let asked_islands = (self.intervals.frame_bytes / 8).min(ASKED_ISLANDS);
+        let asked_islands = (links.intervals.frame_bytes / 8).min(ASKED_ISLANDS);
         let holding = |(index, feed): (usize, &Feed)| {
             let islands = if askers.contains(feed.origin) { asked_islands } else { USUAL_ISLANDS };
-            let mut holding = holding(now, feed, islands, !(self.questions.unsure & audience).is_empty());
+            let mut holding =
+                holding(now, feed, islands, !(self.questions[links.radio].unsure & audience).is_empty());
             if is_quiet(feed) || may_be_past(feed) {
                 holding.frontier = Frontier::OfBoot(feed.boot_bits(), feed.frontier());
             }
@@ -131,8 +137,8 @@ impl Urgent {
         };
         let is_left_out = |feed: &Feed| feed.is_own || is_quiet(feed) && feed.told.is_settled(listeners);
         let mut list: Vec<_> =
-            self.active_feeds().filter(|(_, feed)| !is_left_out(feed)).map(holding).collect();
-        let rotation = self.questions.rotation % list.len().max(1);
+            self.feeds_on(links).filter(|(_, feed)| !is_left_out(feed)).map(holding).collect();
+        let rotation = self.questions[links.radio].rotation % list.len().max(1);
         list.rotate_left(rotation);
         list.sort_by_key(
             |&(_, Holding { origin, .. })| if askers.contains(origin) { origin.index() } else { usize::MAX },
@@ -151,8 +157,10 @@ impl Urgent {
         spare: usize,
         draft: &mut Draft,
     ) {
-        let (askers, room) = (self.questions.askers(audience), draft.room().saturating_sub(spare + 1));
-        let (listeners, may_repeat) = (audience & links.heard, self.budget.may_repeat_holdings(now));
+        let (askers, room) =
+            (self.questions[links.radio].askers(audience), draft.room().saturating_sub(spare + 1));
+        let (listeners, may_repeat) =
+            (audience & links.heard, self.budgets[links.radio].may_repeat_holdings(now));
         let is_repeat = |(feed, holding): &mut (usize, Holding)| {
             !askers.contains(holding.origin) && self.feeds[*feed].told.once.covers(listeners)
         };
@@ -164,7 +172,7 @@ impl Urgent {
             bytes += holding.bytes();
             // Each further boot of an origin may take an item of its own.
             if told.iter().all(|(kind, _)| *kind != feed.kind) || told.contains(&(feed.kind, feed.origin)) {
-                bytes += Feedback::HAS_BYTES + self.intervals.extra_set_bytes;
+                bytes += Feedback::HAS_BYTES + links.intervals.extra_set_bytes;
             }
             told.push((feed.kind, feed.origin));
             if askers.contains(feed.origin) && !answered.contains(feed.origin) {
@@ -176,18 +184,18 @@ impl Urgent {
         let count = holdings.iter().take_while(fits).count();
         untold |= holdings.drain(count..).map(|(_, holding)| holding.origin).collect();
         if !untold.is_empty() {
-            self.questions.rotation += count;
+            self.questions[links.radio].rotation += count;
             draft.push(&Item::Feedback(Feedback::Withheld));
         }
         if count > 0 {
-            self.questions.unsure -= audience;
+            self.questions[links.radio].unsure -= audience;
         }
         let room = draft.room();
         self.push_holdings(listeners, holdings, draft);
         if may_repeat {
-            self.budget.pay_holdings(now, room - draft.room());
+            self.budgets[links.radio].pay_holdings(now, room - draft.room());
         }
-        self.questions.answer(audience - untold, draft);
+        self.questions[links.radio].answer(audience - untold, draft);
     }
 
     /// An item has one type, and each origin once at most.
@@ -234,10 +242,14 @@ fn holding(now: Time, feed: &Feed, most_islands: usize, is_exact: bool) -> Holdi
 ///
 /// Returns false if the frontier could stand for several numbers. It is then taken for the lowest, so that a long burst
 /// which has not reached the listener never looks as if it had.
-pub fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, covers: Time) -> bool {
+pub fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, stamp: Time) -> bool {
     let (top, oldest, is_own) = (feed.top(), feed.oldest_recent(), feed.is_own);
     let ack = &mut feed.acks[from.index()];
-    ack.covers = ack.covers.max(covers);
+    // A faster radio has overtaken it.
+    if stamp < ack.stamp {
+        return true;
+    }
+    ack.stamp = stamp;
     // A listener that has yet to meet this boot tells of an earlier one, whose parts may have higher numbers.
     let is_of_past =
         |holding: &&Holding| matches!(holding.frontier, Frontier::Exact(seq) if is_own && seq > top);

@@ -81,7 +81,7 @@ impl Urgent {
 
     /// Has the neighbours asked. Returns the pause that pays for the air.
     fn inquire(&mut self, links: &Links, questions: Vec<PastItem>) -> Duration {
-        let copies = if self.schema.team.radio.broadcast { 1 } else { links.neighbours.len() };
+        let copies = if links.intervals.broadcast { 1 } else { links.neighbours.len() };
         let bytes = questions.len() * copies * QUESTION_BYTES;
         self.inquiries.unsent.extend(questions.into_iter().map(|question| (question, links.neighbours)));
         links.rate(links.neighbours).bytes_time(bytes * (links.neighbours.len() + 1) * AIR_DIVISOR)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rille_types::{DEADLINE, NodeId, NodeSet, Time, TypeId};
 
 use super::feed::{Feed, Held};
-use crate::link::Session;
+use crate::link::Links;
 use crate::wire::{Draft, Feedback, Item};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,8 +30,8 @@ pub struct Lateness {
 
 impl Lateness {
     /// Looks at what a neighbour has just acknowledged of one of this node's feeds.
-    pub fn check(&mut self, feed: &Feed, node: NodeId, session: &Session) {
-        let covers = feed.acks[node.index()].covers;
+    pub fn check(&mut self, feed: &Feed, node: NodeId, links: &Links) {
+        let (covers, session) = (feed.covers[links.slot(node)], links.session(node));
         // The neighbour was there from the start, and an earlier look could not yet tell.
         let is_open = |(_, part): &(usize, &Held)| part.since > session.since.max(covers - DEADLINE * 4);
         let is_late = |(index, part): (usize, &Held)| match feed.is_latest {

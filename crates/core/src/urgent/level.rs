@@ -149,8 +149,9 @@ impl Urgent {
         owed.part.take_if(|(boot, _)| *boot != feed.boot);
         let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));
         // An older acknowledgement may be of the node's last boot.
-        let ack = &feed.acks[node.index()];
-        ack.covers >= session.opened_at && passes(now, feed, ack.frontier, oldest, newest)
+        let mut covers = feed.covers.iter().skip(node.index()).step_by(feed.acks.len());
+        covers.any(|at| *at >= session.opened_at)
+            && passes(now, feed, feed.acks[node.index()].frontier, oldest, newest)
     }
 }
 

@@ -67,8 +67,7 @@ const WORST_LOSS: f64 = 0.5;
 const LISTED_FLOWS: usize = 8;
 
 pub struct Load {
-    intervals: Intervals,
-    broadcast: bool,
+    pub intervals: Intervals,
     /// This node's flows that have had a write.
     flows: BTreeMap<TypeId, Flow>,
     /// How many frames it takes to try every neighbour once, and to reach them all.
@@ -109,7 +108,6 @@ impl Load {
     pub fn new(schema: &Schema, intervals: Intervals) -> Self {
         Self {
             intervals,
-            broadcast: schema.team.radio.broadcast,
             flows: BTreeMap::new(),
             copies: 1.0,
             tries: 1.0,
@@ -127,7 +125,7 @@ impl Load {
     /// is too large to share a frame also costs the headers of its own, and an answer.
     pub fn air(&self, size: usize) -> Duration {
         let frames = (size + RECORD_HEADER_BYTES) as f64 / self.intervals.frame_bytes as f64;
-        let bare_frames = if self.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
+        let bare_frames = if self.intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
         (self.intervals.full_frame.mul_f64(frames)
             + self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
             .div_f64(self.capacity)
@@ -158,9 +156,11 @@ impl Load {
         let left = (links.usual(now) - near).iter().filter(|node| links.last_heard(*node).is_some()).count();
         self.present = (near.len() + 1) as f64 / (near.len() + 1 + left) as f64;
         let losses = || listeners.iter().map(|node| links.losses.stray_share(node).min(WORST_LOSS));
-        (self.copies, self.tries) = if self.broadcast {
+        (self.copies, self.tries) = if self.intervals.broadcast {
             let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
             (1.0, (0..).map(one_more).take_while(|chance| *chance > 0.01).sum())
+        } else if self.intervals.is_dedicated {
+            (1.0, 1.0 / (1.0 - losses().fold(0.0, f64::max)))
         } else {
             (listeners.len() as f64, losses().map(|loss| 1.0 / (1.0 - loss)).sum())
         };
@@ -349,7 +349,7 @@ impl Load {
             // A busy key is sent at a fixed rate, so its next version is no burst unless it is far larger.
             let is_burst = slot.is_none_or(|slot| whole > slot.paid * GROWTH_FACTOR);
             // Without broadcast each record is many frames, so only a flow's first is taken beyond the allowance.
-            let excess = if self.broadcast { oversize } else { oversize.max(need.min(share(air))) };
+            let excess = if self.intervals.broadcast { oversize } else { oversize.max(need.min(share(air))) };
             bill.is_unannounced |= is_burst && need + excess > self.unannounced_allowance(cx, *kind);
             charge.needed.add(now, air);
             if is_beyond {

@@ -74,9 +74,9 @@ use self::load::Load;
 use self::reports::TeamReports;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
-use crate::intervals::{Intervals, ms};
-use crate::link::Links;
+use crate::intervals::ms;
 use crate::link::clock::DRIFT_DIVISOR;
+use crate::link::{AllLinks, Links};
 use crate::schema::{BRIEF, Schema};
 use crate::store::Store;
 use crate::{Record, RecordId};
@@ -88,7 +88,10 @@ const SPARSE_PARTS: usize = 4;
 
 pub struct Urgent {
     schema: Arc<Schema>,
-    intervals: Intervals,
+    /// The radio by whose air writes are admitted.
+    main: usize,
+    /// For each type, what the smallest frame of the radios that carry it has for one part.
+    part_rooms: Vec<usize>,
     me: NodeId,
     boot: BootId,
     /// When this boot began.
@@ -104,15 +107,16 @@ pub struct Urgent {
     /// The `all` types whose parts wait for the first session, which may date records that come before them.
     undated: Vec<TypeId>,
     confirmations: Confirmations,
-    questions: Questions,
-    budget: Budget,
+    /// For each radio.
+    questions: Vec<Questions>,
+    budgets: Vec<Budget>,
     load: Load,
     lateness: Lateness,
     level: UrgentLevel,
     pub reports: TeamReports,
     /// For each `latest` type that this boot has written.
     thinning: BTreeMap<TypeId, Thinning>,
-    /// For each node, when it last came into range or said that it hears this one.
+    /// For each link, when its node last came into range or said that it hears this one.
     mutual_at: Vec<Time>,
     pub repeat_count: u64,
     /// For each type, the bytes of the first copy of each own part.
@@ -129,8 +133,10 @@ pub struct AfterCommit {
 }
 
 impl Urgent {
-    pub fn new(store: &mut Store, intervals: Intervals, now: Time, clock: Option<u64>) -> Self {
+    pub fn new(store: &mut Store, links: &AllLinks, now: Time, clock: Option<u64>) -> Self {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
+        let (intervals, radios) =
+            (&links.intervals, || schema.team.radios().map(|radio| &links[radio.index]));
         let mut urgent = Self {
             me: store.me,
             boot: store.boot,
@@ -144,19 +150,23 @@ impl Urgent {
             inquiries: PastInquiries::default(),
             undated: Vec::new(),
             confirmations: Confirmations::default(),
-            questions: Questions::default(),
-            budget: Budget::new(&schema.team, &intervals, now),
+            questions: radios().map(|_| Questions::default()).collect(),
+            budgets: radios().map(|radio| Budget::new(&schema.team, &radio.intervals, now)).collect(),
+            part_rooms: schema
+                .ids()
+                .map(|kind| publish::part_room(radios().filter(|radio| radio.carries(kind))))
+                .collect(),
             lateness: Lateness::default(),
             level: UrgentLevel::default(),
             load: Load::new(&schema, intervals.clone()),
-            reports: TeamReports::new(&schema, &intervals, store.me),
+            reports: TeamReports::new(&schema, intervals, store.me),
             thinning: BTreeMap::new(),
-            mutual_at: vec![now; size],
+            mutual_at: vec![now; size * radios().count()],
             repeat_count: 0,
             first_bytes: vec![0; store.schema.types.len()],
             staged: Vec::new(),
             schema,
-            intervals,
+            main: links.main,
         };
         urgent.load_floors(now, clock, store);
         urgent
@@ -184,13 +194,15 @@ impl Urgent {
     }
 
     /// Whether any time-sensitive record is young enough to need prompt acknowledgements.
-    pub fn is_active(&self, now: Time) -> bool {
-        self.feeds.iter().any(|feed| !feed.parts.is_empty() && now - feed.updated < Duration::from_secs(2))
+    pub fn is_active(&self, now: Time, links: &Links) -> bool {
+        self.feeds.iter().any(|feed| {
+            links.carries(feed.kind) && !feed.parts.is_empty() && now - feed.updated < Duration::from_secs(2)
+        })
     }
 
     /// Whether this node and those in range write so little that most rounds have nothing to acknowledge.
     pub fn is_sparse(&self, now: Time, links: &Links) -> bool {
-        let near = self.active_feeds().filter(|(_, feed)| feed.is_own || links.heard.contains(feed.origin));
+        let near = self.feeds_on(links).filter(|(_, feed)| feed.is_own || links.heard.contains(feed.origin));
         let mut recent = near
             .flat_map(|(_, feed)| feed.parts.iter().rev().take_while(|part| now < part.arrived + DEADLINE));
         recent.nth(SPARSE_PARTS).is_none()
@@ -224,8 +236,13 @@ impl Urgent {
         self.feeds.iter().enumerate().filter(|(_, feed)| feed.is_active())
     }
 
-    fn own_feeds(&self) -> impl Iterator<Item = (usize, &Feed)> {
-        self.active_feeds().filter(|(_, feed)| feed.is_own)
+    /// Those of them that a radio carries.
+    fn feeds_on(&self, links: &Links) -> impl Iterator<Item = (usize, &Feed)> {
+        self.active_feeds().filter(|(_, feed)| links.carries(feed.kind))
+    }
+
+    fn own_feeds(&self, links: &Links) -> impl Iterator<Item = (usize, &Feed)> {
+        self.feeds_on(links).filter(|(_, feed)| feed.is_own)
     }
 
     /// Whether something here waits for a commit.
@@ -277,7 +294,7 @@ impl Urgent {
 
     /// The nodes that a frame for `audience` is meant to reach.
     fn reach(&self, now: Time, links: &Links, audience: NodeSet) -> NodeSet {
-        match self.schema.team.radio.broadcast {
+        match links.intervals.broadcast {
             true => audience,
             false => audience
                 .iter()

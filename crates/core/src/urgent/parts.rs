@@ -72,7 +72,7 @@ impl Urgent {
     /// Adds the answers about bases that `audience` is owed, and the bases that are worth sending.
     pub(super) fn fill_bases(&mut self, links: &Links, audience: NodeSet, draft: &mut Draft) {
         let has_listeners = !(audience & links.neighbours).is_empty();
-        for feed in &mut self.feeds {
+        for feed in self.feeds.iter_mut().filter(|feed| links.carries(feed.kind)) {
             let (kind, origin) = (feed.kind, feed.origin);
             feed.bases.tell(audience, |seq, has| {
                 draft.push(&Item::Feedback(Feedback::Base { kind, origin, seq, has }))

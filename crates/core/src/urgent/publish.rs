@@ -87,8 +87,8 @@ impl Urgent {
 
     /// Tells each flood among a write's types whether a neighbour is slow to acknowledge its earlier records.
     fn note_arrears(&mut self, now: Time, links: &Links, records: Measured) {
-        let rounds = if self.schema.team.radio.broadcast { ARREARS_ROUNDS } else { 0.0 };
-        let overdue = now - ARREARS_TIME.max(self.budget.channel.round.mul_f64(rounds));
+        let rounds = if links.intervals.broadcast { ARREARS_ROUNDS } else { 0.0 };
+        let overdue = now - ARREARS_TIME.max(self.budgets[links.radio].channel.round.mul_f64(rounds));
         for kind in records.shared().map(|(record, _)| record.kind).collect::<BTreeSet<_>>() {
             let Ok(own) = self.find_feed(kind, self.me, self.boot).map(|index| &self.feeds[index]) else {
                 continue;
@@ -101,7 +101,7 @@ impl Urgent {
             };
             // One that has left, or is on a faint link, would refuse the load for nothing.
             let denies = |node: NodeId| {
-                let denied = (now - COLLISION_TIME).min(own.acks[node.index()].covers - ARREARS_TIME);
+                let denied = (now - COLLISION_TIME).min(own.covers[links.slot(node)] - ARREARS_TIME);
                 links.delivery(self.me, node) >= GOOD_DELIVERY && lacks_since(node, denied)
             };
             let collide = || links.has_hidden(now) && links.neighbours.iter().any(denies);
@@ -123,12 +123,16 @@ impl Urgent {
 
     /// Moves the held versions whose time has come into their feeds, and adds this node's report if that is due.
     pub(super) fn fill_report(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        if links.radio != self.main {
+            self.release_all(now);
+            return self.reports.fill_own(now, links, audience & links.talkers(), draft);
+        }
         self.load.follow_links(now, links);
         self.release_all(now);
         let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
         let channel = Channel {
-            queue: self.budget.channel.queue.max(self.own_queue(now, links)),
-            ..self.budget.channel
+            queue: self.budgets[links.radio].channel.queue.max(self.own_queue(now, links)),
+            ..self.budgets[links.radio].channel
         };
         let is_news = self.load.note_frame(cx, audience, channel);
         self.reports.set_demands(now, self.load.demands(now), is_news);
@@ -175,7 +179,7 @@ impl Urgent {
     /// channel, and then only acknowledgements show it.
     fn own_queue(&self, now: Time, links: &Links) -> Duration {
         let neighbours = || links.neighbours.iter();
-        let waits = self.own_feeds().filter_map(|(_, own)| {
+        let waits = self.own_feeds(links).filter_map(|(_, own)| {
             let acks = neighbours().map(|node| &own.acks[node.index()]);
             let top = acks.map(|ack| ack.islands.last().map_or(ack.frontier, |island| island.end)).max()?;
             let mut unheard = own.parts.range(own.position(top)..).filter(|part| part.is_live(now));
@@ -209,34 +213,30 @@ impl Urgent {
         }
     }
 
-    /// What a frame has for one part. The reserve holds two sets: the nodes that are heard, and those that are asked.
-    fn part_room(&self) -> usize {
-        self.intervals.frame_bytes - SEAL_BYTES - FRAME_RESERVE_BYTES - 2 * self.intervals.extra_set_bytes
-    }
-
     /// The most bytes of a record that stays whole. A part must fit the body of a cell, which is shorter than a frame.
-    fn part_bytes(&self) -> usize {
-        let room = self.part_room();
+    fn part_bytes(&self, kind: TypeId) -> usize {
+        let room = self.part_rooms[kind.index()];
         (if room > SMALL_FRAME_BYTES { room * 7 / 10 } else { room }) - Part::OVERHEAD
     }
 
     /// The size of the parts of a record. Those of a larger one are half a frame, so that two still fill one.
-    fn cut_bytes(&self, record_bytes: usize) -> usize {
-        let room = self.part_room();
-        let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes();
-        if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes() }
+    fn cut_bytes(&self, kind: TypeId, record_bytes: usize) -> usize {
+        let room = self.part_rooms[kind.index()];
+        let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes(kind);
+        if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes(kind) }
     }
 
     /// A plain record, if it may be sent as a delta. A listener must be able to hold it as one part without deflate.
     pub(super) fn for_deltas(&self, kind: TypeId, plain: &Bytes) -> Option<Bytes> {
-        let fits = || plain.len() <= self.part_bytes() || coding::quick(plain).1.len() <= self.part_bytes();
+        let fits =
+            || plain.len() <= self.part_bytes(kind) || coding::quick(plain).1.len() <= self.part_bytes(kind);
         (self.schema[kind].compress && plain.len() <= MOST_DELTA_BYTES && fits()).then(|| plain.clone())
     }
 
     pub(super) fn add_to_feed(&mut self, now: Time, Outgoing { record, coder, born, since }: Outgoing) {
         let kind = record.id.kind;
         let ((coding, bytes), plain) = (coder.coded(), coder.plain);
-        let (size, for_deltas) = (self.cut_bytes(bytes.len()), self.for_deltas(kind, &plain));
+        let (size, for_deltas) = (self.cut_bytes(kind, bytes.len()), self.for_deltas(kind, &plain));
         let index = self.open_feed(kind, self.me, self.boot);
         let own = &mut self.feeds[index];
         if own.top() == 0 {
@@ -251,7 +251,7 @@ impl Urgent {
             .newest(&record.key)
             .and_then(|(_, seq)| own.record_at(seq))
             .map(|parts| &own.parts[parts.start]);
-        let unsent = before.filter(|part| part.aired == Time::NEVER && self.schema.team.radio.broadcast);
+        let unsent = before.filter(|part| part.aired == Time::NEVER && self.load.intervals.broadcast);
         let since = unsent.map_or(since, |part| part.since.max(now - DEADLINE / 2).min(since));
         if let Some(plain) = &for_deltas {
             own.bases.note_own(first, plain, bytes.len());
@@ -276,7 +276,7 @@ impl Urgent {
                 line: first,
                 superseded: false,
                 saved: true,
-                sent: vec![Time::ZERO; own.acks.len()],
+                sent: vec![Time::ZERO; own.sent.len()],
             });
         }
         if record.id.boot != own.boot {
@@ -287,4 +287,11 @@ impl Urgent {
             self.supersede_past(&record);
         }
     }
+}
+
+/// What a frame of each of some radios has for one part. The reserve holds two sets: the nodes that are heard, and those
+/// that are asked.
+pub fn part_room<'a>(radios: impl Iterator<Item = &'a Links>) -> usize {
+    let rooms = radios.map(|radio| radio.intervals.frame_bytes - 2 * radio.intervals.extra_set_bytes);
+    rooms.min().unwrap_or(SMALL_FRAME_BYTES) - SEAL_BYTES - FRAME_RESERVE_BYTES
 }

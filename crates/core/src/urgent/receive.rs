@@ -36,7 +36,7 @@ impl Urgent {
             return false;
         }
         if part.relayed.is_some() || part.age_millis > DEADLINE.as_millis() as u64 {
-            self.budget.hear(
+            self.budgets[links.radio].hear(
                 now,
                 part.bytes.len(),
                 part.relayed.is_none() && self.schema[kind].policy == Policy::All,
@@ -63,9 +63,9 @@ impl Urgent {
             feed.tighten(&held);
             feed.told.doubt(envelope.sender);
         }
-        self.questions.has_news |= part.relayed.is_none();
+        self.questions[links.radio].has_news |= part.relayed.is_none();
         feed.has_spoken |= part.relayed.is_none();
-        feed.note_sent(part.seq, listeners, now);
+        feed.note_sent(part.seq, links, listeners, now);
         if part.relayed.is_some() {
             feed.note_relayed(part.seq, listeners, now);
         }
@@ -146,7 +146,7 @@ impl Urgent {
             line: part.first(),
             superseded: part.superseded,
             saved: false,
-            sent: vec![Time::ZERO; self.schema.team.nodes.len()],
+            sent: vec![Time::ZERO; self.feeds[feed].sent.len()],
         })
     }
 

@@ -57,7 +57,7 @@ impl Urgent {
         audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
-        for (index, feed) in self.active_feeds().filter(|(_, feed)| !feed.is_own) {
+        for (index, feed) in self.feeds_on(links).filter(|(_, feed)| !feed.is_own) {
             let listeners = (audience & links.neighbours).iter().filter(|node| feed.is_for(links, *node));
             for node in listeners.filter(|node| feed.acks[node.index()].frontier < feed.top()) {
                 let session = links.session(node);
@@ -72,10 +72,10 @@ impl Urgent {
                 }
                 // A node that has just come into range may not have heard the origin yet.
                 let has_met =
-                    now >= session.since + self.intervals.fast_beacon.max(self.intervals.greeting_gap);
+                    now >= session.since + links.intervals.fast_beacon.max(links.intervals.greeting_gap);
                 if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
-                } else if self.schema.team.radio.broadcast && ![node, self.me].contains(&feed.origin) {
+                } else if links.intervals.broadcast && ![node, self.me].contains(&feed.origin) {
                     self.pick_help(now, links, index, node, pick);
                     // An origin that does not hear the listener never learns what it has missed.
                     let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);
@@ -93,7 +93,7 @@ impl Urgent {
     /// Whether the parts that `sender` sends can be expected to reach a neighbour of this node's. Without broadcast it
     /// sends none to a node that it does not hear.
     pub(super) fn is_in_reach(&self, links: &Links, sender: NodeId, listener: NodeId) -> bool {
-        match self.schema.team.radio.broadcast {
+        match links.intervals.broadcast {
             true => links.session(listener).hears.contains(sender),
             false => links.heard.contains(sender) && links.are_linked(sender, listener),
         }
@@ -102,7 +102,7 @@ impl Urgent {
     /// For a node that hears the origin. Only with broadcast can others see what it lacks.
     fn pick_help(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
         let (feed, session, Channel { round, latency, .. }) =
-            (&self.feeds[index], links.session(node), self.budget.channel);
+            (&self.feeds[index], links.session(node), self.budgets[links.radio].channel);
         // The doubt is mostly the slack of a clock's bound, so the latest possible birth is the likeliest.
         let last_call = |part: &Held| part.born_at() + part.doubt + LAST_CALL - latency;
         let is_young = |part: &&Held| now < last_call(part) + latency / 2;
@@ -116,7 +116,7 @@ impl Urgent {
                 .take_while(is_young)
                 .last(),
         };
-        let covers = feed.acks[node.index()].covers;
+        let covers = feed.covers[links.slot(node)];
         let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
         let mut lead = round.mul_f64(HELP_ROUNDS);
         let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
@@ -137,7 +137,7 @@ impl Urgent {
         {
             return;
         }
-        let open_at = self.budget.help_at(misses);
+        let open_at = self.budgets[links.radio].help_at(misses);
         let serves =
             |(_, part): &(usize, &Held)| part.is_live(now) && (!feed.is_latest || part.line == oldest.line);
         if !feed.is_latest && feed.lacking(node).filter(serves).nth(HELP_WINDOW).is_some() && !is_faint {
@@ -146,12 +146,12 @@ impl Urgent {
         let start = if feed.is_latest { oldest.first() } else { 0 };
         for (part, held) in feed.lacking_from(node, start).filter(serves).take(HELP_WINDOW) {
             // At a meeting every node lacks something of every origin, and large parts would jam the channel.
-            if held.bytes.len() > self.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
+            if held.bytes.len() > links.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
                 continue;
             }
             let gap = (last_call(oldest) - now).mul_f64(HELP_GAP)
                 + links.rate(NodeSet::of(node)).bytes_time(held.bytes.len()) * 2;
-            pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[node.index()] + gap)));
+            pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[links.slot(node)] + gap)));
         }
     }
 
@@ -198,21 +198,22 @@ impl Urgent {
                 unfinished.push(held.line);
             }
             let last = feed.last_relayed(held, node).map_or(Time::ZERO, |relay| relay.began);
-            let is_new_version = feed.is_latest && held.sent[node.index()] == Time::ZERO && !is_begun(held);
+            let is_new_version =
+                feed.is_latest && held.sent[links.slot(node)] == Time::ZERO && !is_begun(held);
             let must_wait =
                 is_new_version && (now < last + RELAYED_VERSION_GAP || unfinished.contains(&held.line));
-            if !must_wait && feed.is_denied(held, node) {
+            if !must_wait && feed.is_denied(held, links.slot(node)) {
                 picks.push((if is_unfinished(held) { Time::ZERO } else { last }, part));
             }
         }
         picks.sort_unstable();
         // Greetings that fail have spare parts make way, though only those can then bring the records in time.
-        let is_stuck = self.budget.open_at(Purpose::Spare) > now
+        let is_stuck = self.budgets[links.radio].open_at(Purpose::Spare) > now
             && links.strangers(now, node).contains(feed.origin)
             && !links.is_thronged(now);
         for (waits_since, part) in picks.into_iter().take(WINDOW) {
             if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
-                let is_help = is_stuck && feed.parts[part].bytes.len() <= self.intervals.frame_bytes / 4;
+                let is_help = is_stuck && feed.parts[part].bytes.len() <= links.intervals.frame_bytes / 4;
                 let purpose = if is_help { Purpose::Help } else { Purpose::Spare };
                 pick(Pick { waits_since, ..Pick::new(purpose, index, part, now) });
             }

@@ -67,7 +67,7 @@ impl TeamReports {
         let team = &schema.team;
         let listed = if schema.is_large() { NodeSet::EMPTY } else { team.everyone() };
         let size = team.nodes.len() as u32;
-        let copies = if team.radio.broadcast { 1 } else { size - 1 };
+        let copies = if intervals.broadcast { 1 } else { size - 1 };
         let round = (intervals.base_rate.bytes_time(REPORT_BYTES + listed.len()) * size * copies)
             .div_f64(REPORT_SHARE);
         Self {

@@ -44,16 +44,19 @@ pub struct Due {
 impl Urgent {
     /// When a part is worth a frame for `audience`.
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
-        let soon = self.confirmations_due(audience & links.neighbours).min(self.release_due());
-        let is_asked = self.questions.is_open(audience);
+        let soon =
+            self.confirmations_due(audience & links.neighbours & links.talkers()).min(self.release_due());
+        let is_asked = self.questions[links.radio].is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
         due.bytes = self.release_bytes(now) + self.confirmation_bytes(now, links, audience);
-        due.hasty = self.load.announcements.due(audience & links.neighbours);
+        if links.radio == self.main {
+            due.hasty = self.load.announcements.due(audience & links.neighbours);
+        }
         // An origin that has asked waits to be told of a hole before it can fill it.
-        let askers = self.questions.askers(audience);
-        if self.schema.team.radio.broadcast
-            && self.active_feeds().any(|(_, feed)| {
+        let askers = self.questions[links.radio].askers(audience);
+        if links.intervals.broadcast
+            && self.feeds_on(links).any(|(_, feed)| {
                 askers.contains(feed.origin)
                     && feed.frontier() < feed.top()
                     && feed.parts.back().is_some_and(|part| part.is_young(now))
@@ -65,19 +68,19 @@ impl Urgent {
             due.bytes += ANSWER_BYTES;
         }
         // In a crowd the beacons are rounds apart, and a frame from everybody in each round would cost too much.
-        let is_crowd = self.intervals.fast_beacon >= self.budget.channel.round * 2;
-        if self.questions.has_news && self.schema.team.radio.broadcast && !is_crowd {
+        let is_crowd = links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2;
+        if self.questions[links.radio].has_news && links.intervals.broadcast && !is_crowd {
             due.soon = due.soon.min(now);
         }
         let mut counted = Vec::new();
         self.pick_own(now, links, audience, &mut |pick| {
             let feed = &self.feeds[pick.feed];
             let is_old_guess = pick.reason == Purpose::Guess
-                && self.schema.team.radio.broadcast
+                && links.intervals.broadcast
                 && now > feed.parts[pick.part].aired + GUESS_ROOM_AGE;
             if (pick.worth_at <= now || (pick.reason == Purpose::Repeat || is_old_guess) && pick.at <= now)
                 && !counted.contains(&(pick.feed, pick.part))
-                && due.bytes < self.intervals.frame_bytes
+                && due.bytes < links.intervals.frame_bytes
             {
                 counted.push((pick.feed, pick.part));
                 due.bytes += feed.parts[pick.part].bytes.len() + PART_HEADER_BYTES;
@@ -91,7 +94,7 @@ impl Urgent {
                 _ if pick.hasty_at <= now => {}
                 _ => due.repeat = due.repeat.min(pick.worth_at),
             }
-            if self.schema.team.radio.broadcast && matches!(pick.reason, Purpose::Repeat | Purpose::Guess) {
+            if links.intervals.broadcast && matches!(pick.reason, Purpose::Repeat | Purpose::Guess) {
                 due.soon = due.soon.min(pick.at);
             }
         });
@@ -99,12 +102,16 @@ impl Urgent {
     }
 
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
-        if self.confirmations_due(audience & links.neighbours) <= now { CONFIRMATION_BYTES } else { 0 }
+        if self.confirmations_due(audience & links.neighbours & links.talkers()) <= now {
+            CONFIRMATION_BYTES
+        } else {
+            0
+        }
     }
 
     /// Whether this node has written a record that can still arrive in time.
-    pub fn is_racing(&self, now: Time) -> bool {
-        self.own_feeds().any(|(_, own)| own.parts.back().is_some_and(|part| part.is_young(now)))
+    pub fn is_racing(&self, now: Time, links: &Links) -> bool {
+        self.own_feeds(links).any(|(_, own)| own.parts.back().is_some_and(|part| part.is_young(now)))
     }
 
     /// Whether a type of this node's asks for more air than it is given, or than neighbours know of.
@@ -119,12 +126,12 @@ impl Urgent {
             links.neighbours.iter().filter_map(newest).any(|(_, part)| part.is_young(now))
         };
         now < self.load.burst_until
-            && (self.is_surging(now) || self.own_feeds().any(|(_, own)| is_awaited(own)))
+            && (self.is_surging(now) || self.own_feeds(links).any(|(_, own)| is_awaited(own)))
     }
 
     /// When this node's newest living record was written.
-    pub fn last_written(&self) -> Option<Time> {
-        self.own_feeds().filter_map(|(_, own)| own.parts.back()).map(Held::born_at).max()
+    pub fn last_written(&self, links: &Links) -> Option<Time> {
+        self.own_feeds(links).filter_map(|(_, own)| own.parts.back()).map(Held::born_at).max()
     }
 
     /// How many nodes are known to write time-sensitive records, counting this one.
@@ -138,8 +145,8 @@ impl Urgent {
     }
 
     /// Notes a pause of bulk, and keeps the parts that P6 does not cover out of frames as long.
-    pub fn make_way(&mut self, now: Time, until: Time) {
-        self.budget.pause(now, until);
+    pub fn make_way(&mut self, now: Time, radio: usize, until: Time) {
+        self.budgets[radio].pause(now, until);
     }
 
     pub(super) fn pick_own(&self, now: Time, links: &Links, audience: NodeSet, pick: &mut impl FnMut(Pick)) {
@@ -149,17 +156,18 @@ impl Urgent {
             }
         };
         let Some(first) = self.reach(now, links, audience).iter().next() else { return };
-        if !self.schema.team.radio.broadcast {
+        if !links.intervals.broadcast {
             return self.pick_addressed(now, links, first, pick);
         }
-        for (feed, own) in self.own_feeds() {
+        for (feed, own) in self.own_feeds(links) {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
                 // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
-                let is_free = own.is_latest && now < part.arrived + self.budget.channel.round * 9 / 8;
+                let is_free =
+                    own.is_latest && now < part.arrived + self.budgets[links.radio].channel.round * 9 / 8;
                 let is_wanted = if is_free { part.expires > now } else { part.is_live(now) };
-                if part.sent[first.index()] == Time::ZERO && is_wanted {
+                if part.sent[links.slot(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {
                         asks,
@@ -183,14 +191,14 @@ impl Urgent {
     fn pick_for_returners(&self, now: Time, links: &Links, pick: &mut impl FnMut(Pick)) {
         let has_left = |node: &NodeId| links.peer(*node).session.is_some() && !links.may_be_near(now, *node);
         let Some(node) = links.usual(now).iter().find(has_left) else { return };
-        let (mut room, open_at) = (RETURNER_BYTES, self.budget.open_at(Purpose::Guess));
-        for (feed, own) in self.own_feeds() {
+        let (mut room, open_at) = (RETURNER_BYTES, self.budgets[links.radio].open_at(Purpose::Guess));
+        for (feed, own) in self.own_feeds(links) {
             let young = own.parts.iter().enumerate().rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
-                let sent = part.sent[node.index()];
+                let sent = part.sent[links.slot(node)];
                 if let Some(left) = room.checked_sub(part.bytes.len()).filter(|_| sent > Time::ZERO) {
                     room = left;
-                    let at = open_at.max(sent + self.budget.channel.round * 9 / 10);
+                    let at = open_at.max(sent + self.budgets[links.radio].channel.round * 9 / 10);
                     pick(Pick { waits_since: now, ..Pick::new(Purpose::Guess, feed, index, at) });
                 }
             }
@@ -209,8 +217,9 @@ impl Urgent {
         let Some(node) = audience.iter().next() else { return };
         let Some(session) = &links.peer(node).session else { return };
         let mut room = links.rate(audience).bytes_in(FRAME_OVERHEAD / 2);
-        for (feed, own) in
-            self.own_feeds().filter(|(_, own)| session.kinds.shares(own.kind) && !self.is_held(links, own))
+        for (feed, own) in self
+            .own_feeds(links)
+            .filter(|(_, own)| session.kinds.shares(own.kind) && !self.is_held(links, own))
         {
             let young = own.lacking(node).rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {

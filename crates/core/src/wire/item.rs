@@ -273,9 +273,12 @@ impl<'a> Item<'a> {
                     false => None,
                 },
             },
-            ItemKind::Table | ItemKind::Clock | ItemKind::Receipt | ItemKind::Lag | ItemKind::Pause => {
-                Self::Schedule(Schedule::decode(input, kind, number)?)
-            }
+            ItemKind::Table
+            | ItemKind::Clock
+            | ItemKind::Receipt
+            | ItemKind::Lag
+            | ItemKind::Pause
+            | ItemKind::Speed => Self::Schedule(Schedule::decode(input, kind, number)?),
             ItemKind::Part => Self::Part(Part::decode(input, flags)?),
             ItemKind::Has
             | ItemKind::Answer

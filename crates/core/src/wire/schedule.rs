@@ -24,6 +24,12 @@ pub enum Schedule {
         ticks: u32,
     },
     Receipt(FrameReceipt),
+    /// The [step](crate::rate::Rate::step) of the rate at which the frames of `node` come, and how long the last waited.
+    Speed {
+        node: NodeId,
+        step: u8,
+        wait_millis: u8,
+    },
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
         node: NodeId,
@@ -119,6 +125,9 @@ impl Schedule {
                 }
             }
             Self::Pause { node, millis } => out.extend([ItemKind::Pause.tag(&[]), node.0, *millis]),
+            Self::Speed { node, step, wait_millis } => {
+                out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
+            }
             Self::Lag { node, ticks } => {
                 out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
@@ -149,6 +158,9 @@ impl Schedule {
                 held_millis: input.byte()?,
             }),
             ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },
+            ItemKind::Speed => {
+                Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
+            }
             ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },
             ItemKind::Clock => {
                 let bits = number(input.bytes(6)?);

@@ -1,10 +1,10 @@
 //! Encryption and authentication of frames.
 //!
-//! Each sender has a key of its own, derived from the team's key, the format's version and its place. The nonce is
-//! the boot and the stamp. Boots are random and a boot's stamps only rise, so no nonce is used twice with one key,
-//! whatever happens to the disk.
+//! Each sender has a key of its own on each radio, derived from the team's key, the format's version, its place and
+//! the radio's name. The nonce is the boot and the stamp. Boots are random and a boot's stamps on one radio only rise,
+//! so no nonce is used twice with one key, whatever happens to the disk.
 
-use rille_types::{BootId, NodeId, TeamKey, Time};
+use rille_types::{BootId, FIRST_RADIO, NodeId, TeamKey, Time};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
@@ -46,17 +46,25 @@ impl Envelope {
     }
 }
 
-pub struct Sealer(Prk);
+/// Seals and opens the frames of one radio.
+pub struct Sealer {
+    secret: Prk,
+    /// Empty for the first radio.
+    radio: String,
+}
 
 impl Sealer {
-    pub fn new(key: &TeamKey) -> Self {
-        Self(Salt::new(HKDF_SHA256, VERSION).extract(&key.0))
+    pub fn new(key: &TeamKey, radio: &str) -> Self {
+        let radio = if radio == FIRST_RADIO { "" } else { radio }.to_owned();
+        Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), radio }
     }
 
     /// The key is "less safe" only in that its user chooses the nonces.
     fn key_of(&self, sender: NodeId) -> LessSafeKey {
-        let info: [&[u8]; 1] = [&[sender.0]];
-        LessSafeKey::new(self.0.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long").into())
+        let info: [&[u8]; 2] = [&[sender.0], self.radio.as_bytes()];
+        LessSafeKey::new(
+            self.secret.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long").into(),
+        )
     }
 
     pub fn seal(&self, envelope: Envelope, draft: Draft) -> Vec<u8> {
@@ -112,12 +120,14 @@ mod tests {
     use crate::wire::Preamble;
 
     #[test]
-    fn every_sender_and_microsecond_has_a_key_stream_of_its_own() {
-        let sealer = Sealer::new(&TeamKey([7; 32]));
+    fn every_radio_sender_and_microsecond_has_a_key_stream_of_its_own() {
+        let sealers = [FIRST_RADIO, "cable", "modem"].map(|radio| Sealer::new(&TeamKey([7; 32]), radio));
         let preamble =
             Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::ANYBODY };
         let (mut ciphertexts, mut body) = (BTreeSet::new(), Vec::new());
-        for sender in NodeSet::ANYBODY.iter() {
+        for (sender, sealer) in
+            NodeSet::ANYBODY.iter().flat_map(|sender| sealers.iter().map(move |it| (sender, it)))
+        {
             for stamp in (0..=TICK_MICROS).chain([1 << 40, 1 << 46, LAST_STAMP.0]).map(Time) {
                 let envelope = Envelope { sender, boot: BootId::from_u64(1), stamp };
                 let mut draft = Draft::new(preamble, 200);

@@ -43,6 +43,7 @@ kinds! {
     Lag = 0x4c, flags: 0;
     Pause = 0x4d, flags: 0;
     Hearing = 0x4e, flags: 0;
+    Speed = 0x4f, flags: 0;
 
     // Time-sensitive records
     Has = 0x58, flags: 1;

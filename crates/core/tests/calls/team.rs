@@ -60,6 +60,7 @@ impl Script {
             radio: Radio { rate_bps: 20_000_000, mtu: 1500, broadcast: true },
             newcomers: 0,
             roles: Default::default(),
+            radio_plan: Default::default(),
             disk_faults: 1,
             disk_budget,
         };

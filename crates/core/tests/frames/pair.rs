@@ -44,9 +44,10 @@ fn team(broadcast: bool) -> Team {
         name: "test".into(),
         nodes,
         newcomers: 0,
-        roles: Default::default(),
         types,
         radio,
+        roles: Default::default(),
+        radio_plan: Default::default(),
         disk_faults: 1,
         disk_budget: None,
     }

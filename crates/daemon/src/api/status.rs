@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
-use rille_core::{Counters, Link, Node, PeerStatus, Status, Waiting};
+use rille_core::{Counters, Link, Node, PeerStatus, RadioLink, Status, Waiting};
 use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Roles, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
@@ -96,12 +96,18 @@ fn peer(team: &Team, roles: Roles, status: &PeerStatus) -> proto::Peer {
         Link::Down => peer::Link::Down,
         Link::Retired => peer::Link::Retired,
     };
+    let radio = |link: &RadioLink| proto::RadioLink {
+        radio: team.radios().nth(link.radio).expect("a radio of the team").name.to_owned(),
+        rate_bps: link.rate_bps,
+        delay_us: micros(link.delay),
+    };
     proto::Peer {
         node: node_name(team, status.node),
         link: link.into(),
         role: roles.of(status.node).to_string(),
         last_heard_us: status.last_heard.map(micros),
         loss: status.loss,
+        radios: status.radios.iter().map(radio).collect(),
         owed_time_sensitive: status.owed_time_sensitive,
         owed_mission_critical: status.owed_mission_critical,
         owed_key: status.owed_key,

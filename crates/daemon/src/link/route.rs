@@ -1,6 +1,7 @@
 //! Where each transport listens, and where and in what form it sends a frame.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use rille_core::{FrameBytes, Sender, Transmit};
@@ -25,19 +26,21 @@ impl Path {
 pub struct Route {
     pub transport: Transport,
     pub me: NodeId,
-    /// For unicast, every node of the team.
-    peers: Vec<Peer>,
+    /// The radio's place among the team's.
+    pub radio: usize,
+    /// For unicast, every node that has the radio.
+    peers: BTreeMap<NodeId, Peer>,
 }
 
 impl Route {
-    pub fn new(transport: Transport, me: NodeId) -> Self {
+    pub fn new(transport: Transport, me: NodeId, radio: usize) -> Self {
         let peers = match &transport {
             Transport::Unicast { addresses, .. } => {
-                addresses.iter().map(|&listed| Peer::new(listed.into())).collect()
+                addresses.iter().map(|(&node, &listed)| (node, Peer::new(listed.into()))).collect()
             }
-            _ => Vec::new(),
+            _ => BTreeMap::new(),
         };
-        Self { transport, me, peers }
+        Self { transport, me, radio, peers }
     }
 
     /// The name of each interface. If the transport names none, there is one without a name.
@@ -59,7 +62,7 @@ impl Route {
     pub fn local_address(&self) -> SocketAddr {
         match &self.transport {
             Transport::Shared { destination, .. } => (*destination).into(),
-            Transport::Unicast { addresses, .. } => match addresses[self.me.index()] {
+            Transport::Unicast { addresses, .. } => match addresses[&self.me] {
                 mine if mine.ip().is_loopback() => mine.into(),
                 mine => (Ipv4Addr::UNSPECIFIED, mine.port()).into(),
             },
@@ -85,7 +88,7 @@ impl Route {
     /// Notes where an authentic frame came from.
     pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
         let (Sender::Fresh(node) | Sender::Unproved(node)) = sender;
-        if let Some(peer) = self.peers.get_mut(node.index()) {
+        if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard(now, sender, source);
         }
     }
@@ -93,7 +96,8 @@ impl Route {
     pub fn datagram<'a>(&self, transmit: &'a Transmit) -> Cow<'a, [u8]> {
         match self.transport {
             Transport::Emulated { .. } => {
-                datagram::encode(self.me, transmit.to, usage(transmit.bytes), &transmit.frame).into()
+                datagram::encode(self.radio, self.me, transmit.to, usage(transmit.bytes), &transmit.frame)
+                    .into()
             }
             _ => transmit.frame.as_slice().into(),
         }
@@ -106,8 +110,8 @@ impl Route {
             Transport::Shared { destination, .. } => Path::on_each(interfaces, (*destination).into()),
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
             Transport::Unicast { .. } => {
-                let addressed = |index| to.map_or(index != self.me.index(), |to| index == to.index());
-                let peers = self.peers.iter_mut().enumerate().filter(|(index, _)| addressed(*index));
+                let addressed = |node| to.map_or(node != self.me, |to| node == to);
+                let peers = self.peers.iter_mut().filter(|(node, _)| addressed(**node));
                 peers.flat_map(|(_, peer)| peer.paths(now, interfaces)).collect()
             }
         }
@@ -126,7 +130,11 @@ mod tests {
     fn unicast_looks_for_a_peer_on_every_interface_until_it_is_heard_on_one() {
         let addresses = ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"].map(|text| text.parse().unwrap());
         let interfaces = vec!["radio0".into(), "cable0".into()];
-        let mut route = Route::new(Transport::Unicast { interfaces, addresses: addresses.into() }, NodeId(1));
+        let mut route = Route::new(
+            Transport::Unicast { interfaces, addresses: (0..).map(NodeId).zip(addresses).collect() },
+            NodeId(1),
+            0,
+        );
         let path = |interface, node: usize| Path { interface, address: addresses[node].into() };
         assert_eq!(route.paths(Time::ZERO, None), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
 

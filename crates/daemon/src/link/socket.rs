@@ -103,7 +103,8 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
     socket.bind(&route.local_address().into())?;
     if let Transport::Emulated { shim } = route.transport {
         // An empty frame tells the emulated radio where this node listens.
-        socket.send_to(&datagram::encode(route.me, None, Usage::default(), &[]), &shim.into())?;
+        socket
+            .send_to(&datagram::encode(route.radio, route.me, None, Usage::default(), &[]), &shim.into())?;
     }
     Ok(socket.into())
 }
@@ -143,7 +144,7 @@ mod tests {
     async fn a_datagram_that_waited_is_given_the_time_at_which_it_came() {
         let clock = Clock::start(Skew { offset_micros: -3_600_000_000, drift_ppm: 0.0 });
         let shim = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let route = Route::new(Transport::Emulated { shim: shim.local_addr().unwrap() }, NodeId(0));
+        let route = Route::new(Transport::Emulated { shim: shim.local_addr().unwrap() }, NodeId(0), 0);
         let mut socket = RadioSocket::open(&route, None, clock).unwrap();
         let (_, node) = shim.recv_from(&mut [0; 64]).unwrap();
         // The kernel starts to stamp datagrams some time after the first socket has asked for that.

@@ -11,7 +11,7 @@ use rille_check::{FrameBytes, Observation};
 use rille_radio::datagram::{self, Usage};
 use rille_radio::{Event, Frame, Transmission};
 use rille_scenario::{Change, Radios, Scenario, Timeline};
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{MAX_RADIOS, NodeId, NodeSet, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::broadcast;
 
@@ -29,7 +29,8 @@ pub(super) struct Air {
     by_hand: broadcast::Receiver<Change>,
     /// Their radios still hear, and frames wait in their sockets.
     paused: NodeSet,
-    addresses: Vec<Option<SocketAddr>>,
+    /// For each node and radio.
+    addresses: Vec<[Option<SocketAddr>; MAX_RADIOS]>,
     complained: bool,
     observer: Sender<(Time, Observation)>,
     shared: Arc<Shared>,
@@ -52,7 +53,7 @@ impl Air {
             timeline: scenario.timeline().peekable(),
             by_hand,
             paused: NodeSet::EMPTY,
-            addresses: vec![None; size],
+            addresses: vec![[None; MAX_RADIOS]; size],
             complained: false,
             observer,
             shared,
@@ -93,11 +94,11 @@ impl Air {
         while let Some((radio, event)) = self.model.poll(now) {
             match event {
                 Event::Sent(sent) => {
-                    sent.delivered.iter().for_each(|to| self.deliver(to, &sent.frame));
+                    sent.delivered.iter().for_each(|to| self.deliver(radio, to, &sent.frame));
                     self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
                     self.observe(sent.end - sent.airtime, self.account(radio, &sent));
                 }
-                Event::Straggler { to, frame } => self.deliver(to, &frame),
+                Event::Straggler { to, frame } => self.deliver(radio, to, &frame),
             }
         }
     }
@@ -110,7 +111,7 @@ impl Air {
                 self.model.set_power(at, node, true);
                 self.paused.remove(node);
                 // The old process's port may by now be another program's.
-                self.addresses[node.index()] = None;
+                self.addresses[node.index()].fill(None);
             }
             Change::Pause(node) => self.paused.insert(node),
             Change::Resume(node) => self.paused.remove(node),
@@ -119,7 +120,7 @@ impl Air {
     }
 
     fn take(&mut self, now: Option<Time>, bytes: &[u8], source: SocketAddr) {
-        let frame = match datagram::decode(bytes, self.addresses.len()) {
+        let (radio, frame) = match datagram::decode(bytes, self.addresses.len()) {
             Ok(frame) => frame,
             Err(cause) => {
                 if !std::mem::replace(&mut self.complained, true) {
@@ -128,19 +129,18 @@ impl Air {
                 return;
             }
         };
-        self.addresses[frame.from.index()] = Some(source);
+        let Some(address) = self.addresses[frame.from.index()].get_mut(radio) else { return };
+        *address = Some(source);
         if let Some(now) = now
             && !frame.payload.is_empty()
+            && !self.model.send(now, radio, frame)
         {
-            self.model
-                .send(now, frame)
-                .into_iter()
-                .for_each(|radio| self.observe(now, Observation::QueueDrop(radio)));
+            self.observe(now, Observation::QueueDrop(radio));
         }
     }
 
-    fn deliver(&self, to: NodeId, frame: &Frame<Usage>) {
-        if let Some(address) = self.addresses[to.index()] {
+    fn deliver(&self, radio: usize, to: NodeId, frame: &Frame<Usage>) {
+        if let Some(address) = self.addresses[to.index()][radio] {
             // A node that is gone, or has no room, misses the frame. That is all an error can mean here.
             let _ = self.socket.send_to(&frame.payload, address);
         }

@@ -54,7 +54,8 @@ impl ScenarioFile {
             name: self.name.clone(),
             disk_faults: self.disk_faults,
             disk_budget: self.disk_budget,
-            radio: self.radio.told().map_err(|mistake| mistake.within("radio"))?.into(),
+            radio: self.radio.told().map_err(|mistake| mistake.within("radio"))?,
+            radios: self.further_radios()?,
             nodes: self.nodes.iter().map(NodeTable::told).collect(),
             types: self.types.clone(),
             ..TeamFile::default()

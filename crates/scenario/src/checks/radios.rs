@@ -1,25 +1,32 @@
 //! Checks `[radio]`, `[radios.NAME]` and their outages.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_radio::{IP_UDP_HEADER_BYTES, Mischief, Settings};
-use rille_types::{Mistake, NodeSet, Radio, Team};
+use rille_radio::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings};
+use rille_types::{FurtherRadioTable, Mistake, Radio, RateSetting, Team, TeamRadio};
 
 use super::SHARE;
-use super::values::{RATES, length, nodes, period, type_id, within};
+use super::values::{RATES, length, period, within};
 use crate::file::{OutagesTable, RadioTable, ScenarioFile, Scope};
-use crate::{MAX_RADIOS, Outages, RadioSpec};
+use crate::{Outages, RadioSpec};
 
 /// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
 const REORDER_BY: Duration = Duration::from_millis(50);
 /// More than any stack of tunnels takes.
 const MOST_HEADER_BYTES: usize = 200;
-/// The largest IP packet.
-const MOST_MTU: usize = 65_535;
-/// A radio with this latency makes no neighbours for the 500 ms.
-const NEIGHBOUR_LATENCY: Duration = Duration::from_millis(150);
 
 impl ScenarioFile {
+    pub(super) fn further_radios(&self) -> Result<BTreeMap<String, FurtherRadioTable>, Mistake> {
+        let told = |(name, table): (&String, &RadioTable)| {
+            Ok((
+                name.clone(),
+                table.told().map_err(|mistake| mistake.within(format_args!("radios.{name}")))?.into(),
+            ))
+        };
+        self.radios.iter().map(told).collect()
+    }
+
     pub(super) fn radios(&self, team: &Team) -> Result<Vec<RadioSpec>, Mistake> {
         if self.radio.outages.is_some() {
             return Err(Mistake::new(
@@ -27,26 +34,18 @@ impl ScenarioFile {
                 "the first radio's outages have a table of their own",
                 "call it [outages]",
             ));
-        } else if self.radios.len() >= MAX_RADIOS {
-            return Err(Mistake::new(
-                "radios",
-                format!("a team has at most {MAX_RADIOS} radios"),
-                "remove some",
-            ));
         }
-        let first = self.radio.check(team, None).map_err(|mistake| mistake.within("radio"))?;
+        let mut told = team.radios();
+        let first = self
+            .radio
+            .check(told.next().expect("a team has a radio"))
+            .map_err(|mistake| mistake.within("radio"))?;
         let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
         let mut radios =
             vec![RadioSpec { outages: outages.map_err(|mistake| mistake.within("outages"))?, ..first }];
-        for (name, table) in &self.radios {
-            let radio =
-                table.check(team, Some(name)).and_then(|radio| table.check_further(team).map(|()| radio));
-            radios.push(radio.map_err(|mistake| mistake.within(format_args!("radios.{name}")))?);
-        }
-        let equipped = radios.iter().fold(NodeSet::EMPTY, |nodes, radio| nodes | radio.nodes);
-        if let Some(node) = (team.everyone() - equipped).iter().next() {
-            let cause = format!("{:?} has no radio", team.nodes[node.index()]);
-            return Err(Mistake::new("radio.nodes", cause, "add it to the `nodes` of one"));
+        for (radio, table) in told.zip(self.radios.values()) {
+            let spec = within("damage", table.damage, 0.0..=0.0).and_then(|_| table.check(radio));
+            radios.push(spec.map_err(|mistake| mistake.within(format_args!("radios.{}", radio.name)))?);
         }
         self.add_topology(team, &mut radios)?;
         Ok(radios)
@@ -55,69 +54,35 @@ impl ScenarioFile {
 
 impl RadioTable {
     /// What the nodes are told of it. They reckon with the headers of IP and UDP, so longer ones lower their MTU.
-    pub(super) fn told(&self) -> Result<Radio, Mistake> {
+    pub(super) fn told(&self) -> Result<rille_types::RadioTable, Mistake> {
         let extra = within("header_bytes", self.header_bytes, 0..=MOST_HEADER_BYTES)?
             .saturating_sub(IP_UDP_HEADER_BYTES);
-        Ok(Radio { rate_bps: self.rate_bps, mtu: self.mtu.saturating_sub(extra), broadcast: self.broadcast })
+        let figures =
+            Radio { rate_bps: self.rate_bps, mtu: self.mtu.saturating_sub(extra), broadcast: self.broadcast };
+        Ok(rille_types::RadioTable {
+            rate_bps: if self.declared { RateSetting::Bits(self.rate_bps) } else { RateSetting::Auto },
+            shared: (self.access == Access::Duplex).then_some(false),
+            nodes: self.nodes.clone(),
+            types: self.types.clone(),
+            ..figures.into()
+        })
     }
 
-    fn check(&self, team: &Team, name: Option<&str>) -> Result<RadioSpec, Mistake> {
-        if !self.declared {
-            return Err(Mistake::new(
-                "declared",
-                "nodes cannot yet measure a rate that they are not told",
-                "remove the line",
-            ));
-        }
-        if let Some(kinds) = &self.types {
-            kinds.iter().try_for_each(|kind| type_id(team, "types", kind).map(drop))?;
-            if !team.types.iter().all(|kind| kinds.contains(&kind.name)) {
-                return Err(Mistake::new(
-                    "types",
-                    "nodes cannot yet keep a type off a radio",
-                    "remove the line",
-                ));
-            }
-        }
+    fn check(&self, told: TeamRadio) -> Result<RadioSpec, Mistake> {
         let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
         Ok(RadioSpec {
-            name: name.map(str::to_owned),
-            nodes: self.nodes.as_ref().map_or(Ok(team.everyone()), |names| nodes(team, "nodes", names))?,
+            name: (told.index > 0).then(|| told.name.to_owned()),
+            nodes: told.nodes,
             settings: self.settings()?,
             outages: outages.map_err(|mistake| mistake.within("outages"))?,
             topology: Vec::new(),
         })
     }
 
-    /// Nodes know of one radio, and send its frames on every interface. So a further one must carry all that the first does.
-    fn check_further(&self, team: &Team) -> Result<(), Mistake> {
-        let (own, first) = (self.told()?, team.radio);
-        within("rate_bps", own.rate_bps, RATES)?;
-        within("mtu", self.mtu, 0..=MOST_MTU)?;
-        let (key, cause) = if own.rate_bps < first.rate_bps {
-            ("rate_bps", "be slower than the first")
-        } else if own.mtu < first.mtu {
-            ("mtu", "carry smaller frames than the first")
-        } else if first.broadcast && !own.broadcast {
-            ("broadcast", "lack the first one's broadcast")
-        } else if self.latency.0 >= NEIGHBOUR_LATENCY {
-            ("latency", "have a latency of 150 ms or more")
-        } else if self.damage != 0.0 {
-            ("damage", "damage frames")
-        } else {
-            return Ok(());
-        };
-        Err(Mistake::new(
-            key,
-            format!("a further radio cannot yet {cause}"),
-            "make it at least as good as [radio]",
-        ))
-    }
-
     fn settings(&self) -> Result<Settings, Mistake> {
         let max_delay = length("max_delay", self.max_delay)?;
         Ok(Settings {
-            rate_bps: self.rate_bps,
+            rate_bps: within("rate_bps", self.rate_bps, RATES)?,
             mtu: self.mtu,
             header_bytes: self.header_bytes,
             frame_overhead: Duration::from_micros(self.frame_overhead_us.into()),

@@ -29,7 +29,8 @@ pub fn spread(
     recorders: &mut [Recorder],
     judge: &mut Judge,
 ) -> Result<(), SetupError> {
-    let team = Arc::new(Team { radio: FAST_RADIO, ..(*scenario.team).clone() });
+    let team =
+        Arc::new(Team { radio: FAST_RADIO, radio_plan: Default::default(), ..(*scenario.team).clone() });
     // Millions of records that no application will ever be given would only cost the checker memory.
     let starts_afresh = |kind| {
         matches!(

@@ -13,15 +13,20 @@ use super::deadline::deadline_is_possible;
 
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
-    let mut draw = Draw::new(focus, seed);
-    match focus {
-        Focus::Everything | Focus::Disks => draw.anything(),
+    let others = [Focus::Everything, Focus::Disks, Focus::Contacts, Focus::Room, Focus::Restarts];
+    let mut draw =
+        Draw::new(if focus == Focus::Radios { others[seed as usize % others.len()] } else { focus }, seed);
+    match draw.focus {
+        Focus::Everything | Focus::Disks | Focus::Radios => draw.anything(),
         Focus::Contacts | Focus::Room => draw.calm_team(),
         Focus::Restarts => draw.restarts(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Large => return draw.large_case(seed),
+    }
+    if focus == Focus::Radios {
+        draw.further_radios();
     }
     let text = draw.head(seed) + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));

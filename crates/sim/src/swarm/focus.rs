@@ -23,6 +23,8 @@ pub enum Focus {
     Hops,
     /// Teams of 33 to 128 places, with a line of relays, and faults of disks.
     Large,
+    /// Each of the others in turn, with further radios.
+    Radios,
 }
 
 impl Focus {

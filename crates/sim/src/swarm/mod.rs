@@ -7,6 +7,7 @@ mod draw;
 mod faults;
 mod focus;
 mod messages;
+mod radios;
 mod report;
 mod restarts;
 mod roles;

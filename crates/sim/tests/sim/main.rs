@@ -10,6 +10,7 @@ mod drain;
 mod faded;
 mod fairness;
 mod large_teams;
+mod link_rates;
 mod links;
 mod memory;
 mod overload;

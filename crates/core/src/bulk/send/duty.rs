@@ -79,7 +79,7 @@ impl<'a> Lottery<'a> {
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let origin = Some(run.name.origin).filter(|origin| !cx.store.retired.contains(*origin));
-        let first = origin.filter(|_| !cx.store.schema.team.radio.broadcast);
+        let first = origin.filter(|_| !cx.radio.intervals.broadcast);
         let repairer = origin.filter(|_| sources.sole == origin);
         Self {
             cx,
@@ -140,7 +140,7 @@ impl<'a> Lottery<'a> {
 
     /// Those of `want` to which this node should send the void at `offset`.
     pub fn draw_void(&mut self, span: &SpreadSpan, holders: NodeSet, want: NodeSet, offset: u64) -> NodeSet {
-        let (Context { now, store, links }, no) = (self.cx, self.no);
+        let (Context { now, store, links, .. }, no) = (self.cx, self.no);
         let is_busy = *now < self.view.growing.end + self.patience;
         let is_amid = |node: &NodeId| {
             let listener = &self.view.nodes[node.index()];

@@ -75,7 +75,7 @@ impl Bulk {
             self.note_sent(cx, no, range, listeners, frame.flown);
         }
         let key_waits = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
-        if key_waits && self.ahead_of_key >= KEY_EVERY * self.intervals.frame_bytes {
+        if key_waits && self.ahead_of_key >= KEY_EVERY * cx.radio.intervals.frame_bytes {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
         let mut value = 0.0;
@@ -97,7 +97,12 @@ impl Bulk {
             self.ahead_of_key += if key_waits { bytes_of(Class::MissionCritical) } else { 0 };
             self.ahead_of_key = self.ahead_of_key.saturating_sub(KEY_EVERY * bytes_of(Class::Key));
         }
-        self.large_frames.note_sent(cx.now, frame.segments, frame.draft.size(), self.intervals.frame_bytes);
+        self.large_frames.note_sent(
+            cx.now,
+            frame.segments,
+            frame.draft.size(),
+            cx.radio.intervals.frame_bytes,
+        );
         value
     }
 

@@ -77,7 +77,7 @@ impl Bulk {
             Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), ..Offers::default() };
         let setting = setting(cx, listeners);
         for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
-            self.gather(cx, kind.index(), listeners, setting, &mut offers);
+            self.gather(cx, kind.index(), listeners & cx.radio.takers(kind), setting, &mut offers);
         }
         offers
     }
@@ -154,5 +154,7 @@ fn setting(cx: &Context, listeners: NodeSet) -> u64 {
     let sessions = listeners.iter().map(|node| cx.links.session(node));
     let words = sessions.flat_map(|session| [session.hears.bits(), session.since.0.into()]);
     let words = [listeners.bits(), cx.links.heard.bits()].into_iter().chain(words);
-    words.fold(0, |digest, word| scramble(digest ^ word as u64) ^ scramble(!((word >> 64) as u64)))
+    words.fold(cx.radio.radio as u64, |digest, word| {
+        scramble(digest ^ word as u64) ^ scramble(!((word >> 64) as u64))
+    })
 }

@@ -105,10 +105,9 @@ impl Bulk {
         let routes = self.routes(cx, no);
         let audience = lacking & listeners & routes.listeners();
         let summary_delay = self.summary_delay(cx, no);
-        let flight_time = self.intervals.flight_time(summary_delay);
+        let flight_time = cx.radio.intervals.flight_time(summary_delay);
         let round_trip = lacking.iter().map(|node| cx.links.round_trip_to(node)).min().unwrap_or_default();
-        let gathers =
-            class != Class::Claims && cx.store.schema.team.radio.broadcast && cx.links.neighbours.len() > 2;
+        let gathers = class != Class::Claims && cx.radio.intervals.broadcast && cx.links.neighbours.len() > 2;
         // Only fsynced records leave their origin.
         let top =
             if cx.store.is_current(no) { run.settled.last().map_or(0, |range| range.end) } else { run.top() };

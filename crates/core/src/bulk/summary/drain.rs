@@ -12,7 +12,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::bulk::Bulk;
-use crate::link::Links;
+use crate::link::AllLinks;
 use crate::store::Store;
 
 /// The time constant of the measured rates, in seconds. It spans several acknowledgements from a distant node.
@@ -91,7 +91,7 @@ impl Bulk {
         &mut self,
         now: Time,
         store: &Store,
-        links: &Links,
+        links: &AllLinks,
         is_owed: impl Fn(NodeId) -> bool,
     ) {
         for node in store.teammates().iter() {
@@ -113,7 +113,7 @@ impl Bulk {
         &self,
         now: Time,
         store: &Store,
-        links: &Links,
+        links: &AllLinks,
         node: NodeId,
         waiting: impl Fn(NodeId) -> u64,
     ) -> Duration {
@@ -166,7 +166,7 @@ impl Bulk {
 }
 
 /// The way to `node`, if it is in reach. Beyond the first relay, any node at a hop's distance stands for the one on the way.
-fn way_to(now: Time, store: &Store, links: &Links, node: NodeId) -> Option<Hops> {
+fn way_to(now: Time, store: &Store, links: &AllLinks, node: NodeId) -> Option<Hops> {
     let Some(relay) = links.nearer_to(now, node)?.iter().next() else {
         return links
             .neighbours

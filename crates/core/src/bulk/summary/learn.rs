@@ -143,7 +143,12 @@ impl Bulk {
             self.teller.left(node, cx.links.session(node).heard_at);
             self.probes.left(node, cx.links.session(node).heard_at);
         }
-        let arrived = self.neighbours - before;
+        // A neighbour whose ways have changed is met anew, since what went the old way may be lost.
+        let mut arrived = (self.neighbours - before) | self.teller.follow_ways(cx);
+        for (kind, takers) in cx.store.schema.ids().zip(&mut self.takers) {
+            arrived |= cx.links.takers(kind) - std::mem::replace(takers, cx.links.takers(kind));
+        }
+        arrived &= self.neighbours;
         if arrived.is_empty() {
             return;
         }
@@ -168,6 +173,13 @@ impl Bulk {
         } else if summary.extent.is_some() && summary.prefix < self.told_pruned(cx, no) {
             self.remind(no);
         }
+        // One that a faster radio has overtaken would look as if its sender had lost bytes.
+        let (stamp, told) =
+            (cx.radio.session(from).stamp, &mut self.views[no as usize].nodes[from.index()].told_stamp);
+        if stamp < *told {
+            return;
+        }
+        *told = stamp;
         let name = cx.store[no].last_span().name;
         let is_writer = (name.origin, name.boot) == (from, cx.links.session(from).boot);
         let (view, sender) = (&mut self.views[no as usize], NodeSet::of(from));
@@ -208,7 +220,7 @@ impl Bulk {
             self.follow_ups.note_introduction(cx.now, from);
         }
         (node.prefix, node.rooted, node.told_at) =
-            (prefix, summary.ack.is_rooted, cx.links.answered_until(from));
+            (prefix, summary.ack.is_rooted, cx.radio.answered_until(from));
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);

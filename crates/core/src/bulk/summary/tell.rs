@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{MAX_RADIOS, NodeId, NodeSet, Time};
 
 use crate::bucket::Bucket;
 use crate::bulk::send::mix::LEAST_BYTES;
 use crate::bulk::{Bulk, Context};
 use crate::intervals::{Class, ms};
+use crate::link::AllLinks;
 use crate::wire::{Draft, Extent, Item, Summary};
 
 /// The most that a summary takes without its ranges, and that each range takes in practice.
@@ -37,12 +38,17 @@ pub struct Teller {
     recent: VecDeque<(Time, NodeSet, RunNo, u64)>,
     /// Airtime for telling a new boot what the others have heard already.
     retellings: Bucket,
-    receiving_until: Time,
+    /// For each radio.
+    receiving_until: [Time; MAX_RADIOS],
     /// The runs whose last summary gave a limit, each with that limit.
     limits: BTreeMap<RunNo, u64>,
 }
 
 struct OutletQueue {
+    /// Its radio, and the nodes that its frames are for.
+    radio: usize,
+    reach: NodeSet,
+    /// Those of them that are told by this radio.
     audience: NodeSet,
     pending: BTreeMap<RunNo, Telling>,
     /// The earliest of `pending`, and the earliest about claims.
@@ -63,15 +69,20 @@ struct Telling {
 }
 
 impl Teller {
-    pub fn new(audiences: &[NodeSet], team_size: usize) -> Self {
+    pub fn new(links: &AllLinks, outlets: &[(usize, NodeSet)], team_size: usize) -> Self {
         let share = RETELLING_SHARE / team_size as f64;
-        let outlet =
-            |&audience| OutletQueue { audience, pending: BTreeMap::new(), due: (Time::NEVER, Time::NEVER) };
+        let outlet = |&(radio, reach): &(usize, NodeSet)| OutletQueue {
+            radio,
+            reach,
+            audience: reach & links[radio].talkers(),
+            pending: BTreeMap::new(),
+            due: (Time::NEVER, Time::NEVER),
+        };
         Self {
-            outlets: audiences.iter().map(outlet).collect(),
+            outlets: outlets.iter().map(outlet).collect(),
             missed: vec![BTreeMap::new(); team_size],
             recent: VecDeque::new(),
-            receiving_until: Time::ZERO,
+            receiving_until: Default::default(),
             limits: BTreeMap::new(),
             retellings: Bucket::new(share, share * RETELLING_BURST.as_secs_f64(), Time::ZERO),
         }
@@ -126,6 +137,26 @@ impl Teller {
         *first = from.min(*first);
     }
 
+    /// Moves each node to the outlet of its best radio, with what it has yet to be told. Returns those that have moved.
+    pub fn follow_ways(&mut self, cx: &Context) -> NodeSet {
+        let mut moved = NodeSet::EMPTY;
+        for index in 0..self.outlets.len() {
+            let OutletQueue { radio, reach, audience, .. } = self.outlets[index];
+            let links = &cx.links[radio];
+            self.outlets[index].audience = reach & links.talkers();
+            for node in (audience - links.talkers()).iter() {
+                moved.insert(node);
+                self.left(node, links.last_heard(node).unwrap_or(Time::ZERO));
+                let pending = self.outlets[index].pending.iter();
+                let untold = pending.map(|(no, telling)| {
+                    (*no, telling.news.first().map_or(cx.store[*no].prefix(), |news| news.start))
+                });
+                untold.collect::<Vec<_>>().into_iter().for_each(|(no, from)| self.missed(no, node, from));
+            }
+        }
+        moved
+    }
+
     /// Notes that a neighbour has gone, and was last heard at `heard_at`.
     pub fn left(&mut self, node: NodeId, heard_at: Time) {
         let unheard = self.recent.iter().rev().take_while(|(at, ..)| *at + ms(100) > heard_at);
@@ -164,19 +195,21 @@ impl Bulk {
         }
     }
 
-    /// Whether bytes have just been coming in.
-    pub fn is_receiving(&self, now: Time) -> bool {
-        now < self.teller.receiving_until
+    /// Whether bytes have just been coming in on a radio.
+    pub fn is_receiving(&self, now: Time, radio: usize) -> bool {
+        now < self.teller.receiving_until[radio]
     }
 
     /// Plans to tell that this node does not need `range`.
     pub(in crate::bulk) fn tell(&mut self, cx: &Context, no: RunNo, range: Range<u64>) {
-        let due = cx.now + self.summary_delay(cx, no);
-        self.teller.receiving_until = cx.now + self.intervals.fast_beacon;
-        self.teller.plan(cx.told(), no, due, false, |telling| {
-            telling.news.insert(range.clone());
-            telling.fresh = true;
-        });
+        self.teller.receiving_until[cx.radio.radio] = cx.now + cx.radio.intervals.fast_beacon;
+        for radio in cx.links.own() {
+            let due = cx.now + self.summary_delay_on(cx, radio, no);
+            self.teller.plan(cx.told() & radio.talkers(), no, due, false, |telling| {
+                telling.news.insert(range.clone());
+                telling.fresh = true;
+            });
+        }
     }
 
     /// Plans to tell of the runs for which there is room again. Senders wait for that.
@@ -235,7 +268,11 @@ impl Bulk {
         };
         for (.., no) in due {
             let room = draft.room().saturating_sub(spare);
-            if room < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, room, draft) {
+            // A run is not worth a word to a neighbour to which no radio that is up carries it.
+            let listeners = listeners & cx.links.takers(cx.store[no].name.kind);
+            if listeners.is_empty() {
+                self.note_told(cx, outlet, no, listeners, None);
+            } else if room < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, room, draft) {
                 break;
             }
         }
@@ -314,7 +351,7 @@ impl Bulk {
             told.news.remove(0..untold_from);
             told.again.remove(0..untold_from);
             pending.insert(no, Telling { extent: false, ask: NodeSet::EMPTY, ..told });
-        } else if told.fresh && cx.store.schema.team.radio.broadcast || run.durable() < run.prefix() {
+        } else if told.fresh && cx.radio.intervals.broadcast || run.durable() < run.prefix() {
             let again = if told.fresh { told.news } else { RangeSet::new() };
             pending.insert(no, Telling { due: again_at, again, ..Telling::default() });
         }

@@ -45,7 +45,7 @@ impl Node {
 
     /// Names frames in this node's name that have not been shown to be a running copy's.
     pub(in crate::node) fn duplicate_node_problem(&self, now: Time) -> Option<String> {
-        (self.links.has_duplicate_node(now) && !matches!(self.claims.machine.obstacle(), Some(Obstacle::Copy))).then(|| {
+        (self.links.own().any(|links| links.has_duplicate_node(now)) && !matches!(self.claims.machine.obstacle(), Some(Obstacle::Copy))).then(|| {
             "Frames in this node's name come from another boot, and are ignored. They are a recording, or a robot that \
              does not hear this one runs from a copy of its directory. Stop any such robot."
                 .into()

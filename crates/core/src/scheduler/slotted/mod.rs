@@ -122,7 +122,7 @@ impl Slotted {
         let lead = self.slots.clock.lead(
             heard.arrived,
             clock.micros,
-            heard.rate.packet_time(heard.bytes),
+            medium.intervals.top_rate.packet_time(heard.bytes),
             &medium.flight,
         );
         let Some(wait) = wait else { return self.slots.hear_foreign(now, lead) };

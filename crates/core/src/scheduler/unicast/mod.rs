@@ -20,7 +20,7 @@ mod writers;
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Time};
+use rille_types::{DEADLINE, NodeId, NodeSet, Time};
 
 use self::peer::Addressee;
 pub use self::probes::Awaited;
@@ -50,6 +50,8 @@ const OWN_FRAMES: f64 = 4.0;
 const CROWDED: f64 = 1.5;
 /// Frames come too seldom here to show more than about half of the jitter.
 const JITTER_FACTOR: f64 = 2.0;
+/// A link is fast if a full frame takes less than this. Receipts count in milliseconds, so such a link may keep the rest as a queue.
+const FAST_FRAME: Duration = Duration::from_millis(4);
 
 pub struct Unicast {
     /// For each node.
@@ -155,11 +157,15 @@ impl Unicast {
             probes.pay(now, to, grant.awaited, air, writers.expected(), is_blind);
         }
         radio.push(links.born + (sent.stamp - Time::ZERO), to, air, if is_probe { VAIN_TRIES } else { 1.0 });
+        radio.allow_for(medium.airtime(medium.intervals.top_rate, sent.frame.len()));
         if sent.asks {
             peer.ask(now, radio.empty_at() + answer_time);
             if links.neighbours.contains(to) {
                 radio.expect_receipt(peer.answer_by);
             }
+        }
+        if !sent.is_bulk {
+            peer.last_plain = now;
         }
         if grant.has_record {
             (peer.last_record, peer.record_air) = (now, own_air);
@@ -168,7 +174,9 @@ impl Unicast {
             peer.send_bulk(
                 now,
                 air,
-                grant.reason == Reason::Bulk && sent.asks && grant.bytes < medium.intervals.frame_bytes,
+                grant.reason == Reason::Bulk
+                    && sent.asks
+                    && grant.bytes < medium.intervals.frame_bytes_at(links.rate(grant.audience)),
             );
         }
         if sent.is_bulk || grant.reason == Reason::Report {
@@ -194,9 +202,21 @@ impl Unicast {
         probes.refund(from);
         if let Some((receipt, sent)) = links.receipt_in(now, items) {
             peer.take_receipt();
-            let elsewhere = receipt.held().map(|held| held + air + wait.unwrap_or_default());
+            let top_rate = medium.intervals.top_rate;
+            let slower = wait.map(|_| medium.gauges[from.index()].transit - top_rate.packet_time(bytes));
+            let elsewhere = receipt
+                .held()
+                .map(|held| held + medium.airtime(top_rate, bytes) + slower.unwrap_or_default());
+            let slack = FAST_FRAME
+                .saturating_sub(links.rate(NodeSet::of(from)).packet_time(medium.intervals.frame_bytes));
             let trip = elsewhere.map(|time| (arrived - sent).as_secs_f64() - time.as_secs_f64());
-            radio.take_receipt(now, from, sent, trip, medium.delay.jitter() * JITTER_FACTOR);
+            radio.take_receipt(
+                now,
+                from,
+                sent,
+                trip,
+                medium.delay.jitter() * JITTER_FACTOR + slack.as_secs_f64(),
+            );
             probes.take_receipt(radio.wait(now).max(medium.delay.queue(now)) > target * CROWDED);
         }
         if wait.is_none() {
@@ -215,6 +235,6 @@ impl Unicast {
 
 impl Medium {
     fn tries(&self, risk: f64) -> AddressedTries {
-        AddressedTries::new(risk, self.flight.measured().unwrap_or_default())
+        AddressedTries::new(risk, self.flight_time())
     }
 }

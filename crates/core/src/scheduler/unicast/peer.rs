@@ -16,6 +16,8 @@ const MOST_REPLIES: u8 = 6;
 pub struct Addressee {
     /// The bid in its last frame.
     pub bid: Bid,
+    /// When it was last sent a frame without bulk.
+    pub last_plain: Time,
     /// When a frame last left for a new time-sensitive record, and its airtime without the bulk.
     pub last_record: Time,
     pub record_air: Duration,
@@ -40,6 +42,7 @@ impl Default for Addressee {
     fn default() -> Self {
         Self {
             bid: Bid::default(),
+            last_plain: Time::ZERO,
             last_record: Time::ZERO,
             record_air: Duration::ZERO,
             asked_at: Time::ZERO,

@@ -19,6 +19,8 @@ const SETTLED_TRIPS: u8 = 8;
 /// The measure of other nodes' frames fades in this long, and a try is never taken to wait longer than this for them.
 const CONTENTION_MEMORY: f64 = 1.0;
 const MOST_CONTENTION: f64 = 0.03;
+/// A receipt that covers this many frames shows their mean wait.
+const MANY_FRAMES: usize = 4;
 /// How much one receipt counts in that.
 const GAIN: f64 = 0.6;
 /// A wait is believed up to twice the last, and this much more.
@@ -31,6 +33,8 @@ struct QueuedFrame {
     sent: Time,
     to: NodeId,
     air: f64,
+    /// The part of that which rests on a measured rate, and so may be too long.
+    doubt: f64,
     /// How often the radio is taken to send it.
     tries: f64,
     /// When a neighbour should have answered it, if it asks one.
@@ -107,6 +111,11 @@ impl RadioQueue {
             .fold(self.left_at, |left, frame| left.max(frame.sent) + self.time(frame))
     }
 
+    /// Notes that the last frame may take as little as `least`.
+    pub fn allow_for(&mut self, least: Duration) {
+        self.frames.back_mut().into_iter().for_each(|frame| frame.doubt = frame.air - least.as_secs_f64());
+    }
+
     /// Notes that the last frame asks a neighbour for an answer.
     pub fn expect_receipt(&mut self, by: Time) {
         self.frames.back_mut().into_iter().for_each(|frame| frame.answer_by = by);
@@ -120,7 +129,8 @@ impl RadioQueue {
     }
 
     pub fn push(&mut self, sent: Time, to: NodeId, air: Duration, tries: f64) {
-        let frame = QueuedFrame { sent, to, air: air.as_secs_f64(), tries, answer_by: Time::NEVER };
+        let frame =
+            QueuedFrame { sent, to, air: air.as_secs_f64(), doubt: 0.0, tries, answer_by: Time::NEVER };
         while self.frames.front().is_some_and(|old| old.sent + MEMORY < frame.sent) {
             self.left_at = self.predict(1);
             self.frames.pop_front();
@@ -138,8 +148,8 @@ impl RadioQueue {
         if let Some(place) = self.frames.iter().position(|frame| frame.sent == sent && frame.to == node)
             && let Some(trip) = trip
         {
-            let air = self.frames[place].air;
-            let wait = (self.wait_in(node, trip - air) - jitter).max(0.0);
+            let QueuedFrame { air, doubt, .. } = self.frames[place];
+            let wait = (self.wait_in(node, trip - air + doubt) - doubt - jitter).max(0.0);
             let predicted = (self.predict(place + 1) - sent).as_secs_f64() - air;
             // One frame that is held up on its way shows no queue.
             let wait =
@@ -172,7 +182,18 @@ impl RadioQueue {
         let ahead = self.frames.iter().take(place + 1).filter(|frame| frame.sent + self.time(frame) >= since);
         let tries: f64 = ahead.map(|frame| frame.tries).sum();
         self.wait = self.wait * freshness + (wait - self.wait * freshness) * GAIN;
-        self.contention = ((contention + (wait - predicted) / tries * GAIN).clamp(0.0, MOST_CONTENTION), now);
+        // Fast frames wait long behind a slow link's, but only one in many does.
+        let left = self.frames[place].sent + Duration::from_secs_f64(wait);
+        let mean =
+            ((left - self.left_at).as_secs_f64() / (place + 1) as f64 - self.frames[place].air).max(0.0);
+        let most = if self.frames.range(..place).filter(|frame| frame.to == self.frames[place].to).count()
+            < MANY_FRAMES
+        {
+            MOST_CONTENTION
+        } else {
+            mean.min(MOST_CONTENTION)
+        };
+        self.contention = ((contention + (wait - predicted) / tries * GAIN).clamp(0.0, most), now);
     }
 }
 

@@ -11,7 +11,7 @@ use rille_types::{DEADLINE, NodeId, Time};
 
 use super::peer::Addressee;
 use super::tries::AddressedTries;
-use super::{Awaited, Unicast, VAIN_TRIES};
+use super::{Awaited, FAST_FRAME, Unicast, VAIN_TRIES};
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
 use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic};
@@ -49,6 +49,8 @@ const BUSY_WAY_WAIT: f64 = 0.15;
 const STUCK_TIME: f64 = 0.15;
 /// If this many neighbours, and most of all, are heard and miss frames at once, those are taken to wait in this node's radio.
 const JAM_WITNESSES: usize = 3;
+/// Beside faster links with bulk, a slow one waits for this many times its frame's air.
+const SLOW_TURNS: u32 = 8;
 
 /// What the next frame for one teammate is worked out from.
 struct AskingPeer<'a> {
@@ -136,13 +138,13 @@ impl Unicast {
             bytes: if is_check {
                 CHECK_BYTES.min(medium.intervals.frame_bytes - 1)
             } else {
-                medium.intervals.frame_bytes
+                medium.intervals.frame_bytes_at(links.rate(asking.outlet.audience))
             },
 
             // Each teammate needs its own, and a meeting's would make records late.
             reports: if now < medium.pacer.pauses.until() { Reports::None } else { Reports::InSlot },
             takes_bulk: reason == Reason::Bulk
-                || asking.is_fresh() && asking.bulk_at(EARLY) <= now && is_last(),
+                || asking.is_fresh() && now < asking.plain_at() && asking.bulk_at(EARLY) <= now && is_last(),
             is_doubtful,
             awaited,
             needs_way: medium.is_busy && self.needs_way(now, &all),
@@ -207,13 +209,29 @@ impl AskingPeer<'_> {
             // Each rises for as long as it waits, so none starves.
             Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight()),
             // A check costs two frames, so the teammates that need none go first for a while.
-            Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + DEADLINE,
-            Reason::Bulk => self.outlet.last_bulk,
+            Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + self.slowness() + DEADLINE,
+            Reason::Bulk => self.outlet.last_bulk + self.slowness(),
             // A copy for a teammate that has left holds up those behind it, so the longest silent go last.
             Reason::Record => self.peer.last_record + self.silence().saturating_sub(seconds(USUAL_SILENCE)),
             _ => last_sent,
         };
         Timer { at, reason, last_turn, outlet: self.index, is_home: false }
+    }
+
+    /// When a link that is below the top rate needs a short frame. Its listener measures the long ones against that.
+    fn plain_at(&self) -> Time {
+        let is_measured = self.outlet.last_bulk > self.peer.last_plain
+            && self.links.rate(self.outlet.audience) < self.medium.intervals.top_rate;
+        if is_measured { self.peer.last_plain + DEADLINE } else { Time::NEVER }
+    }
+
+    /// How much later than others a slow link's turn comes, so that it takes a small share of this node's air.
+    fn slowness(&self) -> Duration {
+        let intervals = &self.medium.intervals;
+        let rate = self.links.rate(self.outlet.audience);
+        let bytes = intervals.frame_bytes_at(rate);
+        let fastest = self.links.rate(self.links.neighbours).max(intervals.base_rate);
+        rate.bytes_time(bytes).saturating_sub(fastest.bytes_time(bytes) * 2) * SLOW_TURNS
     }
 
     fn is_doubtful(&self) -> bool {
@@ -232,7 +250,10 @@ impl AskingPeer<'_> {
         let (intervals, backed_off) = (&medium.intervals, self.backed_off());
         let answer = if demand.is_asked { outlet.after(intervals.answer_gap) } else { Time::NEVER };
         let paused = medium.pacer.pauses.until().max(self.unicast.meeting_paid_at);
-        let report = match peer.unacknowledged.as_secs_f64() >= medium.tuning.window / 2.0 {
+        // A fast sender would otherwise use up a narrowed window before it is answered.
+        let is_fast = medium.rate_from(self.links, self.node).packet_time(intervals.frame_bytes) < FAST_FRAME;
+        let window = if is_fast { medium.window(now, self.links) } else { medium.tuning.window };
+        let report = match peer.unacknowledged.as_secs_f64() >= window / 2.0 {
             // The teammate's window needs a frame to stay open.
             true => now,
             false => demand.report.max(outlet.after(intervals.claims_gap)).max(backed_off).max(paused),
@@ -249,7 +270,10 @@ impl AskingPeer<'_> {
                 Reason::Probe,
             ),
             (report, Reason::Report),
-            (outlet.promised.min(outlet.about(self.traffic.pace)).max(backed_off), Reason::Beacon),
+            (
+                outlet.promised.min(self.plain_at()).min(outlet.about(self.traffic.pace)).max(backed_off),
+                Reason::Beacon,
+            ),
             (demand.bulk.max(self.bulk_at(0.0)), Reason::Bulk),
         ]
     }

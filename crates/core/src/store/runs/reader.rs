@@ -230,6 +230,7 @@ mod tests {
             roles: Default::default(),
             types: Vec::new(),
             radio,
+            radio_plan: Default::default(),
             disk_faults: 1,
             disk_budget: None,
         };

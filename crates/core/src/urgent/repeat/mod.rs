@@ -82,7 +82,7 @@ impl Urgent {
         node: NodeId,
         pick: &mut impl FnMut(Pick),
     ) {
-        let (feed, channel) = (&self.feeds[feed_index], self.budget.channel);
+        let (feed, channel) = (&self.feeds[feed_index], self.budgets[links.radio].channel);
         let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
         if session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
             return;
@@ -94,9 +94,9 @@ impl Urgent {
         let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
         let mut need = Need {
             now,
-            intervals: &self.intervals,
+            intervals: &links.intervals,
             links,
-            budget: &self.budget,
+            budget: &self.budgets[links.radio],
             channel,
             feed,
             feed_index,
@@ -105,7 +105,7 @@ impl Urgent {
             is_neighbour,
             is_prompt,
             risk: links.losses.risk(node),
-            unheard: (now - self.mutual_at[node.index()].max(since)).div_duration_f64(pace).floor(),
+            unheard: (now - self.mutual_at[links.slot(node)].max(since)).div_duration_f64(pace).floor(),
             helpers: if links.heard.contains(node) {
                 relay::helpers(links, links.neighbours, node)
             } else {
@@ -113,7 +113,7 @@ impl Urgent {
             },
             is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
             sharers: match is_prompt && now >= since + DEADLINE {
-                true => 1 + self.questions.askers_since(now - channel.round * 2),
+                true => 1 + self.questions[links.radio].askers_since(now - channel.round * 2),
                 false => self.writers(now, links) as u32,
             },
             doubtful_bytes: 0,
@@ -140,7 +140,7 @@ impl Need<'_> {
         let asker = on_the_way
             .clone()
             .filter(|(_, part)| self.is_prompt && !part.is_young(now))
-            .min_by_key(|(_, part)| part.sent[node.index()])
+            .min_by_key(|(_, part)| part.sent[self.links.slot(node)])
             .map(|(index, _)| *index);
         self.doubtful_bytes = on_the_way.map(|(_, part)| part.bytes.len()).sum();
         let mut room = self.flight_bytes().saturating_sub(self.doubtful_bytes);
@@ -159,7 +159,7 @@ impl Need<'_> {
                 }
                 // The part that has waited longest asks what has become of a backlog.
                 (false, _) if is_backlog && Some(index) == asker => {
-                    let at = feed.sent[node.index()]
+                    let at = feed.sent[self.links.slot(node)]
                         + self.intervals.answer_gap * 3 / 2
                         + self.intervals.full_frame * 2;
                     if let Some(lag) = lag {
@@ -205,7 +205,7 @@ impl Need<'_> {
                 lags.len() - 1
             });
             let lag = &mut lags[place].1;
-            lag.versions += u32::from(part.index == 0 && part.sent[node.index()] > Time::ZERO);
+            lag.versions += u32::from(part.index == 0 && part.sent[self.links.slot(node)] > Time::ZERO);
             // A replaced version that is nearly whole is far quicker to finish than the new one.
             let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
             if part.is_live(now) || is_nearly_whole {
@@ -227,7 +227,7 @@ impl Need<'_> {
     }
 
     fn is_denied(&self, part: &Held) -> bool {
-        self.is_neighbour && self.feed.is_denied(part, self.node)
+        self.is_neighbour && self.feed.is_denied(part, self.links.slot(self.node))
     }
 
     /// A part that is worth a frame from `at` on, which asks for an answer.

@@ -135,7 +135,7 @@ impl Retry<'_> {
     }
 
     fn sent(&self) -> Time {
-        self.part.sent[self.need.node.index()]
+        self.part.sent[self.need.links.slot(self.need.node)]
     }
 
     /// Where answers take long, few tries are ever spared, and spread out they serve several versions.

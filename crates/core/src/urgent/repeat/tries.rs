@@ -59,7 +59,7 @@ impl Need<'_> {
     pub(super) fn race(&self, lag: Lag) -> Race {
         let Channel { round, latency, .. } = self.channel;
         let first_try = lag.aired.min(self.now).max(self.since);
-        let covers = self.feed.acks[self.node.index()].covers;
+        let covers = self.feed.covers[self.links.slot(self.node)];
         let misses = match self.is_neighbour && covers > first_try {
             true => 1.0 + (covers - first_try).div_duration_f64(round).floor(),
             false => 0.0,

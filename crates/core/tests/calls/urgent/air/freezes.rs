@@ -23,7 +23,7 @@ fn frames_that_waited_for_a_frozen_node_do_not_show_it_a_slow_channel() {
         for (arrived, frame) in waiting {
             // A host's stamps leave a fifth of the wait in doubt, and all of it once its clock has been stepped.
             let arrived = if is_stamped { arrived + (team.now - arrived) / 5 } else { team.now };
-            team.nodes[2].handle_queued_frame(team.now, arrived, &frame);
+            team.nodes[2].handle_queued_frame(team.now, arrived, 0, &frame);
         }
         for tick in 0..10 {
             team.write_all(2, warning, &[("", &noise(tick, 1000))]).unwrap();

@@ -1,0 +1,70 @@
+//! What a node keeps for each radio, beside its [links](crate::link): the key, the stamps and the scheduler.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, TeamKey, Time};
+
+use crate::intervals::ms;
+use crate::link::{AllLinks, Links};
+use crate::scheduler::{Scheduler, Tuning};
+use crate::schema::Schema;
+use crate::urgent::Channel;
+use crate::wire::Sealer;
+
+/// How far stamps may run ahead of the clock to stay unique.
+pub const STAMP_LEAD: Duration = ms(2);
+
+pub struct RadioState {
+    pub sealer: Sealer,
+    pub scheduler: Scheduler,
+    /// The place of its first outlet among those of all radios.
+    pub first_outlet: usize,
+    /// The stamp of its last frame.
+    stamp: Time,
+}
+
+impl RadioState {
+    /// One for each of the team's radios.
+    pub fn all(schema: &Schema, key: &TeamKey, links: &AllLinks, me: NodeId) -> Vec<Self> {
+        let (mut radios, mut first_outlet) = (Vec::new(), 0);
+        for radio in schema.team.radios() {
+            let scheduler =
+                Scheduler::new(schema.team.nodes.len(), &links[radio.index], Tuning::DEFAULT, me, links.born);
+            let outlets = scheduler.medium.audiences().count();
+            radios.push(Self {
+                sealer: Sealer::new(key, radio.name),
+                scheduler,
+                first_outlet,
+                stamp: Time::ZERO,
+            });
+            first_outlet += outlets;
+        }
+        radios
+    }
+
+    /// From when there is a stamp for another frame. `born`: when this boot's stamps were zero.
+    pub fn stamp_at(&self, born: Time) -> Time {
+        born + (self.stamp - Time::ZERO) - STAMP_LEAD
+    }
+
+    /// The stamp for a frame that leaves now.
+    pub fn next_stamp(&mut self, now: Time, links: &Links) -> Time {
+        let (since_boot, step) = ((now - links.born).as_micros() as u64, links.intervals.stamp_micros);
+        self.stamp = Time((since_boot - since_boot % step).max(self.stamp.0 + step));
+        self.stamp
+    }
+
+    /// What time-sensitive records need to know of it.
+    pub fn channel(&self, now: Time) -> Channel {
+        let medium = &self.scheduler.medium;
+        Channel {
+            round: medium.round(),
+            latency: medium.latency(),
+            queue: medium.queue(now),
+            lasting_queue: medium.lasting_queue(now),
+            capacity: medium.capacity(),
+            is_idle: medium.is_idle(now),
+            is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
+        }
+    }
+}

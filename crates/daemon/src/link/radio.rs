@@ -1,0 +1,130 @@
+//! Frames in and out of one radio's UDP sockets, whatever the network does meanwhile.
+//!
+//! Nothing here fails the node. A missing interface or a refused datagram becomes a problem in status, and the
+//! link mends itself when it can. To the node, several interfaces are one channel on which not everybody hears everybody.
+
+use std::io;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rille_core::{Node, Transmit};
+use rille_types::Time;
+
+use super::interface::Interface;
+use super::rejections::Rejections;
+use super::route::{Path, Route};
+use super::send_errors::SendErrors;
+use super::socket::Datagram;
+use crate::clock::Clock;
+
+/// How often a working interface is looked at.
+const CALM_PERIOD: Duration = Duration::from_secs(1);
+/// The same while something is wrong, so that a radio that returns is used at once.
+const TROUBLED_PERIOD: Duration = Duration::from_millis(100);
+/// Above the largest frame. A longer datagram is cut short, and then fails authentication.
+const DATAGRAM_BYTES: usize = 2048;
+
+pub struct RadioLink {
+    clock: Clock,
+    route: Route,
+    interfaces: Vec<Interface>,
+    next_look: Time,
+    send_errors: SendErrors,
+    rejections: Rejections,
+    problems_changed: bool,
+    buffer: Box<[u8; DATAGRAM_BYTES]>,
+}
+
+impl RadioLink {
+    /// The sockets are opened by the first [`look_after`](Self::look_after).
+    pub fn new(route: Route, clock: Clock) -> Self {
+        Self {
+            clock,
+            interfaces: route.interfaces().into_iter().map(Interface::new).collect(),
+            route,
+            next_look: Time::ZERO,
+            send_errors: SendErrors::default(),
+            rejections: Rejections::default(),
+            problems_changed: true,
+            buffer: Box::new([0; DATAGRAM_BYTES]),
+        }
+    }
+
+    pub fn next_look(&self) -> Time {
+        self.next_look
+    }
+
+    /// When it is time, looks at the interfaces, and opens the sockets that are missing or out of date.
+    pub fn look_after(&mut self, now: Time) {
+        self.problems_changed |= self.rejections.expire(now);
+        if now < self.next_look {
+            return;
+        }
+        self.next_look = Time::NEVER;
+        let route = &self.route;
+        for interface in &mut self.interfaces {
+            if interface.mend(route, self.clock) {
+                self.send_errors = SendErrors::default();
+                self.problems_changed = true;
+            }
+        }
+        if self.interfaces.iter().any(|interface| interface.outage.is_some()) {
+            self.next_look = now + TROUBLED_PERIOD;
+        } else if !route.named_interfaces().is_empty() {
+            self.next_look = now + CALM_PERIOD;
+        }
+    }
+
+    /// Ready when a datagram may be waiting.
+    pub fn poll_readable(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let mut polls = self.interfaces.iter().map(|interface| interface.poll_readable(cx));
+        polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+    }
+
+    /// Gives `node` one waiting frame of each interface. False if none waits.
+    pub fn receive(&mut self, node: &mut Node) -> bool {
+        let route = &mut self.route;
+        let mut received = false;
+        for (index, interface) in self.interfaces.iter_mut().enumerate() {
+            let Some((frame, datagram)) = interface.receive(&mut self.buffer[..]) else { continue };
+            let Datagram { source, arrived, read: now, .. } = datagram;
+            received = true;
+            if !route.accepts(source) {
+                continue;
+            }
+            let rejected_before = node.counters().frames_rejected;
+            if let Some(sender) = node.handle_queued_frame(now, arrived, route.radio, frame) {
+                route.heard(now, sender, Path { interface: index, address: source });
+            } else if node.counters().frames_rejected > rejected_before {
+                self.problems_changed |= self.rejections.note(now, source.ip());
+            }
+        }
+        received
+    }
+
+    /// Sends without waiting. A frame that the host will not take is lost, like one that the air loses.
+    pub fn send(&mut self, now: Time, transmit: &Transmit) {
+        let route = &mut self.route;
+        let datagram = route.datagram(transmit);
+        for path in route.paths(now, transmit.to) {
+            let interface = &mut self.interfaces[path.interface];
+            let Some(outcome) = interface.send(route, &datagram, path.address) else { continue };
+            let path_mtu = || interface.path_mtu(route, path.address);
+            if self.send_errors.note(now, path, datagram.len(), outcome, path_mtu) {
+                self.problems_changed = true;
+                // The interface may explain it.
+                self.next_look = now;
+            }
+        }
+    }
+
+    /// Whether the problems have changed since the last call.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.problems_changed)
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        let outages = self.interfaces.iter().filter_map(|interface| interface.outage.clone());
+        outages.chain(self.send_errors.problems().cloned()).chain(self.rejections.problem())
+    }
+}

@@ -1,0 +1,86 @@
+//! Each link is used at its own rate, on one radio or on several.
+
+use crate::common::*;
+
+const POSES: &str =
+    r#"{ type = "pose", nodes = ["b", "c"], every = "100ms", arrivals = "periodic", bytes = 56 }"#;
+
+#[test]
+fn a_modem_carries_its_types_and_claims_while_the_mesh_is_down() {
+    let body = format!(
+        r#"duration = "60s"
+        topology = [{{ at = "5s", groups = [] }}]
+        radios.modem = {{ types = ["warning", "finding"], rate_bps = 57_600, mtu = 250, header_bytes = 2, loss = 0.03 }}
+        claims = [{{ nodes = ["a", "b"], every = "5s", tasks = 50, hold = "5s" }}]
+        load = [
+          {POSES},
+          {{ type = "warning", nodes = ["a", "b"], every = "1s", bytes = 96 }},
+          {{ type = "finding", nodes = ["c"], every = "5s", bytes = 1500, until = "50s" }},
+          {{ type = "tile", nodes = ["c"], every = "1s", bytes = 100, from = "6s" }},
+        ]"#
+    );
+    let report = play(&scenario("abc", &body));
+    assert!(report.urgent.count > 200 && longest_delay(&report, "finding") < 5.0, "{report}");
+    assert!(report.claims.granted > 10, "{report}");
+    assert_eq!(report.types["tile"].delivered_share, 0.0);
+}
+
+#[test]
+fn a_gateway_with_seconds_of_delay_is_filled_and_holds_up_nobody() {
+    let body = r#"duration = "60s"
+        radio.nodes = ["a", "b"]
+        load = [{ type = "tile", nodes = ["a"], backlog = 1000, bytes = 10000 }]
+        [radios.gateway]
+        nodes = ["a", "c"]
+        types = ["tile"]
+        rate_bps = 128_000
+        access = "duplex"
+        frame_overhead_us = 0
+        latency = "1300ms"
+        loss = 0.02"#;
+    let report = play(&scenario("abc", body));
+    let far_bps = report.worst_node_share * 80e6 / 60.0;
+    assert!(far_bps > 95e3 && report.goodput_bps - far_bps > 700e3, "{report}");
+    assert_eq!(report.radios["gateway"].queue_drops, 0);
+}
+
+#[test]
+fn records_take_a_cable_while_it_is_there_and_then_the_radio() {
+    let body = format!(
+        r#"duration = "20s"
+        settle = "2m"
+        radios.cable = {{ nodes = ["a", "b"], rate_bps = 20_000_000, access = "duplex", frame_overhead_us = 3, loss = 0 }}
+        topology = [{{ groups = [["a", "b"]] }}, {{ radio = "cable", at = "4s", groups = [] }}]
+        fault = [{{ at = "2s", node = "a", kind = "kill", for = "100ms" }}]
+        load = [{POSES}, {{ type = "tile", nodes = ["b"], backlog = 800, bytes = 10000 }}, {{ type = "finding", nodes = ["b"], every = "1s", bytes = 500, until = "15s" }}]"#
+    );
+    let report = play(&scenario("abc", &body));
+    assert_eq!(report.delivered_share, 0.5, "{report}");
+}
+
+#[test]
+fn a_rate_that_is_not_declared_is_measured() {
+    for radio in ["", ", broadcast = false", r#", access = "duplex""#] {
+        let goodput = |declared| {
+            let body = format!(
+                r#"duration = "15s"
+                radio = {{ rate_bps = 8_000_000, frame_overhead_us = 150, declared = {declared} {radio} }}
+                load = [{POSES}, {{ type = "tile", nodes = ["b"], backlog = 400, bytes = 50000 }}]"#
+            );
+            play(&scenario("abc", &body)).goodput_bps
+        };
+        let (told, untold) = (goodput(true), goodput(false));
+        assert!(untold > told * 0.85, "{radio}: {untold} of {told}");
+    }
+}
+
+#[test]
+fn a_slow_neighbour_leaves_the_good_link_most_of_the_air() {
+    let body = r#"duration = "15s"
+        radio = { rate_bps = 20_000_000, frame_overhead_us = 150, broadcast = false }
+        topology = [{ rates = [{ between = ["a", "c"], rate_bps = 1_000_000 }, { between = ["b", "c"], rate_bps = 1_000_000 }] }]"#;
+    let load =
+        format!(r#"load = [{POSES}, {{ type = "tile", nodes = ["a"], backlog = 800, bytes = 50000 }}]"#);
+    let report = play(&scenario("abc", &format!("{body}\n{load}")));
+    assert!(report.goodput_bps > 5e6 && report.worst_node_share > 0.0, "{report}");
+}
