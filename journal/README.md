@@ -69,6 +69,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
+| [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
 | [bridge-on-librcl](bridge-on-librcl.md) | The same. | The robot's own `librcl`, loaded at run time. |

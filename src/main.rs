@@ -66,6 +66,7 @@ commands! {
     Resume => resume,
     Status => status,
     Top => top,
+    View => view,
 
     // Trying a team on an emulated radio.
     Run => run,

@@ -8,6 +8,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute("Counters", "#[derive(serde::Serialize)]")
         .type_attribute("PendingClaim", "#[derive(serde::Serialize)]")
         .type_attribute("Roster", "#[derive(serde::Serialize)]")
+        .type_attribute("Teammate", "#[derive(serde::Serialize)]")
+        .type_attribute("Hearing", "#[derive(serde::Serialize)]")
+        .type_attribute("Backlog", "#[derive(serde::Serialize)]")
         .compile_fds(descriptors)?;
     Ok(())
 }

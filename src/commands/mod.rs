@@ -34,3 +34,4 @@ pub mod tether;
 pub mod top;
 pub mod transfers;
 pub mod up;
+pub mod view;

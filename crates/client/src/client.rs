@@ -47,6 +47,13 @@ impl Client {
         self.connection.call(Repeat::Safe, |mut node| async move { node.get_status(Empty {}).await }).await
     }
 
+    /// What each node has last said of its links and backlogs. It returns at once, and has the team send news for a minute.
+    pub async fn team_status(&self) -> Result<crate::proto::TeamStatus> {
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.get_team_status(Empty {}).await })
+            .await
+    }
+
     /// Has a node with an empty or old disk send its `latest` writes and answer reads, although no teammate with a sound
     /// disk has answered it. Returns whether it was waiting for one.
     pub async fn resume(&self) -> Result<bool> {

@@ -166,6 +166,7 @@ class Client:
     retire = _block(AsyncClient.retire)
     claims = _block(AsyncClient.claims)
     status = _block(AsyncClient.status)
+    team_status = _block(AsyncClient.team_status)
     close = _block(AsyncClient.close)
     save_floors = _forward(AsyncClient.save_floors)
     restore_floors = _forward(AsyncClient.restore_floors)

@@ -266,6 +266,10 @@ class AsyncClient:
         """
         return (await self._connection.call("Resume", proto.Empty(), proto.Resumption)).was_waiting
 
+    async def team_status(self) -> proto.TeamStatus:
+        """What each node has last said of its links and backlogs. The team then sends news for a minute."""
+        return await self._connection.call("GetTeamStatus", proto.Empty(), proto.TeamStatus)
+
     def save_floors(self) -> bytes:
         """The versions of `latest` values that this client has seen, for the application to store."""
         return self._floors.to_bytes()

@@ -6,6 +6,7 @@ pub mod records;
 pub mod saving;
 pub mod status;
 pub mod tasks;
+mod team;
 pub mod text;
 
 use std::io::{self, Write};

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, PerNode, Time};
+use rille_types::{NodeId, NodeSet, PerNode, Time, TypeId};
 
 use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
@@ -311,14 +311,22 @@ impl Bulk {
 
     /// For each node, the mission-critical and the key bytes that are held here and that it is not known to have.
     pub fn owed(&self, store: &Store) -> PerNode<[u64; 2]> {
-        let (mut owed, teammates) = (PerNode::filled([0; 2]), store.teammates());
-        for (no, run) in store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims) {
-            for node in (teammates & store.owed_to(no)).iter().filter(|node| run.ack(*node).to < run.end) {
-                let is_key = Class::of(&store.schema, run.name.kind) == Class::Key;
-                owed[node][usize::from(is_key)] += self.owed_of(store, no, node);
-            }
+        let mut owed = PerNode::filled([0; 2]);
+        for (kind, node, bytes) in self.debts(store) {
+            owed[node][usize::from(Class::of(&store.schema, kind) == Class::Key)] += bytes;
         }
         owed
+    }
+
+    /// The same for each run and node, with the run's type.
+    pub fn debts(&self, store: &Store) -> impl Iterator<Item = (TypeId, NodeId, u64)> {
+        let teammates = store.teammates();
+        store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims).flat_map(
+            move |(no, run)| {
+                let nodes = (teammates & store.owed_to(no)).iter().filter(|node| run.ack(*node).to < run.end);
+                nodes.map(move |node| (run.name.kind, node, self.owed_of(store, no, node)))
+            },
+        )
     }
 
     /// Once a second or so: follows up on what has gone unanswered.

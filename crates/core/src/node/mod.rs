@@ -1,6 +1,7 @@
 //! The state machine that drivers run.
 
 mod admission;
+mod bulletins;
 mod claims;
 mod commit;
 mod introductions;
@@ -99,6 +100,7 @@ pub struct Node {
     bulk: Bulk,
     claims: ClaimsHost,
     introductions: introductions::Introductions,
+    bulletins: bulletins::Bulletins,
     admission: Admission,
     room_waits: RoomWaits,
     writer: Writer,
@@ -146,6 +148,7 @@ impl Node {
             bulk: Bulk::new(&store, &links, &outlets),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
             introductions: Default::default(),
+            bulletins: Default::default(),
             admission: Admission::new(&schema.types, now),
             room_waits: RoomWaits::default(),
             writer: Writer::new(&store, &urgent),
@@ -301,6 +304,7 @@ impl Node {
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {
             let owed = self.bulk.owed(&self.store);
+            self.renew_bulletin(now);
             self.urgent.reports.set_waiting(now, &owed);
             self.bulk.measure_progress(now, &self.store, &self.links, |node| owed[node] != [0; 2]);
         }

@@ -24,12 +24,10 @@ impl Node {
 
     /// A snapshot of links, debts and problems.
     pub fn status(&self, now: Time) -> Status {
-        let owed = self.bulk.owed(&self.store);
-        let peers = self.links(now).map(|(node, link)| self.peer_status(now, node, link, owed[node]));
         Status {
             boot: self.store.boot,
             problems: self.problems(now),
-            peers: peers.collect(),
+            peers: self.peers(now),
             catching_up: self.bulk.level.catching_up().to_vec(),
             in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, kind))
                 && self.counters.frames_received > 0,
@@ -101,6 +99,11 @@ impl Node {
     pub(super) fn in_range(&self) -> NodeSet {
         let neighbours = self.links.neighbours;
         neighbours.iter().fold(neighbours, |near, node| near | self.links.session(node).hears)
+    }
+
+    pub(super) fn peers(&self, now: Time) -> Vec<PeerStatus> {
+        let owed = self.bulk.owed(&self.store);
+        self.links(now).map(|(node, link)| self.peer_status(now, node, link, owed[node])).collect()
     }
 
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {

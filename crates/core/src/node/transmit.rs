@@ -72,6 +72,7 @@ impl Node {
             grant.audience & self.links[radio].talkers(),
             &mut draft,
         );
+        self.fill_bulletins(now, radio, grant.audience, &mut draft);
         let has_more_reports =
             (!grant.is_doubtful).then(|| self.fill_bulk(now, radio, grant, offers, &mut draft));
         self.outbox.note_frame(outlet, &filled, has_more_reports);

@@ -12,8 +12,8 @@ use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
-    Ack, Boots, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe, Schedule, Summary,
-    ValueItem,
+    Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe,
+    Schedule, Summary, ValueItem,
 };
 use crate::codec::{Put, Take};
 
@@ -110,6 +110,7 @@ pub enum Item<'a> {
         mission_critical: bool,
     },
     Introduction(Introduction<'a>),
+    Bulletin(BulletinItem<'a>),
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
         round: u8,
@@ -245,6 +246,7 @@ impl<'a> Item<'a> {
             }
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::Introduction(line) => line.encode(out),
+            Self::Bulletin(bulletin) => bulletin.encode(out),
             Self::Value(item) => item.encode(out),
             Self::Probe { probe, seconds } => probe.encode(*seconds, out),
             Self::AskLevel { round } => out.extend([ItemKind::AskLevel.tag(&[]), *round]),
@@ -369,6 +371,7 @@ impl<'a> Item<'a> {
                 behind: flags[0],
                 kinds: input.sized()?,
             },
+            ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })

@@ -1,6 +1,7 @@
 //! The frame format, as `docs/internals/wire-format.md` describes it. The protocol sees only parsed values.
 
 mod boots;
+mod bulletin;
 mod fields;
 mod given_up;
 mod introduction;
@@ -21,6 +22,7 @@ mod urgent;
 mod values;
 
 pub use boots::Boots;
+pub use bulletin::BulletinItem;
 pub use given_up::GivenUp;
 pub use introduction::Introduction;
 pub use item::{Item, Terms};

@@ -6,6 +6,7 @@ mod backlogs;
 mod batches;
 mod boots;
 mod budget;
+mod bulletins;
 mod busy_keys;
 mod claim_room;
 mod claims;

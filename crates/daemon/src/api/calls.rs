@@ -16,6 +16,7 @@ use super::inbox::Inbox;
 use super::order::{Order, Subject, heed_cancellation};
 use super::outbox::Outbox;
 use super::streams::Subscriber;
+use super::team_status::team_status;
 use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, strangers, streams};
@@ -361,6 +362,10 @@ impl node_server::Node for Calls {
         let was_waiting =
             self.shared.give_input(|boot, now| boot.node.settle_recipient(now, kind, was_recipient))?;
         Ok(proto::Resumption { was_waiting }.into())
+    }
+
+    async fn get_team_status(&self, _: Request<Empty>) -> Reply<proto::TeamStatus> {
+        Ok(self.shared.give_input(|boot, now| team_status(self.team(), &mut boot.node, now))?.into())
     }
 
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {

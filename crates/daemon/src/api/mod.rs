@@ -18,6 +18,7 @@ mod requests;
 mod status;
 mod strangers;
 mod streams;
+mod team_status;
 mod turns;
 mod writes;
 
