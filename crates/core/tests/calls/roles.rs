@@ -271,3 +271,15 @@ fn a_relays_lost_disk_starts_an_epoch_only_once_the_node_may_write() {
     team.run(5);
     assert_eq!((version / VERSIONS_PER_EPOCH, team.get(2, LATEST, "key")), (2, Some(b"later".into())));
 }
+
+#[test]
+fn a_wait_for_a_value_from_before_a_restart_ends_behind_a_relay() {
+    let mut team = team_of(&[Voter, Relay, Voter], None);
+    line_up(&mut team);
+    let receipts = ["one", "two"].map(|key| team.write(0, LATEST, key, b"value"));
+    team.run(3);
+    team.restart(0);
+    let calls = receipts.map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+    team.run(10);
+    assert!(calls.iter().all(|call| team.notices[0].contains(&Notice::Replicated(*call))));
+}

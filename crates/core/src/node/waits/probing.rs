@@ -65,9 +65,10 @@ impl Node {
             let Some(&Receipt { id, .. }) = self.waits.receipt(call) else { continue };
             // Nothing is sent again for an `all` record, so only the word of its recipients ends the wait.
             let is_record = matches!(self.waits.questions[&call].subject, Subject::Record { .. });
-            let nodes = match is_record || self.waits.named.contains_key(&call) {
+            let near = self.waited_for(call) & neighbours;
+            let nodes = match is_record || self.waits.named.contains_key(&call) || near.is_empty() {
                 true => self.waited_for(call),
-                false => self.waited_for(call) & neighbours,
+                false => near,
             };
             let Some(question) = self.waits.questions.get_mut(&call) else { continue };
             let gap = if neighbours.covers(nodes) { question.gap } else { FAR_GAP };
