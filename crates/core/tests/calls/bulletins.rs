@@ -7,7 +7,7 @@ use rille_types::NodeId;
 
 use crate::team::*;
 
-fn line(size: usize, has_broadcast: bool) -> Script {
+pub fn line(size: usize, has_broadcast: bool) -> Script {
     let mut team = Script::new(size, None);
     (team.team.radio.rate_bps, team.team.radio.broadcast) = (1_000_000, has_broadcast);
     (0..size).for_each(|node| team.restart(node));

@@ -114,3 +114,18 @@ fn a_disk_that_fills_faster_than_the_radio_drains_it_advises_no_retirement() {
     let why = script.call_write(0, ALL, &[("", &[1; 50_000])]).unwrap_err().to_string();
     assert!(why.contains(r#"owed to "n1", "n2", in range"#) && !why.contains("retire"), "{why}");
 }
+
+#[test]
+fn the_drain_time_of_a_teammate_behind_a_dead_relay_counts_no_way_that_has_gone() {
+    let mut script = crate::bulletins::line(5, true);
+    for second in 0..50 {
+        script.in_range[3] = second < 15;
+        script.write(0, ALL, "", &[1; 8000]);
+        script.run(1);
+        // A way outlasts an outage of 20 s.
+        for node in (0..3).filter(|_| second >= 40) {
+            let peers = script.nodes[node].status(script.now).peers;
+            assert!(peers[3].drain.as_secs() < 20, "at {second} s, on node {node}: {:?}", peers[3]);
+        }
+    }
+}

@@ -25,6 +25,8 @@ const NOMINAL_SHARE: f64 = 0.75;
 const LEAST_SHARE: f64 = 0.01;
 /// A link is taken to deliver at least this share of its frames, which is the least that reports can say.
 const LEAST_DELIVERY: f64 = 1.0 / 15.0;
+/// How many hops a way may count beyond its nodes: those of a link that delivers a quarter of its frames.
+const SPARE_HOPS: usize = 3;
 
 /// A receiver for each hop to a teammate, with the tries that a frame takes there.
 type Hops = BTreeMap<NodeId, f64>;
@@ -104,6 +106,10 @@ impl Bulk {
                 self.progress.entry(node).or_default().note(now, transfers);
             } else if let Some(progress) = self.progress.get_mut(&node) {
                 progress.seen_at = None;
+                // A way through relays outlasts its links, so its rates include the time since they broke.
+                if progress.transfers.keys().any(|(_, receiver)| *receiver != node) {
+                    self.progress.remove(&node);
+                }
             }
         }
     }
@@ -176,6 +182,10 @@ fn way_to(now: Time, store: &Store, links: &AllLinks, node: NodeId) -> Option<Ho
     let beyond = store.teammates() - links.neighbours;
     let at = |hops| beyond.iter().find(|other| links.hops_from(relay, *other) == hops);
     let onward: Vec<_> = (1..links.hops_from(relay, node)).filter_map(at).chain([node]).collect();
+    // Distances to a node that has gone count up for a while, with no nodes along the way.
+    if usize::from(links.hops_from(relay, node)) > onward.len() + SPARE_HOPS {
+        return None;
+    }
     // The relay's report of the next hop is all that is heard of the rest.
     let onward_tries = tries(links.delivery(onward[0], relay));
     let first = (relay, tries(links.delivery(store.me, relay)));
