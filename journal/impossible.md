@@ -21,6 +21,13 @@ They stay in the known issues.
 Refusing both breaks every program that writes through a generated client without `called_us`, and the fixed script `pauses-add-up`, which demands that such writes are delivered.
 Refusing only the first request of a connection from a process older than the node would catch the script's history, but also any long-running program that reconnects. That is a guess, and was not built.
 
+A second review (model-labelled) returned it to the known issues. Equal bytes show that the age is unknown, and P5 says what to do then. So the paragraph above gives the price of a fix, and no impossibility.
+
+- The refusal is a design that keeps every promise, and commands already use it. Writes of other types need none, and the `.proto` example writes only those.
+- `pauses-add-up` is about a write that is confirmed and then never delivered. A refusal that names the field is no such loss.
+- The assumption said that age counts from the arrival at the node, which is not so. `short-pause-outlives-expiry` freezes a node for 250 ms with a request in its socket, for a record that lives 200 ms.
+  A teammate got 9 and 8 of 10 (8 on 0.5.0), and none with `called_us`. Pauses of 420 and 600 ms were noticed in all 25 tries. P5 names frozen processes.
+
 ## Impossible
 
 | entry | one history | the other | what was tried against it |
@@ -53,10 +60,16 @@ What stands is in [the assumptions](../docs/reference/promises.md#assumptions), 
 
 ## Claimed by the author of the fix
 
-Nobody else has checked these yet.
-
 | entry | one history | the other | what was tried against it |
 | --- | --- | --- | --- |
 | The gap after an unnoticed restore is at a place that the subscriber has passed | A token has read boots A and B, and has dropped A's dead mark. An image from A is put back, and its next record names A. | The token has read only B, and boot A followed that unseen. | The token and the record are the same, and a gap is due in both. In the second it must close A, or A's records could come after later ones. No record repeats, since all that a dead mark covers has expired. A mark for every boot would tell, and grow for good. A named cursor knows as much as its last acknowledged token. |
 | Records that are written alone between two power cuts expire early | A node sleeps for an hour, wakes alone, writes, and loses power for a second. | It sleeps for a second, wakes alone, writes, and loses power for an hour. | Its disk and every teammate's are the same, since nobody heard the boot between. The record is an hour old in the second, so P5 makes it that old in both. Only a real-time clock would tell. |
 | Living records wait behind a hole while their origin is away | The origin is dead. | It is out of range, with the only copies of the earlier records. | A gap loses living records in the second. `retire` ends the wait. |
+
+A model that wrote none of the fixes has since read all three against the promises, with their tests. It ran no new histories. The verdicts are model-labelled.
+
+| entry | could a design fix it? | does it break a promise? | where the manual has it |
+| --- | --- | --- | --- |
+| The gap at a passed place | Yes, by a mark for every boot, so "impossible" holds only for tokens of bounded size. | No. P3's "once" is about records, and none repeats. A gap is due after that restore, and only its place is odd. | [Disk faults](../docs/operating/disk-faults.md#what-an-application-can-notice) |
+| Written alone between two power cuts | No. Teammates can measure only the sum of the two times. A wall clock that agrees with that sum can still have been wrong in the boot between. | No. P5 wins over P3, and the bound that is used is the age in the second history, so it is tight. | The assumptions |
+| Behind a hole | No. Delivering them breaks the order, and a gap drops living records. The holder cannot know that the missing ones are older than its own first. | No. P6 lets a record wait for earlier ones of its stream. | The assumptions |

@@ -288,3 +288,40 @@ Nothing failed after any of these.
 | 4621558f* | A planted bug is played without the nodes' own invariants, so that the checker must be the one to catch it. |
 | fc000ed1 | A gap counts for a record that the checker learns of later, and only up to the gap's place. |
 | 5b9e887a | A third of the disk cases gain long-lived records and restarts, and keep their other draws. |
+
+## The changes from 3d70b8bb on
+
+These verdicts are model-labelled. A model that wrote none of the changes read the diffs of the checker, and of the tests that lost lines, up to 811428ac.
+It replayed only the case below, and took the bridge's counts from [their entry](bridge-last-losses.md). A star marks a change that its author had not listed.
+
+### A violation that went away
+
+A `messages` case, seed 885, broke P3 nine times before 73f979dd and e4f2c282, and not after. It was the checker's mistake, and no change of timing hid it:
+the two builds' debug traces are equal byte for byte, and their reports differ only in the verdict.
+
+`n0` boots at 30.0 s, its log is damaged at 30.4 s, and it first writes at 35.0 s. Its next boot, at 43.4 s, finds the damage. At 48.9 s `n2` gets three records of the first boot after later ones.
+The old checker went by the first write, so it put both boots after the fault, and demanded an order across it. The new rule demands as much: the one free boundary has moved to the restart that finds the damage.
+Over 40 seeds the old checker objects to 15 and the new one to none. Without the damage, neither objects to any.
+
+### Laxer
+
+| commit | what | verdict |
+| --- | --- | --- |
+| aa54f6b1* | `survives` counts each node that is a keeper for only part of a run as a lost disk, all through it, and after a promotion too. | Broader than the promise. With one such node and one real fault, "replicated" alone no longer makes a record owed. A record that a lasting keeper's application got still is. It should go by the time of the change. |
+| aa54f6b1* | One node's own budget, even a relay's, turns off the starvation rule for the whole team, and excuses late subscribers' gaps. | Broader than needed. No earlier scenario has such a budget. |
+| aa54f6b1, b1142e46* | A wait may end in `expired` if its writer knew of no other keeper. | Right, since nobody could be owed the record. It also reaches teams of voters, but only if all other founders or recipients are retired or unknown. |
+| 82b72baa | `bridge-pause-loses-messages --long` lets the bridge lose the first 22 s of a pause although the plain subscriber keeps them. | The old rule failed on the plain one's luck. `--long --udp` compares the two message by message. Over shared memory nothing does so any more. |
+
+### As strict, or stricter
+
+| commit | what |
+| --- | --- |
+| 82b72baa | The three `--once` options, the plain `--kilted` run of one-shot messages and the frozen subscriber were expected failures, so no verdict of theirs could fail CI. The first asked for more than "at least once", and the scripts still name each repeat. The other two fail no less without the bridge. One deaf subscriber in 628 shows that ROS can do it, but gives no rate. All are on the bridge's page. |
+| 6302ef23 | A real disk in place of tmpfs, and two more variants that must hold. |
+| 2be45a0e | The end of a log is found by the filler. No assertion changed. |
+| 2d67aa3d | Versions begin at 2^52. Literals in `marks.rs`, `deletion.rs` and `urgent.rs` stayed, and now count as 0.5.0's. Those are scaled up on entry, so they are still ahead of the tests' clocks. |
+| a953ed08, 2a01117c* | Expected failures were turned round, with their histories. More teammates count as witnesses, so more records are owed. |
+| 73f979dd | The open test of refusals plays another seed, and the old one is a regression that must hold. |
+| 1baeade5, e4f2c282 | A boot belongs to the disk that it started on. A repeat in place of an unacknowledged gap is allowed for a record that the checker learns of later, as for any other. |
+| aa54f6b1 | The claims' random runs count voters. Their old seeds draw what they did. `relay` is no longer a wrong role. |
+| 811428ac* | Records are owed only within `hops`, and arriving from beyond is a violation. Types without it are judged as before. |
