@@ -28,6 +28,10 @@ A second review (model-labelled) returned it to the known issues. Equal bytes sh
 - The assumption said that age counts from the arrival at the node, which is not so. `short-pause-outlives-expiry` freezes a node for 250 ms with a request in its socket, for a record that lives 200 ms.
   A teammate got 9 and 8 of 10 (8 on 0.5.0), and none with `called_us`. Pauses of 420 and 600 ms were noticed in all 25 tries. P5 names frozen processes.
 
+The wait in a paused node's socket is now counted, however short the pause. The driver takes sixteen turns in the briefest type's life, and a write without a time is aged by the longest pause that those could miss.
+What remains is the wait inside such a client. The reviewer holds that refusing the write fixes it. That was not done, because every fixed script must go on passing, and `pauses-add-up` demands that such writes are delivered.
+No node can both deliver them and tell which have waited. The entry stays among the known issues, and was not counted as one that holds up work on speed.
+
 ## Impossible
 
 | entry | one history | the other | what was tried against it |

@@ -1,10 +1,11 @@
 //! One boot of the node, with the callers that wait for its news.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use rille_claims::TaskView;
 use rille_core::{CallId, Node, Notice, SubscriptionId};
-use rille_types::BootId;
+use rille_types::{BootId, Team};
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::above::Above;
@@ -31,13 +32,14 @@ struct Caller {
 }
 
 impl Boot {
-    pub fn new(id: BootId, node: Node) -> Self {
+    pub fn new(id: BootId, node: Node, team: &Team) -> Self {
+        let lives = team.types.iter().filter_map(|def| Some(def.limits?.expiry));
         let task_changes = broadcast::Sender::new(TASK_CHANGES_KEPT);
         Self {
             id,
             node,
             above: None,
-            pauses: Pauses::default(),
+            pauses: Pauses::new(lives.min().unwrap_or(Duration::MAX)),
             callers: HashMap::new(),
             subscribers: HashMap::new(),
             task_changes,

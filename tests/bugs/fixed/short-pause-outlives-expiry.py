@@ -17,7 +17,7 @@ ORDER = '[[type]]\nname = "order"\npolicy = "all"\nurgency = "time-sensitive"\ne
 a, b = lab.Team("ab", lab.TYPES + ORDER).start()
 channel = grpc.insecure_channel(f"unix://{a.dir}/rille.sock", [("grpc.default_authority", "localhost")])
 grpc.channel_ready_future(channel).result()
-write, events, got = channel.unary_unary("/rille.v1.Node/Write"), b.client().subscribe("order"), []
+write, events, ages = channel.unary_unary("/rille.v1.Node/Write"), b.client().subscribe("order"), []
 for turn in range(10):
     time.sleep(turn * 0.037)
     a.process.send_signal(signal.SIGSTOP)
@@ -30,5 +30,5 @@ for turn in range(10):
     time.sleep(0.25)
     a.process.send_signal(signal.SIGCONT)
     answer.result()
-    got += [event for event in lab.drain(events) if isinstance(event, rille.Record)]
-lab.verdict(not got, f"a subscriber got {len(got)} of 10 records, each over 250 ms old")
+    ages += [event for event in lab.drain(events) if isinstance(event, rille.Record)]
+lab.verdict(not ages, f"a subscriber got {len(ages)} of 10 records, each over 250 ms old")
