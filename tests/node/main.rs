@@ -10,3 +10,4 @@ mod lifecycle;
 mod network;
 mod requests;
 mod restore;
+mod serial;

@@ -152,7 +152,7 @@ async fn serve_team(
     let (listeners, _socket_files): (Vec<_>, Vec<_>) = bound.into_iter().unzip();
 
     let clock = Clock::start(options.skew);
-    let link = Link::new(&identity, clock);
+    let link = Link::new(&identity, clock)?;
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
     shared.start_boot().await?;
     if options.from_now {

@@ -7,6 +7,7 @@ mod node_set;
 mod per_node;
 mod radios;
 mod roles;
+mod serial;
 mod team;
 mod team_checks;
 mod team_file;

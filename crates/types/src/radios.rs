@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -120,9 +121,14 @@ pub struct FurtherRadioTable {
     pub group: Option<Ipv4Addr>,
     pub port: Option<NonZeroU16>,
     pub shim: Option<SocketAddr>,
+    pub device: Option<PathBuf>,
+    pub baud: Option<u32>,
     /// For unicast, the nodes whose address on this radio is not that of their `[[node]]` table.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<String, String>,
+    /// The nodes whose serial device is not `device`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub devices: BTreeMap<String, PathBuf>,
 }
 
 fn some_kind<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<TransportKind>, D::Error> {
@@ -150,9 +156,9 @@ impl FurtherRadioTable {
     }
 
     fn transport(&self, first: Option<&TransportTable>) -> Result<Option<TransportTable>, Mistake> {
-        let Self { kind, interface, group, port, shim, .. } = self.clone();
+        let Self { kind, interface, group, port, shim, device, baud, .. } = self.clone();
         match (kind, first) {
-            (Some(kind), _) => Ok(Some(TransportTable { kind, interface, group, port, shim })),
+            (Some(kind), _) => Ok(Some(TransportTable { kind, interface, group, port, shim, device, baud })),
             (None, None) => Ok(None),
             (None, Some(first)) if first.kind == TransportKind::Emulated => Ok(Some(first.clone())),
             (None, Some(_)) => Err(Mistake::new(
@@ -166,10 +172,14 @@ impl FurtherRadioTable {
     /// The `[[node]]` tables as they apply to this radio.
     fn node_tables(&self, nodes: &[NodeTable]) -> Result<Vec<NodeTable>, Mistake> {
         let mut nodes: Vec<_> =
-            nodes.iter().map(|node| NodeTable { interface: None, ..node.clone() }).collect();
+            nodes.iter().map(|node| NodeTable { interface: None, device: None, ..node.clone() }).collect();
         for (name, address) in &self.addresses {
             let place = find("addresses", "node", name, nodes.iter().map(|node| &node.name))?;
             nodes[place].address = Some(address.clone());
+        }
+        for (name, device) in &self.devices {
+            let place = find("devices", "node", name, nodes.iter().map(|node| &node.name))?;
+            nodes[place].device = Some(device.clone());
         }
         Ok(nodes)
     }
@@ -254,9 +264,9 @@ impl TeamFile {
                 .and_then(|nodes| check(table.transport(self.transport.as_ref())?.as_ref(), &nodes, radio))
                 .map_err(|mistake| relocate(mistake, radio.name))?;
             let mut pairs = all.iter().flat_map(|earlier| earlier.iter().zip(&transports));
-            if pairs.any(|pair| matches!(pair, (Some(a), Some(b)) if a.shares_socket_with(b))) {
-                let cause = "another radio may get this one's datagrams";
-                let fix = "give each radio an `interface` or a `port` of its own";
+            if pairs.any(|pair| matches!(pair, (Some(a), Some(b)) if a.overlaps(b))) {
+                let cause = "another radio may get this one's frames";
+                let fix = "give each radio an `interface`, a `port` or a `device` of its own";
                 return Err(Mistake::new(format!("radios.{}.port", radio.name), cause, fix));
             }
             all.push(transports);
@@ -283,6 +293,10 @@ fn find<'a>(
 
 /// Points a mistake that was found with the checks of `[radio]` and `[transport]` at the further radio's own table.
 fn relocate(mistake: Mistake, name: &str) -> Mistake {
-    let key = mistake.key.rsplit('.').next().map(|key| if key == "address" { "addresses" } else { key });
+    let key = mistake.key.rsplit('.').next().map(|key| match key {
+        "address" => "addresses",
+        "device" if mistake.key.starts_with("node.") => "devices",
+        key => key,
+    });
     Mistake { key: format!("radios.{name}.{}", key.unwrap_or_default()), ..mistake }
 }

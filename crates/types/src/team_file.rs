@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
+use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -116,7 +117,7 @@ impl RadioTable {
     pub(crate) fn check(&self, transport: Option<&TransportTable>) -> Result<Radio, Mistake> {
         let Self { rate_bps, mtu, broadcast: stated, .. } = *self;
         let broadcast = match transport.map(|table| table.kind) {
-            Some(TransportKind::Multicast | TransportKind::Broadcast) => true,
+            Some(TransportKind::Multicast | TransportKind::Broadcast | TransportKind::Serial) => true,
             Some(TransportKind::Unicast) => false,
             Some(TransportKind::Emulated) | None => stated.unwrap_or(true),
         };
@@ -124,7 +125,11 @@ impl RadioTable {
             let fix = "remove the line; a radio without broadcast needs the transport kind \"unicast\"";
             return Err(Mistake::new("radio.broadcast", "`broadcast` contradicts the transport's kind", fix));
         }
-        let radio = Radio { rate_bps: rate_bps.nominal(), mtu, broadcast };
+        let rate_bps = match transport {
+            Some(table) if table.kind == TransportKind::Serial => table.serial_rate(rate_bps)?,
+            _ => rate_bps.nominal(),
+        };
+        let radio = Radio { rate_bps, mtu, broadcast };
         check_radio(&radio).map(|()| radio)
     }
 }
@@ -145,6 +150,8 @@ pub struct NodeTable {
     pub address: Option<String>,
     /// Its network interfaces, if those are not the transport's.
     pub interface: Option<Interfaces>,
+    /// Its serial device, if that is not the transport's.
+    pub device: Option<PathBuf>,
 }
 
 impl NodeTable {
@@ -179,12 +186,16 @@ pub struct TransportTable {
     pub port: Option<NonZeroU16>,
     /// Where the emulated radio listens.
     pub shim: Option<SocketAddr>,
+    /// The modem's serial device.
+    pub device: Option<PathBuf>,
+    /// The speed of the line to the modem.
+    pub baud: Option<u32>,
 }
 
 impl TransportTable {
     /// A table with nothing but its kind.
     pub fn of(kind: TransportKind) -> Self {
-        Self { kind, interface: None, group: None, port: None, shim: None }
+        Self { kind, interface: None, group: None, port: None, shim: None, device: None, baud: None }
     }
 
     /// The emulated radio that listens at `shim`.
@@ -203,6 +214,8 @@ pub enum TransportKind {
     Broadcast,
     /// UDP to each peer.
     Unicast,
+    /// A serial line, or a modem that passes its bytes on to all others.
+    Serial,
     /// UDP on loopback to the emulated radio.
     Emulated,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::path::PathBuf;
 
 use crate::{
     DEFAULT_GROUP, DEFAULT_PORT, Interfaces, Mistake, NodeId, NodeSet, NodeTable, TransportKind,
@@ -30,6 +31,13 @@ pub enum Transport {
         /// The address of every node that has the radio, this one's too.
         addresses: BTreeMap<NodeId, SocketAddrV4>,
     },
+    /// Frames go down a serial line, and reach every neighbour.
+    Serial {
+        /// The path of the device.
+        device: PathBuf,
+        /// The line's speed.
+        baud: u32,
+    },
     /// Datagrams go to the emulated radio, which passes them on.
     Emulated {
         /// Where it listens.
@@ -38,8 +46,11 @@ pub enum Transport {
 }
 
 impl Transport {
-    /// Whether both listen at one port, and may do so on one interface.
-    pub(crate) fn shares_socket_with(&self, other: &Self) -> bool {
+    /// Whether both listen at one port, and may do so on one interface, or at one device.
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        if let (Self::Serial { device: ours, .. }, Self::Serial { device: theirs, .. }) = (self, other) {
+            return ours == theirs;
+        }
         let (Some((ours, our_ports)), Some((theirs, their_ports))) = (self.sockets(), other.sockets()) else {
             return false;
         };
@@ -54,7 +65,7 @@ impl Transport {
             Self::Unicast { interfaces, addresses } => {
                 Some((interfaces, addresses.values().map(|it| it.port()).collect()))
             }
-            Self::Emulated { .. } => None,
+            Self::Serial { .. } | Self::Emulated { .. } => None,
         }
     }
 }
@@ -83,6 +94,7 @@ impl TransportTable {
                 interfaces: self.interfaces_of(index, &nodes[index])?,
                 addresses: addresses(nodes, members, port)?,
             }),
+            TransportKind::Serial => self.serial(index, &nodes[index]),
             TransportKind::Emulated => Ok(Transport::Emulated { shim: self.shim()? }),
         };
         let team = NodeSet::all(nodes.len()).iter();
@@ -91,11 +103,14 @@ impl TransportTable {
 
     fn refuse_unused_keys(&self) -> Result<(), Mistake> {
         let emulated = self.kind == TransportKind::Emulated;
+        let serial = self.kind == TransportKind::Serial;
         let keys = [
             ("group", self.group.is_some() && self.kind != TransportKind::Multicast),
             ("shim", self.shim.is_some() && !emulated),
-            ("port", self.port.is_some() && emulated),
-            ("interface", self.interface.is_some() && emulated),
+            ("port", self.port.is_some() && (emulated || serial)),
+            ("interface", self.interface.is_some() && (emulated || serial)),
+            ("device", self.device.is_some() && !serial),
+            ("baud", self.baud.is_some() && !serial),
         ];
         keys.into_iter().find(|(_, unused)| *unused).map_or(Ok(()), |(key, _)| {
             let cause = format!("this kind of transport has no `{key}`");

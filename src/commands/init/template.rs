@@ -102,7 +102,7 @@ impl Choices {
         };
         let Self { port, shim, .. } = *self;
         let interface = self.interface.clone().map(Interfaces::One);
-        Ok(Some(TransportTable { kind, interface, group: None, port, shim }))
+        Ok(Some(TransportTable { interface, port, shim, ..TransportTable::of(kind) }))
     }
 
     fn nodes(&self) -> anyhow::Result<Vec<NodeTable>> {

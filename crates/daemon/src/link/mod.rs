@@ -7,42 +7,67 @@ mod radio;
 mod rejections;
 mod route;
 mod send_errors;
+mod serial;
 mod socket;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use rille_core::{Node, Transmit};
-use rille_types::Time;
+use rille_types::{Time, Transport};
 
 use self::radio::RadioLink;
 use self::route::Route;
+use self::serial::SerialLink;
 use crate::clock::Clock;
 use crate::directory::Identity;
 
 const NO_TRANSPORT: &str = "The team file has no [transport] table, so this node sends and hears nothing. \
                             Add one that names the radio's interface or the peers' addresses.";
 
+/// What carries one radio's frames.
+trait Carrier: Send {
+    fn next_look(&self) -> Time;
+    /// When it is time, mends what it can, and forgets old problems.
+    fn look_after(&mut self, now: Time);
+    /// Ready when a frame may be waiting.
+    fn poll_readable(&mut self, cx: &mut Context) -> Poll<io::Result<()>>;
+    /// Gives `node` one waiting frame of each interface. False if none waits.
+    fn receive(&mut self, node: &mut Node) -> bool;
+    /// Sends without waiting. A frame that the host will not take is lost, like one that the air loses.
+    fn send(&mut self, now: Time, transmit: &Transmit);
+    /// Whether the problems have changed since the last call.
+    fn take_change(&mut self) -> bool;
+    fn problems(&self) -> Vec<String>;
+}
+
 pub struct Link {
     /// By their places among the team's.
-    radios: BTreeMap<usize, RadioLink>,
+    radios: BTreeMap<usize, Box<dyn Carrier>>,
     has_told_problems: bool,
 }
 
 impl Link {
     /// The sockets are opened by the first [`look_after`](Self::look_after).
-    pub fn new(identity: &Identity, clock: Clock) -> Self {
-        let transports = identity.transports.iter().cloned().enumerate();
-        let radios = transports.filter_map(|(radio, transport)| {
-            Some((radio, RadioLink::new(Route::new(transport?, identity.me, radio), clock)))
-        });
-        Self { radios: radios.collect(), has_told_problems: false }
+    pub fn new(identity: &Identity, clock: Clock) -> io::Result<Self> {
+        let mut radios = BTreeMap::new();
+        for (radio, transport) in identity.transports.iter().cloned().enumerate() {
+            let carrier: Box<dyn Carrier> = match transport {
+                Some(Transport::Serial { device, baud }) => {
+                    Box::new(SerialLink::new(radio, device, baud, clock)?)
+                }
+                Some(udp) => Box::new(RadioLink::new(Route::new(udp, identity.me, radio), clock)),
+                None => continue,
+            };
+            radios.insert(radio, carrier);
+        }
+        Ok(Self { radios, has_told_problems: false })
     }
 
     pub fn next_look(&self) -> Time {
-        self.radios.values().map(RadioLink::next_look).fold(Time::NEVER, Time::min)
+        self.radios.values().map(|radio| radio.next_look()).fold(Time::NEVER, Time::min)
     }
 
     /// When it is time, looks at the interfaces, and opens the sockets that are missing or out of date.
@@ -51,10 +76,10 @@ impl Link {
     }
 
     /// Returns when a datagram may be waiting. It may be cancelled.
-    pub async fn readable(&self) -> io::Result<()> {
+    pub async fn readable(&mut self) -> io::Result<()> {
         poll_fn(|cx| {
             self.radios
-                .values()
+                .values_mut()
                 .map(|radio| radio.poll_readable(cx))
                 .find(Poll::is_ready)
                 .unwrap_or(Poll::Pending)
@@ -77,7 +102,7 @@ impl Link {
         let is_first = !std::mem::replace(&mut self.has_told_problems, true);
         self.radios.values_mut().fold(is_first, |any, radio| radio.take_change() | any).then(|| {
             let unset = self.radios.is_empty().then(|| NO_TRANSPORT.to_owned());
-            unset.into_iter().chain(self.radios.values().flat_map(RadioLink::problems)).collect()
+            unset.into_iter().chain(self.radios.values().flat_map(|radio| radio.problems())).collect()
         })
     }
 }

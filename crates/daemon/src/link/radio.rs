@@ -10,6 +10,7 @@ use std::time::Duration;
 use rille_core::{Node, Transmit};
 use rille_types::Time;
 
+use super::Carrier;
 use super::interface::Interface;
 use super::rejections::Rejections;
 use super::route::{Path, Route};
@@ -49,13 +50,14 @@ impl RadioLink {
             buffer: Box::new([0; DATAGRAM_BYTES]),
         }
     }
+}
 
-    pub fn next_look(&self) -> Time {
+impl Carrier for RadioLink {
+    fn next_look(&self) -> Time {
         self.next_look
     }
 
-    /// When it is time, looks at the interfaces, and opens the sockets that are missing or out of date.
-    pub fn look_after(&mut self, now: Time) {
+    fn look_after(&mut self, now: Time) {
         self.problems_changed |= self.rejections.expire(now);
         if now < self.next_look {
             return;
@@ -75,14 +77,12 @@ impl RadioLink {
         }
     }
 
-    /// Ready when a datagram may be waiting.
-    pub fn poll_readable(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_readable(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let mut polls = self.interfaces.iter().map(|interface| interface.poll_readable(cx));
         polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
     }
 
-    /// Gives `node` one waiting frame of each interface. False if none waits.
-    pub fn receive(&mut self, node: &mut Node) -> bool {
+    fn receive(&mut self, node: &mut Node) -> bool {
         let route = &mut self.route;
         let mut received = false;
         for (index, interface) in self.interfaces.iter_mut().enumerate() {
@@ -102,8 +102,7 @@ impl RadioLink {
         received
     }
 
-    /// Sends without waiting. A frame that the host will not take is lost, like one that the air loses.
-    pub fn send(&mut self, now: Time, transmit: &Transmit) {
+    fn send(&mut self, now: Time, transmit: &Transmit) {
         let route = &mut self.route;
         let datagram = route.datagram(transmit);
         for path in route.paths(now, transmit.to) {
@@ -118,13 +117,12 @@ impl RadioLink {
         }
     }
 
-    /// Whether the problems have changed since the last call.
-    pub fn take_change(&mut self) -> bool {
+    fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.problems_changed)
     }
 
-    pub fn problems(&self) -> impl Iterator<Item = String> {
+    fn problems(&self) -> Vec<String> {
         let outages = self.interfaces.iter().filter_map(|interface| interface.outage.clone());
-        outages.chain(self.send_errors.problems().cloned()).chain(self.rejections.problem())
+        outages.chain(self.send_errors.problems().cloned()).chain(self.rejections.problem()).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Where each transport listens, and where and in what form it sends a frame.
+//! Where each UDP transport listens, and where and in what form it sends a frame.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -54,7 +54,7 @@ impl Route {
     pub fn named_interfaces(&self) -> &[String] {
         match &self.transport {
             Transport::Shared { interfaces, .. } | Transport::Unicast { interfaces, .. } => interfaces,
-            Transport::Emulated { .. } => &[],
+            Transport::Emulated { .. } | Transport::Serial { .. } => &[],
         }
     }
 
@@ -67,6 +67,7 @@ impl Route {
                 mine => (Ipv4Addr::UNSPECIFIED, mine.port()).into(),
             },
             Transport::Emulated { shim } => (shim.ip(), 0).into(),
+            Transport::Serial { .. } => unreachable!("a serial line has no route"),
         }
     }
 
@@ -109,6 +110,7 @@ impl Route {
         match &self.transport {
             Transport::Shared { destination, .. } => Path::on_each(interfaces, (*destination).into()),
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
+            Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
                 let addressed = |node| to.map_or(node != self.me, |to| node == to);
                 let peers = self.peers.iter_mut().filter(|(node, _)| addressed(**node));
