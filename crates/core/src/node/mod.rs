@@ -8,6 +8,7 @@ mod introductions;
 mod invariants;
 mod memory;
 mod pieces;
+mod prompts;
 mod radio;
 mod read;
 mod receive;
@@ -31,6 +32,7 @@ use rille_types::{BootId, NodeId, Team, TeamKey, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
+use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
@@ -106,6 +108,7 @@ pub struct Node {
     writer: Writer,
     commits: Commits,
     waits: Waits,
+    prompts: Prompts,
     outbox: Outbox,
     tidying: Tidying,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
@@ -155,6 +158,7 @@ impl Node {
             urgent,
             commits: Commits::default(),
             waits: Waits::default(),
+            prompts: Prompts::new(now),
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
@@ -233,6 +237,7 @@ impl Node {
                 self.outbox.note_claims();
             } else if self.store.is_current(no) && self.schema.is_bulk(self.store[no].name.kind) {
                 self.outbox.note_write(now);
+                self.prompts.was_idle = self.radios.iter().all(|radio| radio.scheduler.medium.is_idle(now));
             }
         }
         self.run_claims(now, runs);
