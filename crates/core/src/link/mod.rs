@@ -32,6 +32,7 @@ use self::greet::{GREETINGS, PRESSED_TIME};
 pub use self::kinds::Kinds;
 use self::layout::Layout;
 use self::loss::Losses;
+pub use self::quality::GOOD_DELIVERY;
 pub use self::session::Session;
 use crate::intervals::{Class, Intervals, ms};
 use crate::rate::Rate;

@@ -16,6 +16,8 @@ use crate::wire::{Draft, Item};
 const STEPS: f64 = 15.0;
 /// A link is *faint* if it delivers less than this part of its listener's best. Two good hops then cost no more air.
 const FAINT: f64 = 0.5;
+/// A link that delivers less is left alone where there is a better one.
+pub const GOOD_DELIVERY: f64 = 0.5;
 
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Clone, Default)]
@@ -28,6 +30,9 @@ pub struct QualityReports {
     pub told: ToldDistances,
     /// The nodes that it hears faintly, by that report.
     faint: NodeSet,
+    /// The nodes that it gives a share, and those of them whose share is good.
+    rated: NodeSet,
+    good: NodeSet,
     next_at: Time,
 }
 
@@ -69,6 +74,13 @@ impl Links {
         }
     }
 
+    /// The nodes whose [`delivery`](Self::delivery) to the teammate `to` is at least [`GOOD_DELIVERY`].
+    pub fn good_senders(&self, to: NodeId) -> NodeSet {
+        let QualityReports { rated, good, .. } = self.peer(to).reports;
+        let hears = if self.heard.contains(to) { self.session(to).hears } else { NodeSet::EMPTY };
+        if self.delivery(to, self.me) >= GOOD_DELIVERY { hears - (rated - good) } else { hears & good }
+    }
+
     pub fn take_report(&mut self, from: NodeId, shares: &[u8], hops: &[u8]) {
         let widen = |hops| if hops < LEAST_HORIZON { hops } else { FAR };
         let team = self.schema.team.everyone();
@@ -89,6 +101,9 @@ impl Links {
         }
         reports.best_share = shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(0, u8::max);
         reports.shares = shares;
+        let steps = |node: &NodeId| f64::from(unpack(&reports.shares, node.index()).unwrap_or(0));
+        reports.rated = self.schema.team.everyone().iter().filter(|node| steps(node) > 0.0).collect();
+        reports.good = reports.rated.iter().filter(|node| steps(node) / STEPS >= GOOD_DELIVERY).collect();
         self.peers[from.index()].reports.faint = self.faint(from, self.session(from).hears);
         self.layout = super::Layout::of(self);
     }

@@ -254,7 +254,15 @@ impl Feed {
     /// The index of the first part from `seq` on.
     pub fn position(&self, seq: u64) -> usize {
         match self.parts.back() {
-            Some(last) if last.seq >= seq => self.parts.partition_point(|part| part.seq < seq),
+            Some(last) if last.seq >= seq => {
+                // The newest parts seldom have a hole among them.
+                let guess = (self.parts.len() as u64 - 1).saturating_sub(last.seq - seq) as usize;
+                if self.parts[guess].seq == seq {
+                    guess
+                } else {
+                    self.parts.partition_point(|part| part.seq < seq)
+                }
+            }
             _ => self.parts.len(),
         }
     }

@@ -8,10 +8,9 @@ use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::feed::Held;
 use super::load::WriteContext;
-use super::relay::GOOD_DELIVERY;
 use super::thinning::Outgoing;
 use super::{Channel, Coder, Measured, Post, Ticket, Urgent, coding};
-use crate::link::Links;
+use crate::link::{GOOD_DELIVERY, Links};
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
 use crate::{Record, Refusal, Write};

@@ -17,10 +17,8 @@ use super::feed::{Feed, Held};
 use super::pick::{Pick, Purpose};
 use super::{DEADLINE, LAST_CALL, Urgent};
 use crate::intervals::ms;
-use crate::link::Links;
+use crate::link::{GOOD_DELIVERY, Links};
 
-/// A link that delivers less is left alone where there is a better one.
-pub const GOOD_DELIVERY: f64 = 0.5;
 /// Help starts this many rounds before the last call: one for the neighbour to speak, and the rest for the helpers.
 const HELP_ROUNDS: f64 = 2.5;
 /// This many help a neighbour for each try that it has missed, and no more than this. More would only cross each other.
@@ -42,12 +40,6 @@ const ONE_WAY_TIME: Duration = ms(1000);
 const WINDOW: usize = 96;
 /// Of a `latest` feed they are chosen among the oldest so many, which bounds a step. The radio carries no more busy keys.
 const VALUES_WINDOW: usize = 512;
-
-/// Those of `nodes` that have a good link to `listener`.
-pub fn helpers(links: &Links, nodes: NodeSet, listener: NodeId) -> NodeSet {
-    let heard = nodes & links.session(listener).hears;
-    heard.iter().filter(|node| links.delivery(*node, listener) >= GOOD_DELIVERY).collect()
-}
 
 impl Urgent {
     pub(super) fn pick_relays(
@@ -226,7 +218,7 @@ impl Urgent {
         // A node relays only to its neighbours, which takes both directions.
         let others = (links.neighbours & links.session(listener).hears) - NodeSet::of(feed.origin);
         let others: NodeSet = others.iter().filter(|node| links.are_linked(*node, listener)).collect();
-        let good = helpers(links, others | NodeSet::of(self.me), listener);
+        let good = links.good_senders(listener);
         let place = |node: NodeId| (!good.contains(node), (u64::from(node.0) + seq) % feed.acks.len() as u64);
         others.iter().filter(|node| !feed.is_needed(seq, *node) && place(*node) < place(self.me)).count()
     }

@@ -17,7 +17,6 @@ use rille_types::{NodeId, NodeSet, Time};
 use super::budget::{Budget, Channel};
 use super::feed::{Feed, Held};
 use super::pick::{Pick, Purpose};
-use super::relay;
 use super::{DEADLINE, Urgent};
 use crate::intervals::Intervals;
 use crate::link::Links;
@@ -106,11 +105,7 @@ impl Urgent {
             is_prompt,
             risk: links.losses.risk(node),
             unheard: (now - self.mutual_at[links.slot(node)].max(since)).div_duration_f64(pace).floor(),
-            helpers: if links.heard.contains(node) {
-                relay::helpers(links, links.neighbours, node)
-            } else {
-                NodeSet::EMPTY
-            },
+            helpers: links.neighbours & links.good_senders(node),
             is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
             sharers: match is_prompt && now >= since + DEADLINE {
                 true => 1 + self.questions[links.radio].askers_since(now - channel.round * 2),
