@@ -168,10 +168,10 @@ async fn serve_team(
     }
     let report = episodes::report(shared.clone(), Alarm::new(clock)?);
     tasks.spawn(async { drop(report.await) });
-    let looking = shared.clone();
+    // While one of Tokio's timers is set, every wait of the thread sets one in the kernel.
+    let (looking, mut alarm) = (shared.clone(), Alarm::new(clock)?);
     tasks.spawn(async move {
-        loop {
-            tokio::time::sleep(above::INTERVAL).await;
+        while alarm.ring_at(clock.now() + above::INTERVAL).await.is_ok() {
             looking.look_above();
         }
     });
