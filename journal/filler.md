@@ -25,11 +25,11 @@ A directory of 0.5.0 has no filled length, and is judged as before until its fir
 
 - A failed commit was undone by writing the pattern over it, and cutting the file at the filled length that had been synced. A longer one may already be in
   `synced`, unsynced. Now both a failed commit and a start first withdraw the length, and then cut the file as they always did.
-- Laying more only when it runs out would give a pose five syncs beside a seal, where the bound is four. So it is laid when half is left, and the sync of its length
+- Laying more only when it runs out would give a pose five syncs beside a seal, where the bound is four. So it is laid when 16 KiB are left, and the sync of its length
   counts as a step of the seal. A new segment's header now shares its first commit's sync.
 - The old rule let one *byte* of a sector differ and still called it old. A commit that starts in a sector's last bytes, or ends in its first, then always counted as torn. It is one bit now.
 
 ## Cost
 
-No more bytes for small commits, since the zeros were written before. One more sync of one block for each 128 KiB of them, and for each commit that goes beyond the pattern.
+No more bytes for small commits, since the zeros were written before. One more sync of one block for each 240 KiB of them, and for each commit that goes beyond the pattern.
 A disk that returns the pattern itself, which is its old content, has broken the assumption about fsync.

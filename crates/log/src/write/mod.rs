@@ -171,11 +171,11 @@ impl Writer {
         }
         let (disk, goes_on) = (&*self.disk, plan.seal.is_none());
         let proven = Proven { end, filled: tail.size as u32 };
-        self.proofs.write(disk, goes_on.then_some(&*tail.file), plan.segment.salt, proven);
+        self.proofs.write(goes_on.then_some(&*tail.file), plan.segment.salt, proven);
         // New filler is laid before a commit needs it, so its proof can wait for one that follows no other step.
         let syncs_proof =
             u64::from(end) > tail.proven_size || tail.size > tail.proven_size && goes_on && !self.stepped;
-        if syncs_proof && self.proofs.sync(disk) {
+        if syncs_proof && self.proofs.sync() {
             tail.proven_size = tail.size;
         }
         if let Some(stamp) = &self.stamp {
@@ -205,7 +205,7 @@ impl Writer {
         tail.file.write_at(plan.position.into(), &plan.bytes)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
         tail.size = tail.size.max(end);
-        if tail.size <= end + ahead / 2 && plan.seal.is_none() {
+        if tail.size <= end + (ahead / 2).min(SMALL_COMMIT as u64) && plan.seal.is_none() {
             tail.fill_to(end + ahead);
         }
         Ok(())

@@ -9,6 +9,7 @@
 //! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices.
 
 use std::io;
+use std::sync::Arc;
 
 use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{FILLER, Frame, FrameWriter, SYNCED, Salt, proof_of_sync};
@@ -34,31 +35,35 @@ pub struct Proven {
 pub struct Proofs {
     in_tail: Option<(u32, [u8; 16])>,
     in_file: Option<[u8; 16]>,
+    /// The proof's file, as the running commit's [check](Self::check) has found it.
+    file: Option<Arc<dyn DiskFile>>,
 }
 
 impl Proofs {
     /// Notes that a segment is synced and filled so far. Its file is given unless it is sealed.
-    pub fn write(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>, salt: Salt, proven: Proven) {
+    pub fn write(&mut self, tail: Option<&dyn DiskFile>, salt: Salt, proven: Proven) {
         let Proven { end, filled } = proven;
         let proof = proof_of_sync(salt, end);
         self.in_tail = tail.and_then(|file| file.write_at(end.into(), &proof).ok()).map(|()| (end, proof));
         let mut frame = FrameWriter::new(salt, end, Vec::with_capacity(PROOF_BYTES));
         frame.buffer().extend(filled.to_le_bytes());
         let frame = frame.finish();
-        let written = disk.open(SYNCED).and_then(|file| file.write_at(0, &frame));
-        self.in_file = written.ok().and(frame.first_chunk().copied());
+        let written = self.file.as_ref().and_then(|file| file.write_at(0, &frame).ok());
+        self.in_file = written.and(frame.first_chunk().copied());
     }
 
     /// Makes the last proof in the file durable. Returns whether it did.
-    pub fn sync(&self, disk: &dyn Disk) -> bool {
-        self.in_file.is_some() && disk.open(SYNCED).and_then(|file| file.sync()).is_ok()
+    pub fn sync(&self) -> bool {
+        self.in_file.is_some() && self.file.as_ref().is_some_and(|file| file.sync().is_ok())
     }
 
     /// Fails if something else has written over either.
-    pub fn check(&self, disk: &dyn Disk, tail: Option<&dyn DiskFile>) -> io::Result<()> {
+    pub fn check(&mut self, disk: &dyn Disk, tail: Option<&dyn DiskFile>) -> io::Result<()> {
+        // The name may stand for another file by now. A lack of descriptors leaves the last one.
+        self.file = disk.open(SYNCED).ok().or(self.file.take());
         let in_tail =
             self.in_tail.zip(tail).is_some_and(|((end, proof), file)| is_replaced(file, end, proof));
-        let in_file = |proof| disk.open(SYNCED).is_ok_and(|file| is_replaced(&*file, 0, proof));
+        let in_file = |proof| self.file.as_ref().is_some_and(|file| is_replaced(&**file, 0, proof));
         match in_tail || self.in_file.is_some_and(in_file) {
             true => Err(io::Error::other("the log's files were overwritten while in use")),
             false => Ok(()),
