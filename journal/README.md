@@ -66,6 +66,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | entry | question | choice |
 | --- | --- | --- |
 | [daemon](daemon.md), [local-speed](local-speed.md) | How does a node serve its programs? | One thread, and one for commits. |
+| [node-cost](node-cost.md) | Where do a node's processor time and wear go? | To wake-ups and whole blocks. Nothing that keeps the promises has cut them much. |
 | [bounded-steps](bounded-steps.md) | What keeps a step of that thread from growing with the data? | Its work is counted, and the simulator has a limit. |
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
