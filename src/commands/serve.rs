@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::process::{ExitCode, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rille_client::Request;
@@ -32,7 +33,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
-        let mut requests = client.serve(&args.kind).await?;
+        client.status().await?;
+        // A reply waits out a restart of the node, as the next command does.
+        let mut requests = client.with_patience(Duration::MAX).serve(&args.kind).await?;
         for _ in 0..args.count.unwrap_or(u64::MAX) {
             let request = requests.next().await?;
             // The program starts first, since a stalled reader of the output could hold it up beyond the deadline.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_core::{CallId, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token};
+use rille_core::{
+    CallId, DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token,
+};
 use rille_types::{NodeId, Team, Time, TypeId};
 
 /// The cursor that has passed each command that was handed over, of any type.
@@ -92,8 +94,10 @@ impl Inbox {
     fn command_in(&self, event: &Event, now: Time) -> Option<(Command, Duration)> {
         let record = event.record.as_ref()?;
         let (timeout, expires) = (crate::timeout_for(&self.name, &record.key)?, record.expires?);
-        let deadline = expires - self.expiry.saturating_sub(timeout);
+        // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
+        let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
+        let deadline = expires - life.saturating_sub(timeout);
         let command = Command { id: record.id, payload: record.payload.clone(), deadline };
-        (now < deadline).then_some((command, self.expiry.saturating_sub(expires - now)))
+        (now < deadline).then_some((command, life.saturating_sub(expires - now)))
     }
 }

@@ -35,6 +35,7 @@ mod wire;
 pub use api::*;
 pub use batch::Batch;
 pub use deferred::Deferred;
+pub use link::clock::DRIFT_DIVISOR;
 pub use node::{Config, Node, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;

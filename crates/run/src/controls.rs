@@ -1,6 +1,6 @@
 //! What a person can type to a team that is up.
 
-use std::io::stdin;
+use std::io::{BufRead, stdin};
 
 use anyhow::{Context, Result, bail, ensure};
 use rille_scenario::{Change, Scenario};
@@ -16,7 +16,11 @@ pub(crate) fn typed_lines() -> UnboundedReceiver<String> {
     if !rustix::termios::tcgetpgrp(stdin()).is_ok_and(|foreground| foreground != rustix::process::getpgrp()) {
         // Tokio's reader would keep the program from ending.
         std::thread::spawn(move || {
-            stdin().lines().map_while(Result::ok).try_for_each(|line| typed.send(line))
+            stdin()
+                .lock()
+                .split(b'\n')
+                .map_while(Result::ok)
+                .try_for_each(|line| typed.send(String::from_utf8_lossy(&line).into()))
         });
     }
     lines

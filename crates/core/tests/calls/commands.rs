@@ -38,9 +38,9 @@ struct Serving {
 }
 
 impl Serving {
-    fn new(size: usize) -> Self {
+    fn new(size: usize, expiry: Duration) -> Self {
         let mut team = Script::new(size, None);
-        let kind = team.add_urgent_type(Policy::All, EXPIRY);
+        let kind = team.add_urgent_type(Policy::All, expiry);
         team.slow_commits = true;
         team.run(2);
         let backups = team.disks.iter().map(SimDisk::snapshot).collect();
@@ -112,7 +112,7 @@ impl Serving {
 
 #[test]
 fn a_command_waits_for_a_sleeper_until_its_deadline() {
-    let mut serving = Serving::new(3);
+    let mut serving = Serving::new(3, EXPIRY);
     for (timeout, waking) in [(10, Fault::PowerCut), (3, Fault::PowerCut), (1_000, Fault::Kill)] {
         serving.call_a_sleeper(Duration::from_secs(timeout), waking);
     }
@@ -122,7 +122,7 @@ fn a_command_waits_for_a_sleeper_until_its_deadline() {
 #[test]
 fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
     for fault in DISK_FAULTS {
-        let mut serving = Serving::new(3);
+        let mut serving = Serving::new(3, EXPIRY);
         serving.call(0, 1, EXPIRY);
         serving.run(500);
         serving.strike(1, fault);
@@ -141,7 +141,7 @@ fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
 fn no_command_comes_twice_late_or_astray_under_random_faults() {
     let (mut sent, mut handed) = (0, 0);
     for seed in 0..12 {
-        let (mut serving, mut rng) = (Serving::new(4), rand_pcg::Pcg64::seed_from_u64(seed));
+        let (mut serving, mut rng) = (Serving::new(4, EXPIRY), rand_pcg::Pcg64::seed_from_u64(seed));
         for _ in 0..120 {
             let (node, other) = (rng.random_range(0..4), rng.random_range(0..4));
             match rng.random_range(0..20) {
@@ -157,4 +157,14 @@ fn no_command_comes_twice_late_or_astray_under_random_faults() {
         (sent, handed) = (sent + serving.sent.len(), handed + serving.handed.len());
     }
     assert!(handed * 10 > sent * 8, "only {handed} of {sent} commands have come");
+}
+
+#[test]
+fn a_short_timeout_works_on_a_type_that_lives_for_a_day() {
+    let mut serving = Serving::new(2, Duration::from_secs(86_400));
+    for caller in 0..2 {
+        serving.call(caller, 1, Duration::from_millis(300));
+        serving.run(300);
+    }
+    assert_eq!(serving.handed, [0, 1]);
 }
