@@ -24,3 +24,24 @@ A link with air of its own became a third kind, since it needs none of unicast's
 | A gateway paced at its declared rate, without feedback | Its 2% of retries filled the queue: 182 drops, findings at a p95 of 16 s, and the worst node at 27%. With the listener's report of the wait: none, 8 s and 47%. |
 | Any six queued frames of 200 bytes or more show a slow link | Rivals' frames passed for slowness: `unicast` gave 12.3% against 13.0. A sender that takes turns between links queues nothing, so its slow link went unseen. |
 | `"auto"` starts at 1 Mbit/s | A link of 128 kbit/s had 552 drops, and 488 of 780 poses late. |
+| A row of large frames on a shared radio, whatever their time | The sender's frames for others lie between them. A slow frame must now take 4 ms, with three waiting. |
+| Only full frames on a slow link | The least lag creeps up, so 1 Mbit/s was taken for 7 within 6 s. Such a link now gets a short frame twice a second. |
+| Unicast's window and queue model as they were | A fast sender used up its narrowed window before it was answered, and took the receipts' rounding for rivals. The good link had 1.4 Mbit/s, and 6.1 after both were mended. |
+
+## Ways for a type that a radio leaves out
+Distances first counted every radio, and no summary went to a neighbour that could not be sent its run. A modem that reached everybody then hid the mesh's ways: such records
+stopped at their origin, or were never acknowledged. Summaries now cross any radio, and those types go to every carrier. A distance for each set of radios would spare that air.
+
+## Figures
+From the simulator, on seed 1 alone. The teams of three ran for 20 s.
+
+| case | before | after |
+| --- | --- | --- |
+| Unicast at 20 Mbit/s beside a link of 1, both towards a base: the good link, Mbit/s (alone it has 10.7, and now 11.7) | 0.6 | 9.0 |
+| The same, both from the base | 0.6 | 6.1 |
+| The slow link in those two, kbit/s | 616, 648 | 136, 312 |
+| `"auto"` as a share of the declared rate's goodput: broadcast at 20, 6 and 0.25 Mbit/s | | 100, 95 and 92% |
+| The same for unicast at 20 and 0.25, and for duplex at 20 and 0.128 | | 97, 90, 101 and 99% |
+| `three-radios`: the worst node's share, late records, and the p95 of findings | | 47%, 0 of 191,634, 8.2 s |
+
+Findings miss their goal of 5 s. The cause has not been traced; the gateway's p95 is the first suspect, since its repairs wait for its latency twice.

@@ -157,6 +157,13 @@ impl FurtherRadioTable {
 
     fn transport(&self, first: Option<&TransportTable>) -> Result<Option<TransportTable>, Mistake> {
         let Self { kind, interface, group, port, shim, device, baud, .. } = self.clone();
+        if kind != Some(TransportKind::Unicast) && !self.addresses.is_empty() {
+            return Err(Mistake::new(
+                "addresses",
+                "only unicast has `addresses`",
+                "remove the line, or change `kind`",
+            ));
+        }
         match (kind, first) {
             (Some(kind), _) => Ok(Some(TransportTable { kind, interface, group, port, shim, device, baud })),
             (None, None) => Ok(None),

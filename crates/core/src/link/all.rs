@@ -70,6 +70,21 @@ impl AllLinks {
         self.own().find(|links| links.talkers().contains(node)).unwrap_or(&self.each[self.main])
     }
 
+    /// The neighbours that can be asked about a type. One that no radio carries it to may have it by a detour.
+    pub fn answering(&self, kind: TypeId) -> NodeSet {
+        let barred = (self.neighbours - self.takers(kind)).iter();
+        self.sharing(kind) | barred.filter(|node| self.session(*node).kinds.shares(kind)).collect()
+    }
+
+    /// Like [`nearer_to`](Links::nearer_to), for the records of a type. Distances count every radio, so for a type that
+    /// one of them does not carry, only a link of this node's own is known to be a way.
+    pub fn nearer_for(&self, now: Time, kind: TypeId, target: NodeId) -> Option<NodeSet> {
+        match self.each.iter().all(|links| links.carries(kind)) {
+            true => self.nearer_to(now, target),
+            false => (self.neighbours & self.takers(kind)).contains(target).then_some(NodeSet::EMPTY),
+        }
+    }
+
     /// The rate to the first of `audience`, on its best radio.
     pub fn rate(&self, audience: NodeSet) -> Rate {
         audience.iter().next().map_or(&self.each[self.main], |node| self.best_to(node)).rate(audience)

@@ -84,3 +84,19 @@ fn a_slow_neighbour_leaves_the_good_link_most_of_the_air() {
     let report = play(&scenario("abc", &format!("{body}\n{load}")));
     assert!(report.goodput_bps > 5e6 && report.worst_node_share > 0.0, "{report}");
 }
+
+#[test]
+fn a_modem_that_leaves_a_type_out_does_not_hide_its_way_through_the_mesh() {
+    let text = r#"name = "detour"
+        duration = "60s"
+        node = [{ name = "a" }, { name = "b", role = "relay" }, { name = "c" }, { name = "d" }]
+        type = [{ name = "map", policy = "all", urgency = "key", to = ["d"] }]
+        topology = [{ lines = [["a", "b", "c", "d"]] }]
+        radios.modem = { types = [], rate_bps = 57_600, mtu = 250 }
+        load = [{ type = "map", nodes = ["a"], every = "1s", bytes = 5000, from = "10s", until = "20s" }]"#;
+    let mut simulation = start(&rille_scenario::Scenario::parse(text).unwrap());
+    simulation.run_until(seconds(59));
+    let peers = simulation.status(rille_types::NodeId(0)).unwrap().peers;
+    assert!(peers.iter().all(|peer| peer.owed_key == 0), "{peers:?}");
+    assert_eq!(finish(simulation).delivered_share, 1.0);
+}

@@ -63,7 +63,7 @@ impl Kept {
 
     /// The neighbours that it has yet to be sent to. Where the targets are in range, no other needs it.
     fn untold(&self, cx: &Context) -> NodeSet {
-        let sharing = cx.links.sharing(self.probe.kind);
+        let sharing = cx.links.answering(self.probe.kind);
         let is_direct = !self.is_carried || (sharing | self.told[1]).covers(self.targets());
         (if is_direct { sharing & self.targets() } else { sharing }) - self.told[usize::from(self.is_carried)]
     }

@@ -100,7 +100,7 @@ impl<'a> Lottery<'a> {
         if offset >= self.unsent {
             return Duties { mine: want, ..Duties::default() };
         }
-        let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.links);
+        let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.radio);
         let pruned = self.pruners.iter().filter(|node| self.view.nodes[node.index()].pruned > offset);
         let mut holders = (holders & links.heard) - pruned.collect() - self.cx.store.retired;
         let (mut first, origin) = (self.first, self.cx.store[self.no].name.origin);
@@ -140,7 +140,7 @@ impl<'a> Lottery<'a> {
 
     /// Those of `want` to which this node should send the void at `offset`.
     pub fn draw_void(&mut self, span: &SpreadSpan, holders: NodeSet, want: NodeSet, offset: u64) -> NodeSet {
-        let (Context { now, store, links, .. }, no) = (self.cx, self.no);
+        let (Context { now, store, radio: links, .. }, no) = (self.cx, self.no);
         let is_busy = *now < self.view.growing.end + self.patience;
         let is_amid = |node: &NodeId| {
             let listener = &self.view.nodes[node.index()];

@@ -37,8 +37,11 @@ impl Bulk {
     pub(in crate::bulk) fn routes(&self, cx: &Context, no: RunNo) -> Routes {
         let (store, everyone) = (&*cx.store, cx.store.schema.team.everyone());
         let carriers = (cx.sharing(no) & self.views[no as usize].known) - store.retired;
-        let has_way =
-            |node: &NodeId| cx.links.nearer_to(cx.now, *node).is_some_and(|way| !(way & carriers).is_empty());
+        let has_way = |node: &NodeId| {
+            cx.links
+                .nearer_for(cx.now, store[no].name.kind, *node)
+                .is_some_and(|way| !(way & carriers).is_empty())
+        };
         let faint = cx.links.neighbours - cx.links.earshot(store.me);
         let direct = everyone - faint.iter().filter(has_way).collect();
         let mut routes = Routes { takers: direct, owed: everyone, ways: Vec::new(), scale: 1.0 };
@@ -55,7 +58,7 @@ impl Bulk {
         }
         let lacks = |node: &NodeId| store[no].ack(*node).to < store[no].top();
         for target in store.targets(no).iter().filter(lacks) {
-            match cx.links.nearer_to(cx.now, target).map(|nearer| nearer & carriers) {
+            match cx.links.nearer_for(cx.now, store[no].name.kind, target).map(|nearer| nearer & carriers) {
                 None => routes.takers = direct,
                 Some(nodes) if nodes.is_empty() => {}
                 Some(nodes) => {

@@ -140,7 +140,8 @@ impl Bulk {
     /// Those of `nodes` that have said nothing of a run. An answer about a run usually settles its ancestors too,
     /// so they wait for it.
     fn to_ask(&self, cx: &Context, no: RunNo, nodes: NodeSet) -> NodeSet {
-        let unknown = |no: RunNo| (nodes & cx.sharing(no)) - self.views[no as usize].known;
+        let unknown =
+            |no: RunNo| (nodes & cx.links.answering(cx.store[no].name.kind)) - self.views[no as usize].known;
         cx.store[no].children.iter().fold(unknown(no), |nodes, child| nodes - unknown(*child))
     }
 }

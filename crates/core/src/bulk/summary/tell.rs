@@ -277,11 +277,7 @@ impl Bulk {
         };
         for (.., no) in due {
             let room = draft.room().saturating_sub(spare);
-            // A run is not worth a word to a neighbour to which no radio that is up carries it.
-            let listeners = listeners & cx.links.takers(cx.store[no].name.kind);
-            if listeners.is_empty() {
-                self.note_told(cx, outlet, no, listeners, None);
-            } else if room < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, room, draft) {
+            if room < SUMMARY_BYTES || !self.fill_summary(cx, outlet, no, listeners, room, draft) {
                 break;
             }
         }
