@@ -85,6 +85,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [simulator](simulator.md), [checker](checker.md), [carrier-sense-radio](carrier-sense-radio.md) | How is a shift played in virtual time, and judged? |
 | [several-radios](several-radios.md) | How does a node use several radios, and measure each link's rate? |
 | [serial](serial.md) | How is a serial modem driven? |
+| [slow-radios](slow-radios.md) | What limits a team at 50 kbit/s and below? |
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
 | [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |

@@ -13,3 +13,8 @@ Many slow radios are transparent modems with no IP stack. Until now they needed 
 | Noise | Named after eight bad frames in a row | UDP's rule of three rejections would always fire on a modem that passes damaged frames on. |
 
 It has run only over pseudo-terminals, which have no baud and no turnaround time. It has met no real modem.
+
+## Measured
+
+Two real nodes ran over pseudo-terminals, with a relay that passed 5,760 bytes a second for both together, as at 57,600 baud. It was one run of 30 s, in the dev profile, at a load of 109 on 32 cores.
+A backlog of 3,000-byte records crossed at 28.5 of the line's 46.1 kbit/s. Beside it, 30 warnings took 47 ms at the median and 77 ms at most. The idle pair sent 84 bytes a second.
