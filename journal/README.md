@@ -74,6 +74,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
 | [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
+| [wants](wants.md) | How does a needed value pass the backlog? | It keeps its place in its run, and is shown early. |
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
 | [bridge-on-librcl](bridge-on-librcl.md) | The same. | The robot's own `librcl`, loaded at run time. |
 | [bridge-last-losses](bridge-last-losses.md) | Why did a restart or a pause of the bridge lose messages? | A new run waits for the subscribers of the last. After a long pause it joins anew. |

@@ -50,6 +50,7 @@ commands! {
     Delete => delete,
     Get => get,
     Scan => scan,
+    Want => want,
     Sub => sub,
     Call => call,
     Serve => serve,

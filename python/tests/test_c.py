@@ -40,7 +40,7 @@ def built(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return root
 
 
-@pytest.mark.parametrize("case", ["records", "tasks", "commands", "files"])
+@pytest.mark.parametrize("case", ["records", "tasks", "commands", "files", "wants"])
 def test_calls_in_a_team(built: Path, team: list[Node], case: str) -> None:
     run(built / "calls", case, team[0].directory, team[1].directory)
 

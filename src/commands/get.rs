@@ -3,13 +3,14 @@
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use rille_client::{Value, Values};
+use rille_client::{Client, Value, Values};
 
 use super::client::records::{Current, note_if_out_of_step};
-use super::client::{NO, Output, Target, text};
+use super::client::{NO, Output, PENDING, Target, Timeout, text};
 
 /// Read the current value of a key
 #[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.requires("fetch")))]
 pub struct Args {
     /// A `latest` or `none` type
     #[arg(value_name = "TYPE")]
@@ -22,6 +23,14 @@ pub struct Args {
     /// Write the payload alone: exactly to a file or pipe, escaped to a terminal
     #[arg(long, conflicts_with_all = ["each_origin", "json"])]
     raw: bool,
+    /// If the node has no value, have the team send one first, and wait for it
+    #[arg(long, conflicts_with = "each_origin")]
+    fetch: bool,
+    /// With --fetch, wait for a version above this one
+    #[arg(long, value_name = "VERSION", requires = "fetch")]
+    newer_than: Option<u64>,
+    #[command(flatten)]
+    timeout: Timeout,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -30,6 +39,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.target.run(async |client| {
+        if args.fetch {
+            return fetch(&client, &args).await;
+        }
         let Values { records, in_step } = if args.each_origin {
             client.get_each_origin(&args.kind, &args.key).await?
         } else {
@@ -56,6 +68,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Ok(ExitCode::SUCCESS)
     })
+}
+
+async fn fetch(client: &Client, args: &Args) -> anyhow::Result<ExitCode> {
+    let fetch = client.fetch(&args.kind, &args.key, args.newer_than.unwrap_or(0));
+    match args.timeout.wait(fetch).await? {
+        Some(record) if args.raw => write_raw(&record.payload)?,
+        Some(record) => args.output.print(&record)?,
+        None => {
+            let Args { kind, key, .. } = args;
+            let what = if args.newer_than.is_some() { "newer value" } else { "value" };
+            rille_program::note(text::safe(format_args!("no {what} of {kind} {key} has come in time")));
+            return Ok(PENDING.into());
+        }
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn write_raw(payload: &[u8]) -> io::Result<()> {

@@ -35,3 +35,4 @@ pub mod top;
 pub mod transfers;
 pub mod up;
 pub mod view;
+pub mod want;

@@ -131,6 +131,13 @@ fn claims_go_on_after_a_majority_has_lost_its_disks() {
 }
 
 #[test]
+fn wanted_values_pass_a_backlog() {
+    let wants = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/wants.toml");
+    let report = rille_check::Report::from_json(&Sandbox::new().succeed(&["run", wants, "--json"])).unwrap();
+    assert!(report.wants[0].values == 3 && report.wants[0].seconds.is_some(), "{report}");
+}
+
+#[test]
 fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
     let sandbox = Sandbox::new();
     for (first, teams, file) in [("0", "2", "a.json"), ("2", "1", "b.json")] {

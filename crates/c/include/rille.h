@@ -142,6 +142,9 @@ typedef struct rille_scan rille_scan;
 // An open subscription.
 typedef struct rille_subscription rille_subscription;
 
+// An open want.
+typedef struct rille_want rille_want;
+
 // An open watch of the tasks.
 typedef struct rille_watch rille_watch;
 
@@ -575,6 +578,41 @@ int rille_watch_fd(const rille_watch *watch);
 
 // Frees a watch. It does nothing with NULL. Any thread, once no other is in a call on this watch.
 void rille_watch_close(rille_watch *watch);
+
+// Has the team send some values first, until the want is freed with `rille_want_close`. The `keys` come in their order.
+// Those that start with any of `prefixes` follow, the newest value first. The type must be `latest`, and not
+// time-sensitive. A node may want 256 keys and prefixes at once, in 4 KiB, and more is `RILLE_OVER_RATE`. It uses the
+// thread of the client's subscriptions. Any thread.
+rille_code rille_want_open(const rille_client *client,
+                           const char *kind,
+                           const char *const *keys,
+                           size_t key_count,
+                           const char *const *prefixes,
+                           size_t prefix_count,
+                           int32_t timeout_ms,
+                           rille_want **want);
+
+// Gives a wanted key's winning value or its deletion: first those that the node holds, and then each change, across any
+// restart of the node. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Free the event with `rille_free`. One
+// thread at a time.
+rille_code rille_want_next(rille_want *want,
+                           int32_t timeout_ms,
+                           const rille_event **event);
+
+// A descriptor that works as `rille_subscription_fd` does, for `rille_want_next`. One thread at a time.
+int rille_want_fd(const rille_want *want);
+
+// Ends a want and frees it. It does nothing with NULL. Any thread, once no other is in a call on this want.
+void rille_want_close(rille_want *want);
+
+// Wants one key until it has a value whose version is above `newer_than`. With 0, any value will do. Nothing can show that
+// a key does not exist, so such a call ends only in `RILLE_TIMED_OUT`. Free the record with `rille_free`. Any thread.
+rille_code rille_fetch(const rille_client *client,
+                       const char *kind,
+                       const char *key,
+                       uint64_t newer_than,
+                       int32_t timeout_ms,
+                       const rille_record **record);
 
 // Saves one record of the type `kind`, and returns once it is fsynced. `receipt` may be NULL; free what it gets with
 // `rille_free`. Any thread.

@@ -90,6 +90,12 @@ template <class T> struct List : Owned<T> {
 
 namespace detail {
 
+inline std::vector<const char *> texts(const std::vector<std::string> &strings) {
+    std::vector<const char *> texts;
+    for (const auto &string : strings) texts.push_back(Text(string).c_str);
+    return texts;
+}
+
 template <class Call, class Source> std::string take_bytes(Call call, Source *source) {
     const auto bytes = take<Owned<rille_bytes>>(call, source);
     return {static_cast<const char *>(bytes->data), bytes->size};
@@ -140,6 +146,26 @@ private:
     explicit Subscription(Handle events) : events_(std::move(events)) {}
     Handle events_;
     bool has_ended_ = false;
+};
+
+// The team sends its values first for as long as it lives.
+class Want {
+public:
+    // The next value or deletion, or null if the time is up.
+    Owned<rille_event> next(Timeout timeout = {}) {
+        const rille_event *event = nullptr;
+        if (const auto code = rille_want_next(want_.get(), timeout.ms, &event); code != RILLE_TIMED_OUT) {
+            detail::check(code);
+        }
+        return Owned<rille_event>(event);
+    }
+    int fd() const noexcept { return rille_want_fd(want_.get()); }
+
+private:
+    friend class Client;
+    using Handle = detail::Handle<rille_want, rille_want_close>;
+    explicit Want(Handle want) : want_(std::move(want)) {}
+    Handle want_;
 };
 
 class Watch {
@@ -225,9 +251,18 @@ public:
         return Scan(take<Scan::Handle>(rille_scan_open, kind.c_str, prefix.c_str, each_origin));
     }
 
+    Want want(Text kind, const std::vector<std::string> &keys, const std::vector<std::string> &prefixes = {},
+              Timeout timeout = {}) const {
+        const auto names = detail::texts(keys), starts = detail::texts(prefixes);
+        return Want(take<Want::Handle>(rille_want_open, kind.c_str, names.data(), names.size(), starts.data(),
+                                       starts.size(), timeout.ms));
+    }
+    Owned<rille_record> fetch(Text kind, Text key, Timeout timeout, uint64_t newer_than = 0) const {
+        return take<Owned<rille_record>>(rille_fetch, kind.c_str, key.c_str, newer_than, timeout.ms);
+    }
+
     Subscription subscribe(const std::vector<std::string> &kinds, rille_start start = {}, Timeout timeout = {}) const {
-        std::vector<const char *> names;
-        for (const auto &kind : kinds) names.push_back(Text(kind).c_str);
+        const auto names = detail::texts(kinds);
         return Subscription(take<Subscription::Handle>(rille_subscribe, names.data(), names.size(), &start, timeout.ms));
     }
     Subscription replay(const std::vector<std::string> &kinds, rille_start start = {}, Timeout timeout = {}) const {

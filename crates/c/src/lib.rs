@@ -20,4 +20,5 @@ mod record;
 mod status;
 mod subscription;
 mod tasks;
+mod wants;
 mod write;

@@ -67,7 +67,7 @@ pub struct Event {
 }
 
 impl Event {
-    fn new(event: rille_client::Event, storage: &mut Storage) -> Self {
+    pub(crate) fn new(event: rille_client::Event, storage: &mut Storage) -> Self {
         let (kind, record) = match event {
             rille_client::Event::Record(record) => (EventKind::RilleRecord, Record::new(record, storage)),
             rille_client::Event::Deletion(it) => {

@@ -267,12 +267,33 @@ static void mistakes() {
     EXPECT(!owner.replay({"finding"}).next() && owner.claims().size() == 0);
 }
 
+static void wants() {
+    const Client lander(nodes[0]), rover(nodes[1]);
+    auto want = rover.want("map.coarse", {"3/4"}, {"5/"});
+    EXPECT(!want.next(0ms));
+    lander.write("map.coarse", "4/4", "unwanted");
+    const auto receipt = lander.write("map.coarse", "5/é", "wanted");
+    const auto value = polled(want);
+    EXPECT(value->kind == RILLE_RECORD && value->record.key == "5/é"s && rille::payload(value->record) == "wanted");
+    EXPECT(rover.fetch("map.coarse", "5/é", 60s)->version == receipt->version);
+    EXPECT(thrown_by([&] { rover.fetch("map.coarse", "5/é", 100ms, receipt->version); }) == RILLE_TIMED_OUT);
+    lander.delete_key("map.coarse", "5/é");
+    EXPECT(want.next()->kind == RILLE_DELETION);
+
+    EXPECT(thrown_by([&] { rover.want("finding", {"a"}); }) == RILLE_INVALID);
+    rille_want *none;
+    REFUSED(rille_want_open(rover.handle(), "map.coarse", nullptr, 0, nullptr, 0, -1, &none), RILLE_INVALID, "a key or a prefix");
+    REFUSED(rille_want_open(rover.handle(), "map.coarse", nullptr, 1, nullptr, 0, -1, &none), RILLE_INVALID, "`keys`");
+    EXPECT(!none && rille_want_fd(none) == -1);
+    rille_want_close(none);
+}
+
 int main(int, char **arguments) {
     nodes = arguments + 2;
     const std::map<std::string, void (*)()> cases = {
         {"records", records},   {"places", places},   {"expiry", expiry},     {"tasks", tasks},
         {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes}, {"files", files},
-        {"commands", commands},
+        {"commands", commands}, {"wants", wants},
     };
     cases.at(arguments[1])();
 }

@@ -90,5 +90,7 @@ fn setup() -> Setup {
         may_prune: false,
         named_cursors: rille_types::NodeSet::EMPTY,
         applications_may_lag: false,
+        wants: Vec::new(),
+        payload_rate: 100_000.0,
     }
 }

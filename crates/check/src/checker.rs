@@ -16,6 +16,7 @@ use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
 use crate::promises::starvation::Starvation;
+use crate::promises::wants::Wants;
 use crate::promises::{hops, p1_batches, p1_saved, p2_replicated, p4_in_step, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
@@ -40,6 +41,7 @@ pub struct Checker {
     latest: Latest,
     holdings: Holdings,
     starvation: Starvation,
+    wants: Wants,
     deadline: Deadline,
     claims: Claims,
     refusals: Refusals,
@@ -60,6 +62,7 @@ impl Checker {
             order: Order::new(&facts, Start::Beginning),
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
+            wants: Wants::new(&facts),
             skips: Skips::default(),
             values_unread: Vec::new(),
             held_unread: Vec::new(),
@@ -126,6 +129,7 @@ impl Checker {
             Observation::NotReceived(id, node) => self.expired(at, id, Some(node)),
             Observation::Delivered { node, record } => {
                 if let Some(entry) = self.handed_over(at, node, &record) {
+                    self.wants.seen(at, node, &record, None);
                     self.skips.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
                 }
@@ -158,6 +162,7 @@ impl Checker {
             Observation::Read { node, called, kind, key, each_origin, records, in_step } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin, in_step }, &records);
             }
+            Observation::Wanted { want, called, record } => self.wanted(at, want, called, &record),
             Observation::Holds { node, mut records } => {
                 // A slot may have both a deletion and a later value, and the later entry counts.
                 records.sort_by_key(|record| record.version);
@@ -353,6 +358,7 @@ impl Checker {
 
     fn delivered(&mut self, at: Time, node: NodeId, entry: &Entry, version: u64) {
         if self.is_latest(entry.kind) {
+            self.latest.deletions.note_delivered(&self.facts, at, node, entry, version);
             self.latest.delivered(&self.facts, &mut self.violations, at, node, (entry, version));
         } else {
             self.order.delivered(&self.facts, &mut self.violations, at, node, entry);
@@ -382,6 +388,16 @@ impl Checker {
         if self.is_latest(read.kind) {
             p4_in_step::read(&self.facts, &self.latest.deletions, &mut self.violations, at, read, &values);
             self.latest.read(&self.facts, &mut self.violations, at, read, &values);
+        }
+    }
+
+    /// A wanted value passes P4 as a read does. It also comes while the node is catching up.
+    fn wanted(&mut self, at: Time, want: usize, called: Time, record: &Record) {
+        let (node, kind) = (self.facts.setup.wants[want].node, record.id.kind);
+        self.wants.given(&self.facts, &mut self.violations, at, want, record);
+        if let Some(entry) = self.handed_over(at, node, record).filter(|_| self.is_latest(kind)) {
+            let read = Read { node, called, kind, key: &record.key, each_origin: false, in_step: false };
+            self.latest.read(&self.facts, &mut self.violations, at, &read, &[(entry, record.version)]);
         }
     }
 
@@ -467,6 +483,7 @@ impl Checker {
                 self.object_to_call(Promise::Service, end, call, "it was never answered");
             }
         }
+        let wants = self.wants.finish(&self.facts, &mut self.violations, end);
         let Self { facts, mut violations, deadline, claims, shares, air, usage, bytes, .. } = self;
         claims.judge_refusals(&facts, &mut violations);
         needless::slow_claims(&facts, &mut violations, &claims.calls, end);
@@ -482,6 +499,7 @@ impl Checker {
             urgent,
             latest,
             claims,
+            wants,
             air: air.next().expect("a team has a radio"),
             radios: further.iter().cloned().zip(air).collect(),
             usable_s: (!further.is_empty()).then(|| figures::usable_s(&facts, end, Moment::has_usable_link)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::TypeBytes;
 use rille_claims::{Outcome, Request};
-use rille_scenario::{Access, FaultKind, Load, Scenario, Trouble};
+use rille_scenario::{Access, FaultKind, Load, PlannedWant, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
 
 /// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
@@ -56,6 +56,10 @@ pub struct Setup {
     pub named_cursors: NodeSet,
     /// Whether an application that is reading can still fall behind its node, as a real process can.
     pub applications_may_lag: bool,
+    /// What applications want.
+    pub wants: Vec<PlannedWant>,
+    /// The bytes of records that one link delivers in a second.
+    pub payload_rate: f64,
 }
 
 impl Setup {
@@ -84,6 +88,8 @@ impl Setup {
             clocks_are_right: clocks_are_right(scenario),
             named_cursors: scenario.node_ids().filter(|node| scenario.nodes[node.index()].cursor).collect(),
             applications_may_lag: false,
+            wants: scenario.wants.clone(),
+            payload_rate: scenario.payload_rate(),
         }
     }
 }
@@ -254,6 +260,15 @@ pub enum Observation {
         records: Vec<Record>,
         /// Whether the node said that it has been level with a peer since it booted.
         in_step: bool,
+    },
+    /// A want gave a key's winning value, or its deletion.
+    Wanted {
+        /// Its place in [`Setup::wants`].
+        want: usize,
+        /// The value need not reflect anything later than this.
+        called: Time,
+        /// The value.
+        record: Record,
     },
     /// A node was asked, without floors, for every origin's values of all `latest` types that are not time-sensitive.
     Holds {

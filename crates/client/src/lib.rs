@@ -39,6 +39,7 @@ mod saved;
 mod socket;
 mod subscription;
 mod token;
+mod wants;
 mod write;
 
 /// The messages, the raw client and the server trait, generated from `proto/rille.proto`.
@@ -59,6 +60,7 @@ pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 pub use socket::Socket;
 pub use subscription::{Start, Subscription};
 pub use token::Token;
+pub use wants::{Change, Want};
 pub use write::{Confirmation, Receipts, Replication, Writer};
 
 /// The largest gRPC message, each way: a record of 16 MiB with room to spare.

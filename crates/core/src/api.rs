@@ -109,6 +109,43 @@ pub enum Keys {
     },
 }
 
+impl Keys {
+    /// No key before this one is among them.
+    pub(crate) fn first(&self) -> &str {
+        match self {
+            Self::One(key) => key,
+            Self::Prefix { prefix, from } => from.as_ref().map_or(prefix, |from| from.max(prefix)),
+        }
+    }
+
+    /// Whether a key from the first on is among them.
+    pub(crate) fn covers(&self, key: &str) -> bool {
+        match self {
+            Self::One(one) => key == one,
+            Self::Prefix { prefix, .. } => key.starts_with(prefix),
+        }
+    }
+
+    /// Those from the `next` page on, if there is one.
+    pub(crate) fn from(self, next: Option<String>) -> Option<Self> {
+        let Self::Prefix { prefix, .. } = self else { return None };
+        Some(Self::Prefix { prefix, from: Some(next?) })
+    }
+}
+
+/// A request that the team send some values of a bulk `latest` type first.
+#[derive(Clone, Debug)]
+pub struct Want {
+    /// The type.
+    pub kind: TypeId,
+    /// These come first, in this order.
+    pub keys: Vec<String>,
+    /// The keys that start with any of these follow, the newest value first.
+    pub prefixes: Vec<String>,
+    /// No value below its key's floors is given.
+    pub floors: Vec<Floor>,
+}
+
 /// A read of current values, of a `latest` or `none` type.
 #[derive(Clone, Debug)]
 pub struct Read {

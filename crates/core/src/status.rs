@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use rille_claims::Pending;
 use rille_types::{BootId, NodeId, TypeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Keys;
 
 /// A snapshot for operators and planners.
 #[derive(Clone, Debug)]
@@ -26,6 +29,8 @@ pub struct Status {
     pub pending_claims: Vec<Pending>,
     /// The named cursors.
     pub cursors: Vec<String>,
+    /// What this node and its teammates want.
+    pub wants: Vec<(NodeId, Wanted)>,
     /// Bytes that the log takes.
     pub disk_used: u64,
     /// Bytes that it may still grow by.
@@ -42,6 +47,29 @@ pub struct Status {
     pub counters: Counters,
     /// For each type of the team file.
     pub type_bytes: Vec<TypeBytes>,
+}
+
+/// What one node wants of one type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// The type's name.
+    pub kind: String,
+    /// The keys, in the order in which they are to come.
+    pub keys: Vec<String>,
+    /// The prefixes.
+    pub prefixes: Vec<String>,
+}
+
+impl Wanted {
+    pub(crate) fn covers(&self, key: &str) -> bool {
+        self.keys.iter().any(|one| one == key) || self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    /// The reads that find all of it.
+    pub(crate) fn reads(&self) -> impl Iterator<Item = Keys> {
+        let prefixes = self.prefixes.iter().map(|prefix| Keys::Prefix { prefix: prefix.clone(), from: None });
+        self.keys.iter().cloned().map(Keys::One).chain(prefixes)
+    }
 }
 
 /// What coding has made of the records that this boot wrote to one type.

@@ -49,6 +49,8 @@ const BUILTIN: &[(&str, &str)] = embed!(
     "tube-to-landers",
     "tube-wifi",
     "unicast",
+    "wants",
+    "wants-tube",
     "weak"
 );
 

@@ -35,6 +35,12 @@ impl Scenario {
         frames * overhead.as_secs_f64() + (bytes + frames * headers) * 8.0 / rate_bps
     }
 
+    /// The bytes of records that one link delivers in a second, in full frames.
+    pub fn payload_rate(&self) -> f64 {
+        let bytes = self.team.radio.mtu as f64 - HEADER_BYTES;
+        bytes * (1.0 - self.radio().loss).max(0.01) / self.airtime(bytes)
+    }
+
     /// How many frames it takes to address every teammate once.
     pub fn copies(&self) -> f64 {
         if self.radio().broadcast { 1.0 } else { self.nodes.len() as f64 - 1.0 }

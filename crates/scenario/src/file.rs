@@ -8,7 +8,6 @@ use rille_content::Content;
 use rille_radio::Access;
 use rille_types::{DurationText, OffsetText, Role, TypeTable, any_case};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,7 +40,8 @@ pub struct ScenarioFile {
     pub claims: Vec<ClaimsTable>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultTable>,
-    pub want: Option<IgnoredAny>,
+    #[serde(default, rename = "want")]
+    pub wants: Vec<WantTable>,
 }
 
 #[derive(Deserialize)]
@@ -258,6 +258,22 @@ pub enum Arrivals {
 pub enum Sizes {
     One(usize),
     Between(usize, usize),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WantTable {
+    pub at: DurationText,
+    #[serde(rename = "for")]
+    pub length: DurationText,
+    pub node: String,
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub of: String,
+    pub keys: [u64; 2],
+    #[serde(default)]
+    pub prefix: bool,
+    pub within: Option<DurationText>,
 }
 
 #[derive(Deserialize)]

@@ -17,6 +17,7 @@ mod scenario;
 mod tasks;
 mod timeline;
 mod traffic;
+mod wants;
 
 pub use builtin::{LoadError, builtin_names};
 pub use demand::HEADER_BYTES;
@@ -26,3 +27,4 @@ pub use scenario::*;
 pub use tasks::TaskKeeper;
 pub use timeline::{Change, Timeline, WAKE_UP};
 pub use traffic::{PlannedClaim, PlannedWrite};
+pub use wants::PlannedWant;

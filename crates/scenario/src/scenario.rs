@@ -38,6 +38,8 @@ pub struct Scenario {
     pub loads: Vec<Load>,
     /// What is claimed.
     pub claim_loads: Vec<ClaimLoad>,
+    /// What is wanted.
+    pub wants: Vec<crate::PlannedWant>,
     /// What goes wrong, in the file's order.
     pub faults: Vec<Fault>,
 }

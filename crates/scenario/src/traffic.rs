@@ -130,6 +130,11 @@ impl Scenario {
     }
 }
 
+/// What the keys that `node` writes start with.
+pub(crate) fn key_prefix(shared_keys: bool, node: NodeId) -> String {
+    if shared_keys { String::new() } else { format!("{}/", node.0) }
+}
+
 fn stream_number(entry: usize, node: NodeId) -> u64 {
     (entry as u64) << 8 | u64::from(node.0)
 }
@@ -152,7 +157,7 @@ impl Writer {
         let keyed = scenario.team.types[load.kind.index()].policy != Policy::All
             || load.keys > 1
             || load.versions < u64::MAX;
-        let prefix = keyed.then(|| if load.shared_keys { String::new() } else { format!("{}/", node.0) });
+        let prefix = keyed.then(|| key_prefix(load.shared_keys, node));
         let keys = Zipf::new(load.keys, load.zipf);
         Self { load: load.clone(), prefix, keys, short: None, ranks: BTreeMap::new(), rng }
     }

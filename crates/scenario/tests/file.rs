@@ -59,7 +59,6 @@ fn each_mistake_is_named_at_its_line() {
         ("[[topology]]\ngrid = { nodes = [\"a\", \"b\"], columns = 0 }".into(), "`grid.columns` cannot be 0"),
         ("[[topology]]\nrates = [{ between = [\"a\", \"b\"], rate_bps = 0 }]".into(), "`rate_bps` cannot be 0"),
         ("[[topology]]\ngroups = []\nrates = [{ between = [\"a\", \"b\"], rate_bps = 900 }]".into(), "no link between"),
-        ("[[want]]".into(), "cannot yet say what it wants"),
     ];
     for (tail, cause) in mistakes {
         let text = format!("{HEAD}{tail}");
@@ -118,4 +117,22 @@ fn counted_nodes_stand_in_groups_lines_and_a_grid_that_add_up() {
     assert_eq!(heard_by("drone-3"), "drone-2 drone-5 drone-6");
     assert_eq!(heard_by("drone-5"), "drone-1 drone-2 drone-3 drone-4 drone-6 drone-7 drone-8");
     assert_eq!(team.types[0].to.unwrap().len(), 2);
+}
+
+#[test]
+fn a_want_names_its_writers_keys_or_is_refused() {
+    let parse = |policy: &str, rest: &str| {
+        let load = r#"load = [{ type = "tile", nodes = ["b"], bytes = 9, backlog = 5 }]"#;
+        let want = format!(r#"want = [{{ at = "1s", for = "2s", node = "a", type = "tile", {rest} }}]"#);
+        Scenario::parse(&format!("{}{load}\n{want}", HEAD.replace("all", policy)))
+    };
+    assert_eq!(parse("latest", r#"of = "b", keys = [3, 4]"#).unwrap().wants[0].keys, ["1/3", "1/4"]);
+    for (policy, rest, cause) in [
+        ("all", r#"of = "b", keys = [3, 4]"#, "cannot be wanted"),
+        ("latest", r#"of = "c", keys = [3, 4]"#, "\"c\" writes no \"tile\""),
+        ("latest", r#"of = "b", keys = [4, 3]"#, "above the last"),
+        ("latest", r#"of = "b", keys = [0, 256]"#, "can name 256 keys"),
+    ] {
+        assert!(parse(policy, rest).unwrap_err().cause.contains(cause), "{cause}");
+    }
 }

@@ -155,7 +155,15 @@ fn with_neighbours(
             });
             versions
         });
-        let (own, theirs) = own.zip(theirs)?;
+        let (mut own, mut theirs) = own.zip(theirs)?;
+        // An early value is owed to nobody while the hole before it stands.
+        if [node, other].iter().any(|each| crew.look(*each).has_early_values()) {
+            let is_wanted =
+                |kind, key: &str| scenario.wants.iter().any(|it| it.kind == kind && it.covers(key));
+            [&mut own, &mut theirs]
+                .into_iter()
+                .for_each(|it| it.retain(|(kind, key, _), _| !is_wanted(*kind, key)));
+        }
         crew.with(node, |machine| machine.recorder.count(Path::NeighboursCompared));
         let difference = difference(scenario, &own, &theirs)?;
         Some(format!("differs from its neighbour {} in {difference}", scenario.team.nodes[other.index()]))

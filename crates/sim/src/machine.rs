@@ -369,6 +369,11 @@ impl Machine {
         self.nudge(now);
     }
 
+    /// Whether it has wanted values whose turn has yet to come.
+    pub fn has_early_values(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.node.early_values() > 0)
+    }
+
     /// Its lasting `latest` values, without the deletions. `None` while it is not running.
     pub fn versions(&mut self, now: Time) -> Option<Versions> {
         let values = self.holdings(now)?.0.into_iter().filter(|record| record.payload != Digest::DELETION);

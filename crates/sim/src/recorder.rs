@@ -62,6 +62,8 @@ pub enum Path {
     CursorRepeat,
     EventForLateSubscriber,
     DeletionDelivered,
+    WantAheadOfBacklog,
+    DeletionWanted,
     MirrorResumed,
     NeighboursCompared,
     FloorsLost,

@@ -247,6 +247,15 @@ impl Simulation {
         }
         if !self.scenario.settle.is_zero() {
             self.demand_waits();
+            for node in self
+                .alive()
+                .iter()
+                .filter(|node| self.crew.look(*node).has_early_values())
+                .collect::<Vec<_>>()
+            {
+                let evidence = "has wanted values whose turn never came".to_owned();
+                self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
+            }
             for (node, difference) in self.lagging_mirrors() {
                 let evidence = format!("differs from its mirror in {difference}");
                 self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
@@ -297,8 +306,10 @@ impl Simulation {
 
     fn is_settled(&mut self) -> bool {
         let is_idle = |node| {
-            let application = &self.crew.look(node).application;
-            application.tasks.is_idle(self.now) && application.waits.awaited().next().is_none()
+            let machine = self.crew.look(node);
+            machine.application.tasks.is_idle(self.now)
+                && machine.application.waits.awaited().next().is_none()
+                && !machine.has_early_values()
         };
         self.alive().iter().all(is_idle) && self.judge.catch_up().is_settled(self.now)
     }

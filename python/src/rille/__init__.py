@@ -9,7 +9,7 @@ Both reconnect after the node restarts, keep `latest` values from regressing, ch
 record over, and never repeat a write that may have been saved.
 """
 
-from ._blocking import ClaimWatch, Client, Requests, Scan, Subscription
+from ._blocking import ClaimWatch, Client, Requests, Scan, Subscription, Want
 from ._client import AsyncClient
 from ._commands import AsyncRequests, Request
 from ._errors import (
@@ -27,6 +27,7 @@ from ._records import Confirmation, Deletion, Gap, NewRecord, Receipt, Record, R
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
+from ._wants import AsyncWant
 from .rille_pb2 import Peer, Status, Transfer, Waiting
 
 __all__ = [
@@ -36,6 +37,7 @@ __all__ = [
     "AsyncRequests",
     "AsyncScan",
     "AsyncSubscription",
+    "AsyncWant",
     "CatchingUp",
     "ClaimWatch",
     "Client",
@@ -72,4 +74,5 @@ __all__ = [
     "Value",
     "Values",
     "Waiting",
+    "Want",
 ]

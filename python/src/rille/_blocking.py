@@ -8,7 +8,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._client import AsyncClient
 from ._commands import AsyncRequests, Request
-from ._records import Gap, Receipt, Record
+from ._records import Deletion, Gap, Receipt, Record
 from ._scan import AsyncScan
 from ._streams import AsyncSubscription, ResumingStream
 from ._tasks import Task
@@ -74,6 +74,10 @@ class Subscription(_Stream[Record | Gap]):
     """An open subscription: an iterable of records and gaps, for one reader at a time."""
 
     token = _forward(AsyncSubscription.token)
+
+
+class Want(_Stream[Record | Deletion]):
+    """An open want: an iterable of the values that the node holds, and then of each change."""
 
 
 class ClaimWatch(_Stream[Task]):
@@ -149,6 +153,7 @@ class Client:
     confirm = _block(AsyncClient.confirm)
     get = _block(AsyncClient.get)
     get_each_origin = _block(AsyncClient.get_each_origin)
+    fetch = _block(AsyncClient.fetch)
     acknowledge = _block(AsyncClient.acknowledge)
     delete_cursor = _block(AsyncClient.delete_cursor)
     call = _block(AsyncClient.call)
@@ -175,6 +180,10 @@ class Client:
     def scan(self, kind: str, prefix: str = "", *, each_origin: bool = False) -> Scan:
         """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
         return Scan(self._inner.scan(kind, prefix, each_origin=each_origin))
+
+    def want(self, kind: str, keys: str | Iterable[str] = (), *, prefix: str | Iterable[str] = ()) -> Want:
+        """Has the team send some values first, until the want is closed. See `AsyncClient.want`."""
+        return Want(_finish(self._inner.want(kind, keys, prefix=prefix)))
 
     def subscribe(
         self,

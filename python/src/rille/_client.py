@@ -16,17 +16,18 @@ from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
 from ._errors import Invalid, Overtaken
 from ._progress import Floors, token_from_bytes
-from ._records import Confirmation, Receipt, Value, Values, id_from, record_from
+from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
+from ._wants import AsyncWant
 from ._writes import Payload, Write, now_us
 
 # After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up.
 _TIMED_TRIES = 3
 
-S = TypeVar("S", AsyncSubscription, AsyncClaimWatch, AsyncRequests)
+S = TypeVar("S", AsyncSubscription, AsyncClaimWatch, AsyncRequests, AsyncWant)
 
 
 def _check_key(key: str) -> None:
@@ -49,7 +50,7 @@ class AsyncClient:
         path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
         self._connection = Connection(path, patience, self._transport)
         self._floors = Floors()
-        self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch | AsyncRequests] = WeakSet()
+        self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch | AsyncRequests | AsyncWant] = WeakSet()
 
     async def write(self, kind: str, key: str, payload: Payload) -> Receipt:
         """Saves one record of type `kind`, and returns once it is fsynced."""
@@ -103,6 +104,32 @@ class AsyncClient:
         """The current values of the keys that start with `prefix`, in order of key. It is no snapshot."""
         read_page = partial(self._scan, kind, prefix, each_origin)
         return AsyncScan(self._floors, read_page, partial(self._get, kind, each_origin), each_origin)
+
+    async def want(
+        self, kind: str, keys: str | Iterable[str] = (), *, prefix: str | Iterable[str] = ()
+    ) -> AsyncWant:
+        """Has the team send some values first, until the want is closed. It waits out restarts of the node.
+
+        `keys` come in their order. Those that start with `prefix` follow, the newest value first. The type
+        must be `latest`, and not time-sensitive. A node may want 256 keys and prefixes at once, in 4 KiB.
+        """
+        return await self._open(AsyncWant(self._connection, self._floors, kind, keys, prefix))
+
+    async def fetch(
+        self, kind: str, key: str, *, newer_than: int = 0, timeout: float | None = None
+    ) -> Record:
+        """Wants one key until it has a value whose version is above `newer_than`.
+
+        Nothing can show that a key does not exist, so such a call ends only in `TimeoutError`.
+        """
+        _check_key(key)
+        deadline = Deadline(timeout)
+        async with AsyncWant(self._connection, self._floors, kind, key, ()) as want:
+            self._streams.add(want)
+            while (value := await want.next(deadline.left())) is not None:
+                if isinstance(value, Record) and value.version > newer_than:
+                    return value
+        raise Invalid("this client is closed")
 
     async def subscribe(
         self,

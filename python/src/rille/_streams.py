@@ -3,7 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from collections import deque
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -17,7 +17,7 @@ from ._tasks import Task, tasks_from
 from ._transport import Stream
 
 Item = TypeVar("Item")
-S = TypeVar("S", bound="ResumingStream[Record | Gap] | ResumingStream[Task]")
+S = TypeVar("S", bound="ResumingStream[Any]")
 
 
 class ResumingStream(ABC, Generic[Item]):

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_client::proto::peer::Link;
-use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster, Waiting};
+use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster, Waiting, Wanted};
 use rille_client::{Policy, Status, Urgency};
 use rille_types::{BootId, Role};
 use serde_json::{Value, json};
@@ -82,6 +82,15 @@ pub fn voters(Roster { voters, majority, disk_faults, .. }: &Roster) -> String {
     format!("{majority} of {} decide, with disk_faults = {disk_faults}: {}", voters.len(), list(voters))
 }
 
+/// Who wants what. Of many keys it gives the first few.
+fn want_line(Wanted { node, kind, keys, prefixes }: &Wanted) -> String {
+    const KEYS_SHOWN: usize = 8;
+    let more = (keys.len() > KEYS_SHOWN).then(|| format!("{} more keys", keys.len() - KEYS_SHOWN));
+    let prefixes = prefixes.iter().map(|prefix| format!("{prefix}*"));
+    let parts: Vec<_> = keys.iter().take(KEYS_SHOWN).cloned().chain(more).chain(prefixes).collect();
+    safe(format_args!("wanted   by {node}, of {kind}: {}", parts.join(", ")))
+}
+
 /// Why a request has no answer.
 pub fn pending_reason(pending: &PendingClaim) -> String {
     match pending.waiting_for.as_slice() {
@@ -127,6 +136,7 @@ impl Printable for Status {
                 counters.values_overtaken
             ));
         }
+        lines.extend(self.wants.iter().map(want_line));
         lines.extend(concerns(self));
         let peers = table(PEER_HEADINGS, self.peers.iter().map(peer_row));
         let types = table(["TYPE", "POLICY", "URGENCY", "PRIORITY", "EXPIRY", "WRITTEN", "AS SENT"], types);
@@ -173,6 +183,9 @@ impl Printable for Status {
                 "sent_bytes": kind.sent_bytes,
             })
         });
+        let wants = self.wants.iter().map(|Wanted { node, kind, keys, prefixes }| {
+            json!({"node": node, "type": kind, "keys": keys, "prefixes": prefixes})
+        });
         json!({
             "team": self.team,
             "node": self.node,
@@ -186,6 +199,7 @@ impl Printable for Status {
             "problems": self.problems,
             "pending_claims": self.pending_claims,
             "cursors": self.cursors,
+            "wants": wants.collect::<Value>(),
             "disk_used": self.disk_used,
             "disk_room": self.disk_room,
             "rate_bps": self.rate_bps,

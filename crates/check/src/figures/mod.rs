@@ -16,7 +16,7 @@ pub use delays::Delays;
 use serde::{Deserialize, Serialize};
 pub use shares::{Shares, TypeTally};
 
-use crate::{LatestFigures, Process, TeamFigures, TypeBytes};
+use crate::{LatestFigures, Process, TeamFigures, TypeBytes, WantFigures};
 
 /// The sums over one team or many.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Tally {
     #[serde(default)]
     pub latest: LatestFigures,
     pub claims: ClaimTally,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub wants: Vec<WantFigures>,
     /// Of the first radio.
     pub air: AirTally,
     /// Of the others, by name.
@@ -49,6 +51,7 @@ impl Tally {
         self.urgent.merge(&other.urgent);
         self.latest.merge(other.latest);
         self.claims.merge(&other.claims);
+        self.wants.iter_mut().zip(other.wants).for_each(|(mine, theirs)| mine.merge(theirs));
         self.air.merge(&other.air);
         for (name, air) in other.radios {
             self.radios.entry(name).or_default().merge(&air);

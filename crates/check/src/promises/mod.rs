@@ -18,6 +18,7 @@ pub mod p6_deadline;
 pub mod p7_claims;
 mod pruning;
 pub mod starvation;
+pub mod wants;
 
 use rille_types::NodeId;
 

@@ -5,6 +5,7 @@ mod html;
 mod merge;
 mod text;
 mod timeline;
+mod wants;
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ pub use figures::*;
 pub use merge::{Mismatch, RunIdentity};
 use serde::{Deserialize, Serialize};
 pub(crate) use timeline::Timeline;
+pub use wants::WantFigures;
 
 use crate::figures::{Tally, mean, ratio, rounded, share};
 use crate::{Promise, Violation};
@@ -62,6 +64,9 @@ pub struct Report {
     pub latest: LatestFigures,
     /// Claims.
     pub claims: ClaimFigures,
+    /// The scenario's wants, in its order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub wants: Vec<WantFigures>,
     /// The first radio.
     pub air: AirFigures,
     /// The others, by name.
@@ -128,6 +133,7 @@ impl Report {
             urgent: UrgentFigures::of(&tally.urgent),
             latest: tally.latest,
             claims: ClaimFigures::of(&tally.claims),
+            wants: tally.wants.clone(),
             air: AirFigures::of(&tally.air, written),
             radios: tally
                 .radios

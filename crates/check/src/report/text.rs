@@ -124,6 +124,7 @@ impl Report {
             rows.push(("  all", claims.delay_ms.to_string()));
             rows.push(("  connected", claims.connected_delay_ms.to_string()));
         }
+        rows.extend(self.wants.iter().map(|want| ("want", want.to_string())));
         let (busy, sent, control) = (percent(air.busy_share), bytes(air.bytes), percent(air.control_share));
         rows.push((
             "air",

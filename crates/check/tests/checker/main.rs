@@ -17,3 +17,4 @@ mod pruning;
 mod report;
 mod roles;
 mod story;
+mod wants;

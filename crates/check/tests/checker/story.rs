@@ -73,6 +73,8 @@ pub fn setup() -> Setup {
         may_prune: false,
         named_cursors: NodeSet::EMPTY,
         applications_may_lag: false,
+        wants: Vec::new(),
+        payload_rate: 100_000.0,
     }
 }
 

@@ -25,5 +25,6 @@ impl Bulk {
             }
         }
         self.matching.check_invariants(store);
+        self.wants.check_invariants(store);
     }
 }

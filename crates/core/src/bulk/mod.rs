@@ -17,6 +17,7 @@ mod send;
 mod summary;
 mod unmix;
 mod values;
+mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -53,6 +54,8 @@ use self::values::copies::Copies;
 use self::values::digests::DigestTeller;
 pub use self::values::level::Level;
 use self::values::matching::Matching;
+use self::wants::Wants;
+pub use self::wants::encode_wants;
 use crate::intervals::{Class, Intervals};
 use crate::link::{AllLinks, Links};
 use crate::store::Store;
@@ -95,6 +98,7 @@ pub struct Bulk {
     matching: Matching,
     copies: Copies,
     pub probes: Probes,
+    pub wants: Wants,
     progress: BTreeMap<NodeId, Progress>,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
@@ -204,6 +208,7 @@ impl Bulk {
             matching: Matching::new(store, intervals.base_rate),
             copies: Copies::default(),
             probes: Probes::default(),
+            wants: Wants::default(),
             progress: BTreeMap::new(),
             news: false,
             ahead_of_key: 0,
@@ -288,6 +293,7 @@ impl Bulk {
         self.add_views(cx);
         if cx.store.schema.is_bulk(cx.store[no].name.kind) {
             self.introduce(cx, no);
+            cx.store.damaged_early(no).for_each(|place| self.wants.answer(place, cx.links.neighbours));
         }
     }
 
@@ -359,6 +365,7 @@ impl Bulk {
         self.tend_values(cx);
         self.tend_queries(cx);
         self.probes.tend(cx);
+        self.forget_holders();
         self.lineage.expire(cx.now, cx.links.neighbours);
     }
 
@@ -379,7 +386,9 @@ impl Bulk {
             _ if listeners.is_empty() => (Time::NEVER, Time::NEVER),
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
-            false if self.matching.has_backlog(listeners) => (Time::ZERO, self.teller.due(outlet).1),
+            false if self.matching.has_backlog(listeners) || self.wants.is_due(listeners) => {
+                (Time::ZERO, self.teller.due(outlet).1)
+            }
             false => self.teller.due(outlet),
         }
     }
@@ -394,6 +403,7 @@ impl Bulk {
         self.standings.fill(cx, listeners, draft);
         self.names.fill(listeners, draft);
         self.lineage.fill(cx.store, cx.now, cx.radio.intervals.fast_beacon, listeners, draft);
+        self.fill_wants(cx, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);

@@ -117,7 +117,7 @@ impl Node {
     pub(super) fn check_application(&self) -> Result<(), Refusal> {
         match self.store.role() {
             Role::Relay => Err(Refusal::Invalid(
-                "this node is a relay, which neither writes nor claims: use another node".into(),
+                "this node is a relay, which neither writes nor claims nor wants: use another node".into(),
             )),
             _ => Ok(()),
         }

@@ -19,6 +19,7 @@ mod tidy;
 mod transmit;
 mod values;
 mod waits;
+mod wants;
 mod write;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -109,6 +110,7 @@ pub struct Node {
     commits: Commits,
     waits: Waits,
     prompts: Prompts,
+    wants: wants::OpenWants,
     outbox: Outbox,
     tidying: Tidying,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
@@ -159,6 +161,7 @@ impl Node {
             commits: Commits::default(),
             waits: Waits::default(),
             prompts: Prompts::new(now),
+            wants: wants::OpenWants::new(now),
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
@@ -206,6 +209,7 @@ impl Node {
             .min(self.tidying.due())
             .min(self.commits.due())
             .min(self.claims.poll_at())
+            .min(self.bulk.wants.poll_at())
             .min(self.admission.due)
     }
 
@@ -266,7 +270,11 @@ impl Node {
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, class);
         }
-        if self.urgent.has_staged() || self.store.ceiling.is_low() || self.store.values.wants_commit() {
+        if self.urgent.has_staged()
+            || self.store.ceiling.is_low()
+            || self.store.values.wants_commit()
+            || self.store.early.wants_commit()
+        {
             self.commits.within(now, Duration::ZERO);
         }
     }
@@ -285,6 +293,7 @@ impl Node {
         self.decide_room_waits(now, false);
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
+        self.follow_wants(now);
         if self.claims.poll_at() <= now {
             self.run_claims(now, &[]);
         }
@@ -316,6 +325,7 @@ impl Node {
         let (bulk, mut cx) = self.bulk(now);
         bulk.tick(&mut cx);
         self.place_waits();
+        self.retry_wants();
         self.wake_subscriptions(&[]);
         self.ask_named(now);
         self.check_all_waits();

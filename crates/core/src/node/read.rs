@@ -11,7 +11,7 @@ use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
-    CallId, Deferred, Deletion, Event, Floor, Keys, Mark, Notice, Read, Record, RecordId, Refusal, Start,
+    CallId, Deferred, Deletion, Event, Floor, Mark, Notice, Read, Record, RecordId, Refusal, Start,
     Subscribe, SubscriptionId, Token, Values,
 };
 
@@ -38,14 +38,8 @@ impl Node {
         }
         let is_urgent = def.limits.is_some();
         self.take_floors(now, &read.floors)?;
-        let (first, prefix) = match &read.keys {
-            Keys::One(key) => (key, None),
-            Keys::Prefix { prefix, from } => {
-                (from.as_ref().map_or(prefix, |from| from.max(prefix)), Some(prefix))
-            }
-        };
+        let (first, wanted) = (read.keys.first(), |key: &str| read.keys.covers(key));
         check_name("a key", first)?;
-        let wanted = |key: &str| prefix.map_or(key == first, |prefix| key.starts_with(prefix));
         let values = if is_urgent {
             Ok(self.read_board(now, read, first, wanted))
         } else {
@@ -117,7 +111,7 @@ impl Node {
                 "this node's disk has no room to list its {name:?} values"
             )));
         }
-        let (page, mut next) = self.store.page(read.kind, first, &wanted);
+        let (page, mut next) = self.store.page_with_early(read.kind, first, &wanted);
         let rank = |value: &Current| self.store.rank(*value);
         let on_page =
             |key: &str| key >= first && wanted(key) && next.as_deref().is_none_or(|next| key < next);
@@ -187,7 +181,7 @@ impl Node {
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.
-    fn take_floors(&mut self, now: Time, floors: &[Floor]) -> Result<(), Refusal> {
+    pub(super) fn take_floors(&mut self, now: Time, floors: &[Floor]) -> Result<(), Refusal> {
         for floor in floors {
             self.check_stream(floor.kind, floor.origin)?;
             self.check_version(floor.version)?;

@@ -27,6 +27,7 @@ impl Node {
         Status {
             boot: self.store.boot,
             problems: self.problems(now),
+            wants: self.wanted(),
             peers: self.peers(now),
             catching_up: self.bulk.level.catching_up().to_vec(),
             in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, kind))
@@ -86,6 +87,7 @@ impl Node {
             .chain(self.radio_problems())
             .chain(self.own_problems(now))
             .chain(disputes)
+            .chain(self.wants_problem())
             .chain(self.urgent.problems(now))
             .collect()
     }

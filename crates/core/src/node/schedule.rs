@@ -222,6 +222,9 @@ impl Node {
         let listeners = grant.audience & self.links[radio].served();
         let (bulk, cx) = self.bulk_on(now, radio);
         let offers = bulk.offers(&cx, listeners, false);
+        if let Some(value) = self.bulk.wants.bid(&self.links[radio]) {
+            self.radios[radio].scheduler.medium.raise_value(value, &self.links[radio]);
+        }
         let frame = self.links[radio].intervals.frame_bytes as u64;
         let overflow = frame * waiting.overflow_frames();
         let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;

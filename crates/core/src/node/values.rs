@@ -77,6 +77,7 @@ impl Node {
                     .apply(no, &mut budget)
                     .into_iter()
                     .for_each(|value| self.write_copies(now, kind, &[value]));
+                self.store.drop_passed_early(no);
             }
         }
         if runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {

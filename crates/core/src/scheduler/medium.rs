@@ -234,6 +234,11 @@ impl Medium {
         self.worth.note(f64::from(value) * speed, links, &self.tuning);
     }
 
+    /// Notes what a byte is worth that waits. A low bid would win no frame in which to show that.
+    pub fn raise_value(&mut self, value: f32, links: &Links) {
+        self.worth.raise(value.into(), links);
+    }
+
     /// Stops bulk while an origin works through a backlog, or saves a record from being late. Returns until when.
     pub fn make_way(&mut self, now: Time) -> Time {
         let time = self.intervals.full_frame * 3 + self.delay.long_wait().min(WAY_MARGIN) + WAY_MARGIN;

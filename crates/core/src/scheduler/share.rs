@@ -36,6 +36,11 @@ impl Worth {
             * tuning.value_gain;
     }
 
+    /// Has it count as at least `value` at once.
+    pub fn raise(&mut self, value: f64, links: &Links) {
+        self.value = self.value.max((value / links.neighbours.len().max(1) as f64).log2());
+    }
+
     /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
     pub fn of(&self, links: &Links) -> u8 {
         let value = self.value + (links.neighbours.len().max(1) as f64).log2() * self.listener_power;

@@ -128,6 +128,7 @@ impl Store {
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();
         self.values.begin_commit();
+        self.early.begin_commit();
         self.log.begin_commit(wall_ms)
     }
 
@@ -135,6 +136,7 @@ impl Store {
         self.log.finish_commit(outcome)?;
         self.ceiling.finish_commit();
         self.finish_hold_commit();
+        self.show_committed_early();
         Ok(())
     }
 

@@ -6,6 +6,7 @@ impl Store {
     /// Panics if an invariant is broken.
     pub fn check_invariants(&self) {
         self.check_hold();
+        self.check_early();
         self.check_roles();
         self.check_room();
         self.check_trees();

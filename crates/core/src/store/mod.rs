@@ -7,6 +7,7 @@
 mod access;
 mod births;
 pub mod deltas;
+mod early;
 mod event;
 mod invariants;
 mod open;
@@ -73,6 +74,7 @@ pub struct Store {
     births: births::Births,
     pub versions: Versions,
     pub values: ValueTable,
+    pub early: early::Early,
     hold: Option<Hold>,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,

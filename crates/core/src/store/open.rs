@@ -56,6 +56,7 @@ impl Store {
             births: Default::default(),
             versions: Versions::load(&log, me, size, schema.types.len()),
             values: ValueTable::new(schema.types.len()),
+            early: Default::default(),
             hold: Hold::load(&log),
             first_stage: None,
             stored_format: stored_format.unwrap_or(table::FORMAT),
@@ -93,6 +94,7 @@ impl Store {
         store.load_values();
         store.load_pins();
         store.load_spares();
+        store.load_early();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
         store.load_overdraft();

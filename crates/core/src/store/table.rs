@@ -85,6 +85,8 @@ pub const OUTCOME: u8 = b'M';
 pub const INQUIRING: u8 = b'Y';
 /// Type number, key, a zero byte, origin: [`Current`], and for a bulk type its payload's [`Checksum`].
 pub const CURRENT: u8 = b'L';
+/// Type number, run number and start of an [early](super::early) value: its key and [`Current`].
+pub const EARLY: u8 = b'_';
 /// Run number and start of an own value, and of a record that it replaced: both. That is kept until a peer has the value.
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded own record that is kept until every peer has it.

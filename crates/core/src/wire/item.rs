@@ -13,7 +13,7 @@ use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
     Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe,
-    Schedule, Summary, ValueItem,
+    Schedule, Summary, ValueItem, WantList,
 };
 use crate::codec::{Put, Take};
 
@@ -123,6 +123,14 @@ pub enum Item<'a> {
         round: u8,
         behind: bool,
         kinds: &'a [u8],
+    },
+    WantList(WantList<'a>),
+    /// These bytes are one wanted record, and the sender has its value. So listeners may read it before its turn.
+    Place {
+        run: Label,
+        range: Range<u64>,
+        /// The node that is to say whether it has. A sender names itself if damage has taken the value.
+        asked: Option<NodeId>,
     },
     Value(ValueItem),
     Probe {
@@ -250,6 +258,13 @@ impl<'a> Item<'a> {
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::Introduction(line) => line.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
+            Self::WantList(list) => list.encode(out),
+            Self::Place { run, range, asked } => {
+                out.push(ItemKind::Place.tag(&[asked.is_some()]));
+                run.encode(out, said);
+                put_range(out, 0, range);
+                out.extend(asked.map(|node| node.0));
+            }
             Self::Value(item) => item.encode(out),
             Self::Probe { probe, seconds } => probe.encode(*seconds, out),
             Self::AskLevel { round } => out.extend([ItemKind::AskLevel.tag(&[]), *round]),
@@ -358,6 +373,12 @@ impl<'a> Item<'a> {
                     boot: if flags[0] { Some(input.boot()?) } else { None },
                     is_second: flags[1],
                 },
+            },
+            ItemKind::WantList => Self::WantList(WantList::decode(input, flags[0])?),
+            ItemKind::Place => Self::Place {
+                run: Label::decode(input, said)?,
+                range: take_range(input, 0)?,
+                asked: if flags[0] { Some(take_node(input)?) } else { None },
             },
             ItemKind::Probe => Probe::decode(input).map(|(probe, seconds)| Self::Probe { probe, seconds })?,
             ItemKind::HoldAnswer

@@ -20,6 +20,7 @@ mod tag;
 mod tests;
 mod urgent;
 mod values;
+mod wants;
 
 pub use boots::Boots;
 pub use bulletin::BulletinItem;
@@ -36,6 +37,7 @@ pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, FrameReceipt, Schedule, TableE
 pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;
+pub use wants::*;
 
 use self::said::Said;
 use crate::FrameBytes;

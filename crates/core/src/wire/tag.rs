@@ -78,6 +78,10 @@ kinds! {
     Transit = 0x98, flags: 0;
     Probe = 0x99, flags: 0;
 
+    // Wants
+    WantList = 0xa0, flags: 1;
+    Place = 0xa2, flags: 1;
+
     // Values
     Digest = 0xa4, flags: 2;
     HoldAnswer = 0xa8, flags: 2;

@@ -44,3 +44,4 @@ mod upgrades;
 mod urgent;
 mod urgent_coding;
 mod waits;
+mod wants;

@@ -19,7 +19,7 @@ use super::streams::Subscriber;
 use super::team_status::team_status;
 use super::turns::Turns;
 use super::writes::Writer;
-use super::{packing, replies, requests, status, strangers, streams};
+use super::{packing, replies, requests, status, strangers, streams, wants};
 use crate::growth;
 use crate::shared::Shared;
 use crate::transfers::Transfers;
@@ -186,6 +186,7 @@ fn inbox_of<T>(write: &Request<T>) -> Inbox {
 impl node_server::Node for Calls {
     type WriteStreamStream = Replies<proto::WriteStreamReply>;
     type SubscribeStream = streams::Unsent<proto::Events>;
+    type WantStream = streams::Unsent<proto::Values>;
     type WatchClaimsStream = streams::Unsent<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
@@ -224,6 +225,11 @@ impl node_server::Node for Calls {
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
         strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
         self.read(&requests::scan(self.team(), request.into_inner())?).await
+    }
+
+    async fn want(&self, request: Request<proto::WantRequest>) -> Reply<Self::WantStream> {
+        let want = requests::want(self.team(), request.into_inner())?;
+        wants::open(self.shared.clone(), self.turns.clone(), self.subscriber.outbox.clone(), want)
     }
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {

@@ -20,6 +20,7 @@ mod strangers;
 mod streams;
 mod team_status;
 mod turns;
+mod wants;
 mod writes;
 
 pub use self::connections::Server;

@@ -152,6 +152,13 @@ pub fn left_out_marks(team: &Team, token: &proto::Token) -> BTreeMap<String, Vec
 }
 
 /// The floors of such a type are skipped too.
+pub fn want(team: &Team, request: proto::WantRequest) -> Result<rille_core::Want> {
+    let proto::WantRequest { kind: name, keys, prefixes, floors: mut seen } = request;
+    // The client applies the floors of a newcomer that this node has yet to hear of.
+    seen.retain(|floor| team.node_id(&floor.origin).is_some());
+    Ok(rille_core::Want { kind: kind(team, &name)?, keys, prefixes, floors: floors(team, seen)? })
+}
+
 fn floors(team: &Team, floors: Vec<proto::Floor>) -> Result<Vec<Floor>> {
     let known = floors.into_iter().filter_map(|floor| Some((team.type_id(&floor.kind)?, floor)));
     let floor = |(kind, proto::Floor { key, origin, version, .. })| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_claims::{Pending, Request};
 use rille_client::proto::{self, peer};
-use rille_core::{Counters, Link, Node, PeerStatus, RadioLink, Status, Waiting};
+use rille_core::{Counters, Link, Node, PeerStatus, RadioLink, Status, Waiting, Wanted};
 use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Roles, Team, TypeId, Urgency};
 
 use super::replies::{node_name, policy, type_name};
@@ -35,6 +35,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
             .into_iter()
             .filter(|name| is_shown(name) && name != rille_commands::CURSOR)
             .collect(),
+        wants: status.wants.into_iter().map(|each| wanted(team, each)).collect(),
         disk_used: status.disk_used,
         disk_room: status.disk_room,
         channel_share: status.channel_share,
@@ -123,6 +124,10 @@ fn peer(team: &Team, roles: Roles, status: &PeerStatus) -> proto::Peer {
             }
         }),
     }
+}
+
+fn wanted(team: &Team, (node, Wanted { kind, keys, prefixes }): (NodeId, Wanted)) -> proto::Wanted {
+    proto::Wanted { node: node_name(team, node), kind, keys, prefixes }
 }
 
 fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {

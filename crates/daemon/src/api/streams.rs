@@ -107,7 +107,7 @@ pub struct Subscriber {
     shared: Arc<Shared>,
     urgent_turns: Turns,
     bulk_turns: Turns,
-    outbox: Outbox,
+    pub outbox: Outbox,
 }
 
 impl Subscriber {

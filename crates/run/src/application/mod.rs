@@ -2,6 +2,7 @@
 
 mod claims;
 mod reads;
+mod wants;
 mod writes;
 
 use std::cell::Cell;
@@ -81,6 +82,7 @@ impl<'a> Application<'a> {
         tokio::select! {
             ended = session.subscribe(&mut self.subscription, &self.token) => ended,
             ended = session.read_back() => ended,
+            ended = session.want() => ended,
             ended = session.operate() => ended,
             ended = session.write(&mut self.writes) => ended,
             ended = session.claim(&mut self.tasks, &mut self.claims, awake) => ended,

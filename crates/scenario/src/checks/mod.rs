@@ -5,6 +5,7 @@ mod radios;
 mod roles;
 mod topology;
 mod values;
+mod wants;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -38,13 +39,6 @@ impl Scenario {
 impl ScenarioFile {
     fn check(mut self) -> Result<Scenario, Mistake> {
         within("format", self.format.unwrap_or(FORMAT), FORMAT..=FORMAT)?;
-        if self.want.is_some() {
-            return Err(Mistake::new(
-                "want",
-                "an application cannot yet say what it wants",
-                "remove these tables",
-            ));
-        }
         let entries = self.expand_counts()?;
         self.check_expanded().and_then(roles::check).map_err(|mistake| counts::locate(mistake, &entries))
     }
@@ -74,6 +68,7 @@ impl ScenarioFile {
             radios: self.radios(&team)?,
             loads: each("load", &self.loads, |load| load.check(&team, duration))?,
             claim_loads: each("claims", &self.claims, |claims| claims.check(&team))?,
+            wants: each("want", &self.wants, |want| want.check(&team, &self.loads))?,
             faults: self.faults(&team)?,
             name: self.name,
             team: Arc::new(team),

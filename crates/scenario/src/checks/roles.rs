@@ -7,8 +7,9 @@ use crate::{Fault, FaultKind, Scenario, Trouble};
 pub(super) fn check(scenario: Scenario) -> Result<Scenario, Mistake> {
     let loads = scenario.loads.iter().map(|load| ("load", load.nodes)).enumerate();
     let claims = scenario.claim_loads.iter().map(|load| ("claims", load.nodes)).enumerate();
+    let wants = scenario.wants.iter().map(|want| ("want", NodeSet::of(want.node))).enumerate();
     let first_relay = |nodes: NodeSet| (nodes - scenario.readers()).iter().next();
-    for (index, (table, nodes)) in loads.chain(claims) {
+    for (index, (table, nodes)) in loads.chain(claims).chain(wants) {
         if let Some(relay) = first_relay(nodes) {
             let cause =
                 format!("{:?} is a relay, and has no application", scenario.team.nodes[relay.index()]);

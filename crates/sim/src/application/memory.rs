@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use rand::Rng;
-use rille_core::{Floor, RecordId, Token};
+use rille_core::{Floor, RecordId, Token, Values};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 /// The versions seen of one origin's value of one key.
@@ -47,6 +47,16 @@ impl Memory {
         if delivered {
             seen.delivered = seen.delivered.max(version);
         }
+    }
+
+    /// Notes the answer of a read or a want.
+    pub fn see_values(&mut self, values: &Values) {
+        values.records.iter().for_each(|record| self.see(record.id, &record.key, record.version, false));
+        values.deletions.iter().for_each(|it| self.see(it.id, &it.key, it.version, false));
+    }
+
+    pub fn keys(&self, kind: TypeId) -> impl Iterator<Item = &str> {
+        self.values[kind.index()].keys().map(String::as_str)
     }
 
     /// What a read of this key must not fall below.

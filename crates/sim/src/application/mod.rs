@@ -7,6 +7,7 @@ mod mirror;
 mod stranger;
 mod subscriber;
 mod waits;
+mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
@@ -26,6 +27,7 @@ use self::mirror::Mirror;
 use self::stranger::Stranger;
 use self::subscriber::Subscriber;
 use self::waits::Waits;
+use self::wants::Wants;
 use crate::recorder::{self, Path, Recorder};
 
 const LONGEST_GAP_BETWEEN_READS: Duration = Duration::from_secs(2);
@@ -106,6 +108,7 @@ pub struct Application {
     open_writes: BTreeMap<CallId, (TypeId, Vec<u64>)>,
     open_claims: BTreeMap<CallId, (u64, Request)>,
     pub waits: Waits,
+    wants: Wants,
     next_read: Time,
     /// While it is not awake, it makes no claim calls.
     pub awake: bool,
@@ -142,6 +145,7 @@ impl Application {
             open_writes: BTreeMap::new(),
             open_claims: BTreeMap::new(),
             waits: Waits::new(scenario),
+            wants: Wants::new(scenario, me),
             next_read: Time::ZERO,
             awake: true,
             stalls: 0,
@@ -199,6 +203,7 @@ impl Application {
         recorder.add(Path::WriteCutOff, std::mem::take(&mut self.open_writes).len() as u64);
         recorder.add(Path::ClaimCutOff, std::mem::take(&mut self.open_claims).len() as u64);
         self.waits.disconnect();
+        self.wants.disconnect();
         self.tasks.disconnected();
         self.gathered.clear();
         self.subscriber.disconnect();
@@ -258,6 +263,7 @@ impl Application {
             .min(claim)
             .min(tasks)
             .min(self.next_read)
+            .min(self.wants.poll_at())
             .min(self.subscriber.poll_at())
     }
 
@@ -316,6 +322,7 @@ impl Application {
             self.next_read = cx.now + LONGEST_GAP_BETWEEN_READS.mul_f64(self.rng.random());
             self.read(cx);
         }
+        self.subscriber.readable |= self.wants.act(&self.memory, cx);
         self.subscriber.acknowledge(&self.memory, cx);
     }
 
@@ -328,6 +335,7 @@ impl Application {
         }
         if self.subscriber.readable && self.stalls == 0 {
             self.subscriber.drain(&mut self.memory, cx);
+            self.wants.drain(&mut self.memory, cx);
             self.joiner.drain(cx);
             self.mirror.iter_mut().for_each(|mirror| mirror.drain(cx));
             self.stranger.drain(cx);
@@ -467,12 +475,7 @@ impl Application {
         match cx.node.read(cx.local, &read) {
             Ok(values) => {
                 cx.recorder.add(Path::ReadNotInStep, u64::from(!values.in_step));
-                for record in &values.records {
-                    self.memory.see(record.id, &record.key, record.version, false);
-                }
-                for deletion in &values.deletions {
-                    self.memory.see(deletion.id, &deletion.key, deletion.version, false);
-                }
+                self.memory.see_values(&values);
                 let (in_step, records) = (values.in_step, observed(values).collect());
                 cx.observe(Observation::Read {
                     node: cx.me,

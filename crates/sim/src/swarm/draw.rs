@@ -13,6 +13,12 @@ use super::deadline::deadline_is_possible;
 
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
+    let (text, mut draw) = (case_without_wants(focus, seed), Draw::new(focus, seed));
+    draw.wants(&Scenario::parse(&text).expect("a drawn scenario is valid"));
+    text + &draw.tables
+}
+
+fn case_without_wants(focus: Focus, seed: u64) -> String {
     let others = [Focus::Everything, Focus::Disks, Focus::Contacts, Focus::Room, Focus::Restarts];
     let mut draw =
         Draw::new(if focus == Focus::Radios { others[seed as usize % others.len()] } else { focus }, seed);
@@ -93,7 +99,7 @@ impl Draw {
             self.rng.random::<u32>(),
         );
         let head = |seed: u64| format!("name = \"swarm-{seed}\"\nseed = {seed}\n");
-        (focus, swarm_case(focus, other_seed.into()).replace(&head(other_seed.into()), &head(seed)))
+        (focus, case_without_wants(focus, other_seed.into()).replace(&head(other_seed.into()), &head(seed)))
     }
 
     fn new(focus: Focus, seed: u64) -> Self {

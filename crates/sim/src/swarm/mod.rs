@@ -15,6 +15,7 @@ mod room;
 mod skipped;
 mod spread;
 mod traffic;
+mod wants;
 
 use std::error::Error;
 use std::num::NonZeroUsize;

@@ -32,3 +32,4 @@ mod team_changes;
 mod threads;
 mod unicast;
 mod waiting;
+mod wants;

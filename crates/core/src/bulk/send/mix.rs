@@ -170,6 +170,7 @@ impl Bulk {
             let to = if pieces.len() == 1 { frame.listeners & (near | piece.served) } else { piece.served };
             let needing = to - self.views[offer.run as usize].spread.at(sent.start).done;
             frame.segments.push(Watched { run: offer.run, range: sent.clone(), needing });
+            self.wants.note_sent(cx, offer.run, &sent);
             self.note_sent(cx, offer.run, sent, to, frame.flown);
             value += worth::bid(offer.weight, offer.gain(piece.served), (piece.served & near).len().max(1))
                 * len as f32;
@@ -178,7 +179,7 @@ impl Bulk {
     }
 
     fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: Range<u64>, to: NodeSet, flown: Time) {
-        cx.store.note_sent(no, range.end);
+        cx.store.note_sent(no, range.clone());
         let view = &mut self.views[no as usize];
         view.survey.expire();
         for node in to.iter() {

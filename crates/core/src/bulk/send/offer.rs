@@ -79,6 +79,9 @@ impl Bulk {
         for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
             self.gather(cx, kind.index(), listeners & cx.radio.takers(kind), setting, &mut offers);
         }
+        if !claims_only {
+            self.offer_wanted(cx, listeners, &mut offers);
+        }
         offers
     }
 

@@ -62,6 +62,8 @@ impl Bulk {
                 }
             }
             Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
+            Item::WantList(list) => self.wants.lists.take(cx, from, list),
+            Item::Place { run, range, asked } => self.take_place(cx, from, (run, range), *asked),
             Item::Boots(boots) => self.take_boots(cx, from, boots),
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),
             Item::AskLevel { round } => self.level.asked(cx, from, *round),
@@ -116,6 +118,7 @@ impl Bulk {
         self.standings.forget(node);
         self.digests.forget(node);
         self.matching.forget(node);
+        self.wants.forget(node);
         self.neighbours.remove(node);
         for (no, _) in cx.store.bulk_runs() {
             let view = &mut self.views[no as usize];

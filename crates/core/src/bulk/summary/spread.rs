@@ -116,7 +116,11 @@ impl Spread {
     }
 
     pub fn forget(&mut self, nodes: NodeSet) {
-        self.update(0..u64::MAX, |span| {
+        self.mark_needed(0..u64::MAX, nodes);
+    }
+
+    pub fn mark_needed(&mut self, range: Range<u64>, nodes: NodeSet) {
+        self.update(range, |span| {
             span.done -= nodes;
             span.flying -= nodes;
         });

@@ -349,7 +349,7 @@ impl Node {
             let Some(&(no, end)) = self.waits.places.get(call).filter(is_lacking) else { continue };
             if self.links.neighbours.contains(node) {
                 self.bulk.seek_word(now, no, node);
-            } else if !self.store.is_current(no) || end <= self.store[no].sent {
+            } else if !self.store.is_current(no) || end <= self.store[no].unsent_from(end) {
                 self.bulk.seek_hearsay(no, node);
             }
         }

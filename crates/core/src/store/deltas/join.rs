@@ -29,7 +29,7 @@ pub struct Place {
 }
 
 impl Current {
-    pub(in crate::store) fn place(self) -> Place {
+    pub fn place(self) -> Place {
         Place { run: self.run, start: self.start, end: self.end }
     }
 }
@@ -59,6 +59,19 @@ impl Store {
             }
         }
         content
+    }
+
+    /// The places of a `latest` record that has been read, and of the bases that it builds on.
+    pub fn chain(&self, place: Place) -> impl Iterator<Item = Place> {
+        std::iter::successors(Some(place), |place| self.base_of(place.run, place.start))
+    }
+
+    /// Reads the record that fills `place`. If its base is gone, it becomes void only in its turn.
+    pub(in crate::store) fn fetch_before_turn(&mut self, place: Place) -> Option<Content> {
+        let bytes = self.read(place.run, place.start..place.end)?.into();
+        let Decoded::Whole(stored, len) = self[place.run].decode(place.start, &bytes) else { return None };
+        self.read_chain(place, stored.clone(), &mut Vec::new()).ok().filter(|_| len == bytes.len())?;
+        self.resolve(place, stored).ok()
     }
 
     /// Also lists the places of the record's bases, newest first.

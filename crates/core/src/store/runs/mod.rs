@@ -203,10 +203,19 @@ impl Store {
         }
     }
 
-    /// Notes that this boot has sent bytes of a run up to `end`.
-    pub fn note_sent(&mut self, no: RunNo, end: u64) {
+    /// Notes that this boot has sent bytes of a run.
+    pub fn note_sent(&mut self, no: RunNo, range: Range<u64>) {
         let run = self.runs.get_mut(no);
-        run.sent = run.sent.max(end);
+        run.sent = run.sent.max(range.end);
+        run.passed_over.remove(range);
+    }
+
+    /// Notes that the bytes from `start` on are about to be sent out of turn. Those before them can still be cancelled.
+    pub fn pass_over(&mut self, no: RunNo, start: u64) {
+        let unsent = self[no].sent..start;
+        if self.is_current(no) && !unsent.is_empty() {
+            self.runs.get_mut(no).passed_over.insert(unsent);
+        }
     }
 
     /// Drops the bytes of a run before `end`.

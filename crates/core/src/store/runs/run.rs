@@ -44,6 +44,8 @@ pub struct Run {
     pub skipped: u64,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
+    /// Nor have these bytes of this boot, which wanted ones have passed.
+    pub(super) passed_over: RangeSet<u64>,
     /// The neighbours that are taking it, and the superseded records that are [spared](crate::store::values::stale) for them.
     pub(in crate::store) listeners: NodeSet,
     pub(in crate::store) spared: Vec<Spared>,
@@ -77,6 +79,7 @@ impl Run {
             acks: (0..team_size).map(ack).collect(),
             skipped: 0,
             sent: 0,
+            passed_over: RangeSet::new(),
             listeners: NodeSet::EMPTY,
             spared: Vec::new(),
             searched: 0..0,
@@ -88,6 +91,11 @@ impl Run {
     /// The first byte that this node needs.
     pub fn prefix(&self) -> u64 {
         prefix(&self.done)
+    }
+
+    /// Where the bytes start that this boot has not sent, and that reach up to `end` or beyond.
+    pub fn unsent_from(&self, end: u64) -> u64 {
+        self.passed_over.get(&end.saturating_sub(1)).map_or(self.sent, |unsent| unsent.start)
     }
 
     /// No byte before this is needed, whether or not it is still held.

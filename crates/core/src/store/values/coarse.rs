@@ -23,7 +23,7 @@ pub fn refined(version: u64) -> u64 {
 }
 
 /// Whether a value is below another only because its version is coarse.
-pub(super) fn is_misranked(value: Current, other: Current) -> bool {
+pub(in crate::store) fn is_misranked(value: Current, other: Current) -> bool {
     value.version < FIRST_VERSION && (FIRST_VERSION..=refined(value.version)).contains(&other.version)
 }
 

@@ -47,6 +47,7 @@ impl Store {
         let (entry, is_bulk) = (self.current_key(kind, key, origin), self.schema.is_bulk(kind));
         if is_bulk {
             self.values.digests.set(kind, key, origin, new);
+            self.early.note_change(kind, key);
         }
         match new {
             Some(new) if is_bulk => table::save(&mut self.log, &entry, &new),
@@ -87,7 +88,13 @@ impl Store {
     }
 
     /// Whether the table has anything that supersedes a version of a record's key.
-    pub(super) fn is_superseded(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
+    pub(in crate::store) fn is_superseded(
+        &self,
+        kind: TypeId,
+        key: &str,
+        origin: NodeId,
+        version: u64,
+    ) -> bool {
         let rivals = self.current(kind, key, origin).into_iter().chain(self.tombstone(kind, plain_key(key)));
         rivals.map(|rival| rival.version).max() > Some(version)
     }
@@ -123,13 +130,13 @@ impl Store {
     }
 
     /// Whether all that it takes to read a value is here, as far as is known without reading it.
-    pub(super) fn is_intact(&self, value: Current) -> bool {
+    pub(in crate::store) fn is_intact(&self, value: Current) -> bool {
         self.with_bases(value).all(|place| self.holds(place.run, &(place.start..place.end)))
     }
 
     /// The places of a value and of the bases that it builds on.
     pub(super) fn with_bases(&self, value: Current) -> impl Iterator<Item = Place> {
-        std::iter::successors(Some(value.place()), |place| self.base_of(place.run, place.start))
+        self.chain(value.place())
     }
 
     /// Whether some of that is never to come.

@@ -182,7 +182,7 @@ impl Store {
     }
 
     /// Whether a record of a run is a teammate's tombstone for a key with a held write. That waits too.
-    pub(super) fn would_delete_held(&self, no: RunNo, key: &str) -> bool {
+    pub(in crate::store) fn would_delete_held(&self, no: RunNo, key: &str) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
         let Some(key) = deleted_key(key).filter(|_| self.hold.is_some() && origin != self.me) else {
             return false;

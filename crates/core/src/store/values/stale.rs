@@ -76,7 +76,7 @@ impl Store {
     /// The offset from which no teammate is taken to have any of a record's run.
     fn sent_until(&self, record: Current) -> u64 {
         match self.is_of_this_boot(record.run, record.end) {
-            true => self[record.run].sent,
+            true => self[record.run].unsent_from(record.end),
             false if self.is_own_work(record.run) => self.acked_by_any(record.run),
             false => u64::MAX,
         }
@@ -238,7 +238,7 @@ impl Store {
     fn awaited_rest(&self, no: RunNo, range: &Range<u64>) -> Option<u64> {
         let run = &self[no];
         let void_before = range.start.checked_sub(1).and_then(|last| self.log.voids(no).get(&last));
-        let from = match self.is_current(no) && run.sent <= range.start {
+        let from = match self.is_current(no) && run.unsent_from(range.end) <= range.start {
             true => range.start + 1,
             false => void_before.map_or(range.start, |void| void.start),
         };

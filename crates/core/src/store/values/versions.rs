@@ -102,7 +102,7 @@ impl Versions {
     }
 
     /// Returns whether the version is above the origin's top.
-    pub(super) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
+    pub(in crate::store) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
         let (top, version) = (&mut self.tops[origin.index()], refined(version));
         let has_risen = std::mem::replace(top, version.max(*top)) < version;
         if has_risen {
@@ -171,7 +171,7 @@ impl Store {
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
-        let known = self.entries_of_key(kind, key).map(|(_, value)| value.version).chain(pending);
+        let known = self.all_of_key(kind, key).map(|value| value.version).chain(pending);
         let seen = known.map(refined).fold(floor_of(after), u64::max);
         let version = self.versions.at(wall_ms).max(seen + 1);
         self.begin_write(kind, key, version);

@@ -1,0 +1,220 @@
+//! The wants of this node's applications: their streams, and the one list that the team is told.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rille_types::{NodeId, Time, TypeId};
+
+use super::Node;
+use super::write::check_name;
+use crate::bulk::encode_wants;
+use crate::store::{PAGE_BYTES, PAGE_KEYS};
+use crate::{Deferred, Deletion, Keys, Notice, Refusal, SubscriptionId, Values, Want, Wanted};
+
+/// The most keys and prefixes that a node wants at once, and their most bytes with the names of their types.
+const MOST_ENTRIES: usize = 256;
+const MOST_BYTES: usize = 4096;
+/// For this long after a start teammates go on with the last boot's list, while its clients connect again.
+const REOPENING: Duration = Duration::from_secs(10);
+/// A list that has only shrunk waits this long, since one fetch often follows another.
+const LINGER: Duration = Duration::from_millis(500);
+/// The gap between two lists is at least this many times the airtime of the first.
+const AIR_PARTS: u32 = 20;
+
+pub struct OpenWants {
+    streams: BTreeMap<SubscriptionId, WantStream>,
+    /// The checksum of their list, and that of an empty one.
+    checksums: [u32; 2],
+    /// From when the team is to be told of a change, and from when it may be.
+    due: Time,
+    rested_at: Time,
+}
+
+struct WantStream {
+    kind: TypeId,
+    wanted: Wanted,
+    /// What has yet to be read for the first time, and the keys that have changed.
+    unread: VecDeque<Keys>,
+    changed: BTreeSet<String>,
+    /// The keys whose values are damaged, or cannot be read just now.
+    unreadable: BTreeSet<String>,
+    /// For each key, the highest version and origin that its client has seen, and whether this stream has given that.
+    seen: BTreeMap<String, ((u64, NodeId), bool)>,
+}
+
+impl OpenWants {
+    pub fn new(now: Time) -> Self {
+        let checksums = [crc32fast::hash(&encode_wants(&[])); 2];
+        Self { streams: BTreeMap::new(), checksums, due: now + REOPENING, rested_at: now }
+    }
+
+    /// One entry for each type. Older wants come first.
+    fn list(&self) -> Vec<Wanted> {
+        let (mut list, mut listed) = (BTreeMap::new(), BTreeSet::new());
+        for WantStream { kind, wanted, .. } in self.streams.values() {
+            let entry =
+                list.entry(kind).or_insert_with(|| Wanted { kind: wanted.kind.clone(), ..Wanted::default() });
+            entry.keys.extend(wanted.keys.iter().filter(|key| listed.insert((kind, *key, false))).cloned());
+            entry
+                .prefixes
+                .extend(wanted.prefixes.iter().filter(|it| listed.insert((kind, *it, true))).cloned());
+        }
+        list.into_values().collect()
+    }
+}
+
+impl Node {
+    /// Has the team send some values first, until [`end_want`](Self::end_want). [`next_wanted`](Self::next_wanted) gives them.
+    pub fn want(&mut self, now: Time, want: Want) -> Result<SubscriptionId, Refusal> {
+        let Want { kind, keys, prefixes, floors } = want;
+        self.check_application()?;
+        let name = self.type_def(kind)?.name.clone();
+        if !self.schema.is_bulk_latest(kind) {
+            return Err(Refusal::Invalid(format!(
+                "values of {name:?} cannot be wanted: that takes a `latest` type that is not time-sensitive"
+            )));
+        } else if keys.is_empty() && prefixes.is_empty() {
+            return Err(Refusal::Invalid("a want needs a key or a prefix".into()));
+        } else if self.store.retired.contains(self.store.me) {
+            return Err(Refusal::Retired);
+        }
+        keys.iter().try_for_each(|key| check_name("a key", key))?;
+        prefixes.iter().try_for_each(|prefix| check_name("a prefix", prefix))?;
+        self.take_floors(now, &floors)?;
+        let mut seen = BTreeMap::new();
+        for floor in floors.into_iter().filter(|floor| floor.kind == kind) {
+            let rank = ((floor.version, floor.origin), false);
+            seen.entry(floor.key).and_modify(|seen| *seen = rank.max(*seen)).or_insert(rank);
+        }
+        let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
+        let (unread, (changed, unreadable)) = (wanted.reads().collect(), Default::default());
+        self.wants.streams.insert(id, WantStream { kind, wanted, unread, changed, unreadable, seen });
+
+        let list = self.wants.list();
+        let (entries, bytes) = (list.iter().flat_map(Wanted::reads).count(), encode_wants(&list));
+        if entries > MOST_ENTRIES || bytes.len() > MOST_BYTES {
+            self.wants.streams.remove(&id);
+            return Err(Refusal::OverRate(format!(
+                "a node may want {MOST_ENTRIES} keys and prefixes at once, in {MOST_BYTES} bytes, and this would make \
+                 {entries} in {}: want a prefix, or end another want first",
+                bytes.len()
+            )));
+        }
+        (self.wants.checksums[0], self.wants.due) = (crc32fast::hash(&bytes), now);
+        self.follow_wants(now);
+        Ok(id)
+    }
+
+    /// Ends a want.
+    pub fn end_want(&mut self, now: Time, want: SubscriptionId) {
+        if self.wants.streams.remove(&want).is_some() {
+            let was_told = self.bulk.wants.lists.checksum(self.store.me) == Some(self.wants.checksums[0]);
+            self.wants.checksums[0] = crc32fast::hash(&encode_wants(&self.wants.list()));
+            self.wants.due = if was_told { now + LINGER } else { self.wants.due };
+        }
+    }
+
+    /// The winning values and the deletions that a want has not given yet. Slow payloads are left in `deferred`.
+    /// After a `None`, [`Notice::Readable`] says when to ask again.
+    pub fn next_wanted(
+        &mut self,
+        now: Time,
+        want: SubscriptionId,
+        deferred: &mut Deferred,
+    ) -> Option<Values> {
+        let (stream, store) = (self.wants.streams.get_mut(&want)?, &mut self.store);
+        if store.has_unread_values(stream.kind) || store.may_have_shown_unentered(stream.kind) {
+            return None;
+        }
+        let in_step = self.bulk.is_in_step(now, stream.kind);
+        let (mut records, mut deletions, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let is_full = |count: usize, bytes: usize| count >= PAGE_KEYS || bytes as u64 >= PAGE_BYTES;
+        while !is_full(records.len() + deletions.len(), bytes + deferred.bytes())
+            && let Some(keys) =
+                stream.unread.pop_front().or_else(|| stream.changed.pop_first().map(Keys::One))
+        {
+            let (page, mut next) = store.page_with_early(stream.kind, keys.first(), |key| keys.covers(key));
+            for keyed in page {
+                if is_full(0, bytes + deferred.bytes()) {
+                    next = Some(keyed.key);
+                    break;
+                }
+                let winner = keyed.values.iter().copied().max_by_key(|value| store.rank(*value));
+                let Some(value) = winner.or(keyed.tombstone) else { continue };
+                let (id, rank) = (store[value.run].id_at(value.end), store.rank(value));
+                if stream.seen.get(&keyed.key).is_some_and(|seen| *seen > (rank, false)) {
+                    continue;
+                } else if winner.is_none() {
+                    deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version });
+                } else if let Some(content) = store.fetch(value) {
+                    let record = deferred.record(id, content);
+                    bytes += record.payload.len();
+                    records.push(record);
+                } else {
+                    stream.unreadable.insert(keyed.key);
+                    continue;
+                }
+                stream.seen.insert(keyed.key, (rank, true));
+            }
+            keys.from(next).into_iter().for_each(|rest| stream.unread.push_front(rest));
+        }
+        self.follow_store(now);
+        (records.len() + deletions.len() > 0).then_some(Values { records, deletions, next: None, in_step })
+    }
+
+    /// Has the streams try again what they could not read.
+    pub(super) fn retry_wants(&mut self) {
+        for (id, stream) in &mut self.wants.streams {
+            stream.changed.append(&mut stream.unreadable);
+            if stream.changed.len() + stream.unread.len() > 0 {
+                self.notices.push_back(Notice::Readable(*id));
+            }
+        }
+    }
+
+    /// Passes changed values on to the streams and to teammates' wants, and tells the team of a changed list.
+    pub(super) fn follow_wants(&mut self, now: Time) {
+        let [open, empty] = self.wants.checksums;
+        let changes = self.store.early.take_changes(open != empty || self.bulk.wants.has_askers());
+        for (id, stream) in &mut self.wants.streams {
+            let was_dry = stream.changed.is_empty();
+            let wanted =
+                changes.iter().filter(|(kind, key)| *kind == stream.kind && stream.wanted.covers(key));
+            stream.changed.extend(wanted.map(|(_, key)| key.clone()));
+            self.notices.extend((was_dry && !stream.changed.is_empty()).then_some(Notice::Readable(*id)));
+        }
+        let is_asking = open != empty && !self.store.has_too_much_early();
+        let told = self.bulk.wants.lists.checksum(self.store.me).unwrap_or(empty);
+        if told != (if is_asking { open } else { empty }) && self.wants.due.max(self.wants.rested_at) <= now {
+            let list = if is_asking { self.wants.list() } else { Vec::new() };
+            let airtime = self.links.intervals.base_rate.bytes_time(encode_wants(&list).len());
+            self.wants.rested_at = now + self.links.intervals.fast_beacon.max(airtime * AIR_PARTS);
+            let (bulk, cx) = self.bulk(now);
+            bulk.wants.lists.publish(&cx, list);
+        }
+        let (bulk, cx) = self.bulk(now);
+        bulk.tend_wants(&cx, &changes);
+    }
+
+    /// How many wanted values are here ahead of their turn.
+    pub fn early_values(&self) -> usize {
+        self.store.early.count()
+    }
+
+    /// What each node wants, as far as this one knows.
+    pub(super) fn wanted(&self) -> Vec<(NodeId, Wanted)> {
+        let others = self.bulk.wants.lists.open().filter(|(node, _)| self.store.teammates().contains(*node));
+        let lists = [(self.store.me, self.wants.list())]
+            .into_iter()
+            .chain(others.map(|(node, it)| (node, it.into())));
+        lists.flat_map(|(node, list)| list.into_iter().map(move |wanted| (node, wanted))).collect()
+    }
+
+    pub(super) fn wants_problem(&self) -> Option<String> {
+        (!self.wants.streams.is_empty() && self.store.has_too_much_early()).then(|| {
+            "Wants are paused: wanted keys have changed so often that their old values take a sixteenth of the disk's room. \
+             They go on when the backlog before those has arrived."
+                .into()
+        })
+    }
+}

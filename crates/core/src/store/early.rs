@@ -1,0 +1,246 @@
+//! *Early* values: wanted records that are whole beyond a hole in their run, and are shown before their turn.
+//!
+//! Entering one out of order would void bases that the hole's deltas need. So it is listed apart, until its turn comes.
+//!
+//! Invariants, which `check_early` asserts as far as state shows them:
+//! - An early value changes only reads, wants and the versions of new writes. It supersedes nothing, and no subscription,
+//!   acknowledgement, digest or wait counts it.
+//! - Its place comes from a holder, and is never guessed.
+//! - It is shown once its bytes, its bases and its entry are durable, so a crash takes nothing back.
+//! - It is a teammate's, and its version counts in that node's top.
+
+use std::collections::BTreeMap;
+
+use rille_log::RunNo;
+use rille_types::{NodeId, TypeId};
+
+use super::values::coarse::is_misranked;
+use super::values::current::{Keyed, Page};
+use super::values::tombstone::{deleted_key, plain_key};
+use super::{Current, PAGE_KEYS, Place, Store, StoreEvent, table};
+use crate::intervals::Class;
+use crate::wire::RunName;
+
+/// The most early values that are checked after each step.
+const MOST_CHECKED: usize = 16;
+
+/// A record's type, key and origin.
+type ValueName = (TypeId, String, NodeId);
+
+#[derive(Default)]
+pub struct Early {
+    /// All that have been read, with their keys.
+    by_place: BTreeMap<Place, (String, Current)>,
+    /// Those whose entries wait for the next commit, and for the running one.
+    staged: Vec<Place>,
+    committing: Vec<Place>,
+    /// The newest of the others.
+    shown: BTreeMap<ValueName, Current>,
+    /// The bytes of all that are not shown.
+    hidden_bytes: u64,
+    /// The keys whose values have changed here or in the table, while anybody follows that.
+    changes: Option<Vec<(TypeId, String)>>,
+}
+
+impl Early {
+    pub fn wants_commit(&self) -> bool {
+        !self.staged.is_empty()
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_place.len()
+    }
+
+    pub(super) fn begin_commit(&mut self) {
+        self.committing = std::mem::take(&mut self.staged);
+    }
+
+    pub(super) fn note_change(&mut self, kind: TypeId, key: &str) {
+        self.changes.iter_mut().for_each(|changes| changes.push((kind, plain_key(key).to_owned())));
+    }
+
+    /// The keys that have changed since the last call. Later changes are noted if `follows`.
+    pub fn take_changes(&mut self, follows: bool) -> Vec<(TypeId, String)> {
+        std::mem::replace(&mut self.changes, follows.then(Vec::new)).unwrap_or_default()
+    }
+}
+
+impl Store {
+    fn early_key(&self, kind: TypeId, place: Place) -> Vec<u8> {
+        [self.type_key(table::EARLY, kind), table::encode(&(place.run, place.start))].concat()
+    }
+
+    pub(super) fn load_early(&mut self) {
+        let entry = |(name, value): (&[u8], _)| {
+            Some((self.kind_of(u16::from_be_bytes(*name.first_chunk()?))?, table::decode(value)))
+        };
+        let saved: Vec<(_, (String, Current))> =
+            table::tagged(&self.log, table::EARLY).filter_map(entry).collect();
+        for (kind, (key, value)) in saved {
+            // Damage may have taken the run's name, its end, or the pins that reading makes again.
+            if self.get(value.run).is_none() {
+                self.log.delete(&self.early_key(kind, value.place()));
+                continue;
+            }
+            self.learn_end(value.run, value.end);
+            if self.log.opened_damaged() {
+                self.fetch(value);
+            }
+            self.list_early(key, value);
+            self.early.committing.push(value.place());
+        }
+        self.show_committed_early();
+    }
+
+    /// Takes a holder's word that `place` is one record. Returns whether this node has its value, or has passed it.
+    pub fn read_early(&mut self, place @ Place { run, start, end }: Place) -> bool {
+        let RunName { kind, origin, .. } = self[run].name;
+        if end <= self[run].prefix() || start < self[run].applied || self.early.by_place.contains_key(&place)
+        {
+            return true;
+        } else if origin == self.me
+            || !self.schema.is_bulk_latest(kind)
+            || !self.has_room(Class::of(&self.schema, kind))
+        {
+            return false;
+        }
+        // Bytes that are only staged become durable with the entry. Bases must be so already.
+        let content = self.fetch_before_turn(place).filter(|it| !self.would_delete_held(run, &it.key));
+        let Some(content) = content else { return false };
+        let value = Current { version: content.version, run, start, end };
+        // Only entering them puts a value of release 0.5.0 and a rival of today's in order.
+        if self
+            .all_of_key(kind, plain_key(&content.key))
+            .any(|it| is_misranked(it, value) || is_misranked(value, it))
+        {
+            return false;
+        }
+        let entry = self.early_key(kind, place);
+        table::save(&mut self.log, &entry, &(&content.key, value));
+        self.list_early(content.key, value);
+        self.early.staged.push(place);
+        true
+    }
+
+    fn list_early(&mut self, key: String, value: Current) {
+        self.versions.hear(self[value.run].name.origin, value.version);
+        self.early.hidden_bytes += value.end - value.start;
+        self.early.by_place.insert(value.place(), (key, value));
+    }
+
+    pub(super) fn show_committed_early(&mut self) {
+        for place in std::mem::take(&mut self.early.committing) {
+            let Some((key, value)) = self.early.by_place.get(&place).cloned() else { continue };
+            let (RunName { kind, origin, .. }, early) = (self[place.run].name, &mut self.early);
+            early.note_change(kind, &key);
+            let name = (kind, key, origin);
+            if early.shown.get(&name).is_none_or(|old| old.version < value.version) {
+                early.hidden_bytes += early.shown.insert(name, value).map_or(0, |old| old.end - old.start);
+                early.hidden_bytes -= value.end - value.start;
+            }
+        }
+    }
+
+    /// Drops a run's early values whose turn has come. One that the table then lacks has been lost to damage.
+    pub fn drop_passed_early(&mut self, no: RunNo) {
+        let RunName { kind, origin, .. } = self[no].name;
+        let [first, next] = [0, self[no].applied].map(|start| Place { run: no, start, end: 0 });
+        for (place, (key, value)) in
+            self.early.by_place.extract_if(first..next, |_, _| true).collect::<Vec<_>>()
+        {
+            self.log.delete(&self.early_key(kind, place));
+            let name = (kind, key, origin);
+            if self.early.shown.get(&name) != Some(&value) {
+                self.early.hidden_bytes -= value.end - value.start;
+                continue;
+            }
+            self.early.shown.remove(&name);
+            if !self.is_superseded(kind, &name.1, origin, value.version.saturating_sub(1)) {
+                self.events.insert(StoreEvent::ValuesLost);
+            }
+        }
+    }
+
+    /// Whether `place` is that of an early value whose bytes or bases must come again.
+    pub fn is_damaged_early(&self, place: Place) -> bool {
+        self.early.by_place.get(&place).is_some_and(|(_, value)| !self.is_intact(*value))
+    }
+
+    /// Those of a run.
+    pub fn damaged_early(&self, no: RunNo) -> impl Iterator<Item = Place> {
+        self.early
+            .by_place
+            .keys()
+            .copied()
+            .filter(move |place| place.run == no && self.is_damaged_early(*place))
+    }
+
+    /// Whether superseded early values take too much room. It is freed only in their turn, and the hole needs room first.
+    pub fn has_too_much_early(&self) -> bool {
+        let unsaved = self.early.staged.iter().chain(&self.early.committing);
+        let superseded = self.early.hidden_bytes.saturating_sub(unsaved.map(|it| it.end - it.start).sum());
+        superseded > self.schema.team.disk_budget.unwrap_or(self.log.room()) / 16
+    }
+
+    /// The early values and tombstones from the key `first` on.
+    fn early_entries(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
+        let later = self.early.shown.range((kind, first.to_owned(), NodeId(0))..);
+        later.map_while(move |((of, key, origin), value)| (*of == kind).then_some((&**key, *origin, *value)))
+    }
+
+    /// The values and tombstones of an application's key, entered or early.
+    pub(super) fn all_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
+        let is_of_key = move |(of, ..): &(&str, _, _)| plain_key(of) == key;
+        let early = self.early_entries(kind, key).take_while(is_of_key);
+        self.entries(kind, key).take_while(is_of_key).chain(early).map(|(.., value)| value)
+    }
+
+    /// A [page](Self::page) of the table, as it will be once the early values have been entered.
+    pub fn page_with_early(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
+        let (mut page, mut next) = self.page(kind, first, &wanted);
+        for (stored, origin, early) in self.early_entries(kind, first) {
+            let key = plain_key(stored);
+            if !wanted(key) || next.as_deref().is_some_and(|next| key >= next) {
+                break;
+            }
+            let index = page.binary_search_by(|keyed| keyed.key.as_str().cmp(key)).unwrap_or_else(|index| {
+                page.insert(index, Keyed { key: key.to_owned(), values: Vec::new(), tombstone: None });
+                index
+            });
+            let Keyed { values, tombstone, .. } = &mut page[index];
+            match values.binary_search_by_key(&origin, |value| self[value.run].name.origin) {
+                _ if deleted_key(stored).is_some() => {
+                    *tombstone = [early].into_iter().chain(*tombstone).max_by_key(|it| self.rank(*it));
+                }
+                Ok(at) if values[at].version < early.version => values[at] = early,
+                Ok(_) => {}
+                Err(at) => values.insert(at, early),
+            }
+            values.retain(|value| tombstone.is_none_or(|tombstone| tombstone.version <= value.version));
+            if page.len() > PAGE_KEYS {
+                next = page.pop().map(|last| last.key);
+            }
+        }
+        (page, next)
+    }
+
+    pub(super) fn check_early(&self) {
+        for (place, (_, value)) in self.early.by_place.iter().take(MOST_CHECKED) {
+            let name @ RunName { kind, origin, .. } = self[place.run].name;
+            assert!(origin != self.me && self.schema.is_bulk_latest(kind), "{name:?} has an early value");
+            assert!(
+                place.start >= self[place.run].applied,
+                "an early value of {name:?} has outlasted its turn"
+            );
+            assert!(value.version <= self.versions.top(origin), "an early version is above its origin's top");
+        }
+        for value in self.early.shown.values().take(MOST_CHECKED) {
+            let place = value.place();
+            let is_saved = !self.early.staged.contains(&place) && !self.early.committing.contains(&place);
+            assert!(
+                is_saved && self.early.by_place.contains_key(&place),
+                "{value:?} is shown without an entry"
+            );
+        }
+    }
+}

@@ -1,0 +1,68 @@
+"""Values that the team is asked to send first."""
+
+from collections import deque
+from collections.abc import Iterable
+
+from google.protobuf.message import Message
+
+from . import rille_pb2 as proto
+from ._connection import Connection
+from ._progress import KEYS_IN_REQUEST, Floors
+from ._records import Deletion, Record, deletion_from, record_from
+from ._streams import ResumingStream
+
+
+def _texts(what: str, given: str | Iterable[str]) -> list[str]:
+    texts = list(given) if isinstance(given, Iterable) and not isinstance(given, str | bytes) else [given]
+    for text in texts:
+        if not isinstance(text, str):
+            raise TypeError(f"a {what} is a str, not {type(text).__name__}")
+    return texts
+
+
+class AsyncWant(ResumingStream[Record | Deletion]):
+    """An open want: an asynchronous iterator of the values that the node holds, and then of each change."""
+
+    _method = "Want"
+
+    def __init__(
+        self,
+        connection: Connection,
+        floors: Floors,
+        kind: str,
+        keys: str | Iterable[str],
+        prefixes: str | Iterable[str],
+    ) -> None:
+        self._kind, self._keys, self._prefixes = kind, _texts("key", keys), _texts("prefix", prefixes)
+        super().__init__(connection, finite=False)
+        self._floors = floors
+        self._received: deque[Record | Deletion] = deque()
+        # The version and origin that each key was last given with. A node that restarts sends them again.
+        self._given: dict[str, tuple[int, str]] = {}
+
+    def next_received(self) -> Record | Deletion | None:
+        """The next value or deletion if it has already arrived."""
+        while self._received:
+            change = self._received.popleft()
+            origin = (change.place if isinstance(change, Deletion) else change.id).origin
+            kind, key, version = self._kind, change.key, change.version
+            seen = self._floors.above(kind, key, version - 1)
+            if any((floor, other) > (version, origin) for other, floor in seen):
+                continue
+            if self._floors.lift(kind, key, origin, version) and self._given.get(key) != (version, origin):
+                if isinstance(change, Deletion):
+                    self._floors.note_deletion(kind, key, origin, version)
+                self._given[key] = (version, origin)
+                return change
+        return None
+
+    def _request(self) -> Message:
+        # A bounded share of the floors: `next_received` applies all of them.
+        floors = [floor for key in self._keys for floor in self._floors.of_key(self._kind, key)]
+        for prefix in self._prefixes:
+            floors += self._floors.of_page(self._kind, prefix, "", KEYS_IN_REQUEST // len(self._prefixes))[0]
+        return proto.WantRequest(kind=self._kind, keys=self._keys, prefixes=self._prefixes, floors=floors)
+
+    def _take(self, message: bytes) -> None:
+        values = proto.Values.FromString(message)
+        self._received.extend([*map(record_from, values.records), *map(deletion_from, values.deletions)])
