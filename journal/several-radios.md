@@ -40,8 +40,20 @@ From the simulator, on seed 1 alone. The teams of three ran for 20 s.
 | Unicast at 20 Mbit/s beside a link of 1, both towards a base: the good link, Mbit/s (alone it has 10.7, and now 11.7) | 0.6 | 9.0 |
 | The same, both from the base | 0.6 | 6.1 |
 | The slow link in those two, kbit/s | 616, 648 | 136, 312 |
-| `"auto"` as a share of the declared rate's goodput: broadcast at 20, 6 and 0.25 Mbit/s | | 100, 95 and 92% |
+| `"auto"` as a share of the declared rate's goodput: broadcast at 20, 6 and 0.25 Mbit/s | | 91, 89 and 92% |
 | The same for unicast at 20 and 0.25, and for duplex at 20 and 0.128 | | 97, 90, 101 and 99% |
-| `three-radios`: the worst node's share, late records, and the p95 of findings | | 47%, 0 of 191,634, 8.2 s |
+| `three-radios`: the worst node's share, late records, and the p95 of findings | | 47%, 1 of 191,634, 8.2 s |
 
-Findings miss their goal of 5 s. The cause has not been traced; the gateway's p95 is the first suspect, since its repairs wait for its latency twice.
+With unicast's caution, a broadcast rate that was too high never fell: 89% and 811 drops at 20 Mbit/s. It now has 35 drops. The first gauge, which any six queued frames lowered, gave 100 and 95%.
+
+Findings miss their goal of 5 s. The likely cause, not traced, is that a repair on the modem waits 3.8 s for a summary and then for the other listeners'.
+
+## Fast unicast beside broadcast
+It is not in the product, so `dock` delivers 2.9%. A prototype tried a neighbour with one bare frame behind a broadcast, and sent trains of eight frames, each answered.
+
+| try, on 70 s of `dock` | goodput, Mbit/s | late of 29,190 |
+| --- | --- | --- |
+| Trains without gaps, and one measurement for all senders. Fast frames kept broadcasts off the channel for up to 60 ms. | 16.6 | 21 |
+| A gap when no broadcast has come for 6 ms, a measurement for each sender, and a quicker search after a fast link ends | 29.6 | 0 |
+
+The second gave 57% on the whole of `dock`, with none late. It leaves the other listeners almost nothing meanwhile.

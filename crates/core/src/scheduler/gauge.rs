@@ -20,7 +20,7 @@ const SINGLE_FRAMES: u32 = 16;
 const PROMPT_FRAMES: u32 = 4;
 /// There a frame is slow below this share of the rate, which one retransmission or one rival's frame does not explain.
 const SLOW_SHARE: f64 = 0.4;
-/// It must also take this long, and a row must have this many frames waiting. Otherwise the sender's frames for others passed for
+/// With unicast it must also take this long, and a row must have this many frames waiting. Otherwise the sender's frames for others passed for
 /// slowness, which cost three nodes at 20 Mbps 15%.
 const SLOW_TIME: Duration = ms(4);
 const QUEUED_FRAMES: u32 = 3;
@@ -66,6 +66,8 @@ pub struct Passage {
     pub bytes: usize,
     /// Whether it is nearly as long as its sender makes any.
     pub is_large: bool,
+    /// Whether frames that this node does not hear may have come between it and the last.
+    pub is_interleaved: bool,
     /// Its time on the way, less the link's steady delay.
     pub transit: Duration,
     /// What each frame takes of a channel that others share, beside its bytes. `None` for a link with air of its own.
@@ -87,13 +89,13 @@ impl Gauge {
 
     /// Notes a frame, and keeps the rate between `least` and `most`.
     pub fn hear(&mut self, passage: Passage, [least, most]: [Rate; 2]) {
-        let Passage { arrived, bytes, is_large, transit, overhead } = passage;
+        let Passage { arrived, bytes, is_large, is_interleaved, transit, overhead } = passage;
         let gap = arrived - std::mem::replace(&mut self.arrived, arrived);
         let time = transit.min(gap.saturating_sub(overhead.unwrap_or_default()).max(gap / 4));
         let shown = Rate::of_bytes(bytes, time);
-        let has_queued = gap * if overhead.is_some() { QUEUED_FRAMES } else { 1 } < transit;
-        let is_slow =
-            shown < self.rate.times(SLOW_SHARE) && time > SLOW_TIME || has_queued && overhead.is_none();
+        let has_queued = gap * if is_interleaved { QUEUED_FRAMES } else { 1 } < transit;
+        let is_slow = shown < self.rate.times(SLOW_SHARE) && (time > SLOW_TIME || !is_interleaved)
+            || has_queued && overhead.is_none();
         if !has_queued {
             self.slow.row = Default::default();
         }
@@ -143,7 +145,14 @@ mod tests {
             free = free.max(frame * 1000) + micros(frame);
             let transit = Duration::from_micros(free - frame * 1000);
             gauge.hear(
-                Passage { arrived: Time(free), bytes: 1250, is_large: true, transit, overhead },
+                Passage {
+                    arrived: Time(free),
+                    bytes: 1250,
+                    is_large: true,
+                    is_interleaved: overhead.is_some(),
+                    transit,
+                    overhead,
+                },
                 [Rate::LEAST, declared],
             );
         }
