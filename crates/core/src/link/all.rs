@@ -70,6 +70,11 @@ impl AllLinks {
         self.own().find(|links| links.talkers().contains(node)).unwrap_or(&self.each[self.main])
     }
 
+    /// Whether every radio of the team carries a type.
+    pub fn crosses_all(&self, kind: TypeId) -> bool {
+        self.each.iter().all(|links| links.carries(kind))
+    }
+
     /// The neighbours that can be asked about a type. One that no radio carries it to may have it by a detour.
     pub fn answering(&self, kind: TypeId) -> NodeSet {
         let barred = (self.neighbours - self.takers(kind)).iter();
@@ -79,7 +84,7 @@ impl AllLinks {
     /// Like [`nearer_to`](Links::nearer_to), for the records of a type. Distances count every radio, so for a type that
     /// one of them does not carry, only a link of this node's own is known to be a way.
     pub fn nearer_for(&self, now: Time, kind: TypeId, target: NodeId) -> Option<NodeSet> {
-        match self.each.iter().all(|links| links.carries(kind)) {
+        match self.crosses_all(kind) {
             true => self.nearer_to(now, target),
             false => (self.neighbours & self.takers(kind)).contains(target).then_some(NodeSet::EMPTY),
         }

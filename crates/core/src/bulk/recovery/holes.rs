@@ -99,7 +99,10 @@ impl Bulk {
         let is_patient = cx.store.role() != Role::Observer && cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
             true => (cx.store.teammates() | cx.links.neighbours, cx.store.awaited()),
-            false => (cx.store.teammates() & cx.links.neighbours, cx.suppliers(no)),
+            false => (
+                cx.store.teammates() & cx.links.neighbours & cx.links.takers(run.name.kind),
+                cx.suppliers(no),
+            ),
         };
         let holders = view.spread.at(run.prefix()).done & asked;
         let near = holders & cx.links.well_heard(cx.store.me);

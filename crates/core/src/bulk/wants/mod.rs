@@ -184,7 +184,11 @@ impl Bulk {
 
 impl NextHops {
     fn to(cx: &Context, asker: NodeId) -> Self {
-        let nearer = cx.links.nearer_to(cx.now, asker);
+        let (schema, links) = (&cx.store.schema, cx.links);
+        let mut barred =
+            schema.ids().filter(|kind| schema.is_bulk_latest(*kind) && !links.crosses_all(*kind));
+        let is_known = barred.all(|kind| links.nearer_for(cx.now, kind, asker).is_some());
+        let nearer = links.nearer_to(cx.now, asker).filter(|_| is_known);
         let nodes = match nearer {
             Some(nodes) if nodes.is_empty() => cx.links.neighbours & NodeSet::of(asker),
             _ => nearer.unwrap_or(cx.links.neighbours),
