@@ -34,7 +34,7 @@ const GRID: u8 = 8;
 const CHAIN: u8 = 9;
 /// A table: its length, the CRC-32 of its bytes, and its columns.
 const TABLE: u8 = 10;
-/// A small payload as it is. Its deltas are in the [`sparse`] form.
+/// A small payload as it is, behind its CRC-32. Its deltas are in the [`sparse`] form.
 const MESSAGE: u8 = 11;
 
 /// The most deltas in a chain, which bounds the time that decoding takes.
@@ -89,13 +89,14 @@ pub fn encode_delta(bytes: &[u8], base: &[u8]) -> Option<Vec<u8>> {
 
 /// A small payload as the first link of a chain, whose deltas are made by [`sparse::encode`].
 pub fn message(bytes: &[u8]) -> Vec<u8> {
-    [&[MESSAGE], bytes].concat()
+    [&[MESSAGE][..], &checksum(bytes), bytes].concat()
 }
 
 /// The payload of a chain that starts with a [`message`]. That is quicker than a look in the cache.
 fn decode_message(links: &[&[u8]], limit: usize) -> Option<Result<Bytes, Error>> {
-    let base = links[0].strip_prefix(&[MESSAGE])?.to_vec();
-    let last = links[1..].iter().try_fold(base, |base, delta| sparse::decode(delta, &base, limit));
+    let base = checked(links[0].strip_prefix(&[MESSAGE])?, |bytes| Some(bytes.into())).ok();
+    let last = base
+        .and_then(|base| links[1..].iter().try_fold(base, |base, delta| sparse::decode(delta, &base, limit)));
     Some(
         last.ok_or(Error::Invalid)
             .and_then(|last| if last.len() > limit { Err(Error::TooLarge) } else { Ok(last.into()) }),
