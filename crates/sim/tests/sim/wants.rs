@@ -38,3 +38,14 @@ fn the_backlog_keeps_a_tenth_under_a_standing_want() {
         assert!((0.07..0.25).contains(&share), "{share} with broadcast = {broadcast}");
     }
 }
+
+#[test]
+fn values_take_the_mesh_when_the_shortest_way_does_not_carry_them() {
+    let body = r#"duration = "40s"
+        radios.modem = { rate_bps = 57600, types = ["finding"] }
+        topology = [{ lines = [["a", "b", "c", "d"]] }]
+        load = [{ type = "overview", nodes = ["a"], bytes = 20000, versions = 1, backlog = 800 }]
+        want = [{ at = "20s", for = "20s", node = "d", type = "overview", of = "a", keys = [700, 700] }]"#;
+    let report = play(&scenario("abcd", body));
+    assert!(report.wants[0].seconds.is_some(), "{report}");
+}
