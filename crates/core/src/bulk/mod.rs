@@ -80,6 +80,8 @@ pub struct Bulk {
     weights: Weights,
     fairness: Fairness,
     sources: Sources,
+    /// The nodes that go first with repairs.
+    depots: NodeSet,
     names: Names,
     lineage: Lineage,
     queries: Queries,
@@ -190,6 +192,7 @@ impl Bulk {
             weights: Weights::new(&store.schema, intervals.frame_bytes),
             fairness: Fairness::new(intervals.base_rate.bytes_a_second()),
             sources: Sources::default(),
+            depots: NodeSet::EMPTY,
             names: Names::new(size),
             lineage: Lineage::default(),
             queries: Queries::default(),
@@ -349,6 +352,7 @@ impl Bulk {
             let reception =
                 |node| (team - NodeSet::of(node)).iter().map(|from| cx.links.delivery(from, node)).sum();
             self.fairness.update(cx.store.me, cx.links.neighbours, lag, reception);
+            self.depots = self.find_depots(cx);
             self.sources.update(team, self.intervals.frame_bytes);
         }
         let heard_at = cx.store.teammates().iter().filter_map(|node| cx.links.last_heard(node)).max();

@@ -14,9 +14,8 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
-use super::sources::Sources;
 use crate::bulk::summary::spread::SpreadSpan;
-use crate::bulk::{Context, View};
+use crate::bulk::{Bulk, Context, View};
 
 /// Long enough that few frames cross into the next stripe.
 const STRIPE_BYTES: u64 = 24 << 10;
@@ -68,19 +67,20 @@ pub struct Lottery<'a> {
     patience: Duration,
     /// The nodes that have pruned some of the run, and so cannot send all that they do not need.
     pruners: NodeSet,
+    depots: NodeSet,
     /// The last stripe that was drawn, and the nodes that beat this one there.
     drawn: (u64, NodeSet),
 }
 
 impl<'a> Lottery<'a> {
-    pub fn new(cx: &'a Context, no: RunNo, view: &'a View, sources: &Sources, patience: Duration) -> Self {
-        let run = &cx.store[no];
+    pub fn new(cx: &'a Context, bulk: &'a Bulk, no: RunNo, patience: Duration) -> Self {
+        let (run, view) = (&cx.store[no], &bulk.views[no as usize]);
         let seed = run.name.boot.to_u64() ^ u64::from(run.name.kind.0) << 56;
         let unsent = if cx.store.is_current(no) { run.sent } else { u64::MAX };
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let origin = Some(run.name.origin).filter(|origin| !cx.store.retired.contains(*origin));
         let first = origin.filter(|_| !cx.radio.intervals.broadcast);
-        let repairer = origin.filter(|_| sources.sole == origin);
+        let repairer = origin.filter(|_| bulk.sources.sole == origin);
         Self {
             cx,
             no,
@@ -91,6 +91,7 @@ impl<'a> Lottery<'a> {
             unsent,
             patience,
             pruners,
+            depots: bulk.depots,
             drawn: (u64::MAX, NodeSet::EMPTY),
         }
     }
@@ -107,6 +108,8 @@ impl<'a> Lottery<'a> {
         if self.cx.store.is_spared(self.no, offset) {
             (holders, first) = (holders & NodeSet::of(origin), Some(origin));
         }
+        let is_depot = self.depots.contains(self.cx.store.me);
+        let winners = if is_depot { winners & self.depots } else { winners | self.depots };
         // The air goes to those who reach the most, so only nodes that are placed alike draw lots.
         let winners = (winners | links.layout.better_placed) - links.layout.worse_placed;
         let mut duties = Duties::default();

@@ -172,7 +172,9 @@ impl Bulk {
             frame.segments.push(Watched { run: offer.run, range: sent.clone(), needing });
             self.wants.note_sent(cx, offer.run, &sent);
             self.note_sent(cx, offer.run, sent, to, frame.flown);
+            let is_repair = !(offer.have & cx.links.neighbours).is_empty();
             value += worth::bid(offer.weight, offer.gain(piece.served), (piece.served & near).len().max(1))
+                * self.depot_bid(cx, is_repair)
                 * len as f32;
         }
         Some(value)

@@ -1,6 +1,7 @@
 //! Chooses the bytes that the next frame carries.
 
 pub(super) mod clique;
+pub(super) mod depots;
 pub(super) mod duty;
 pub(super) mod fairness;
 pub(super) mod large;

@@ -116,7 +116,7 @@ impl Bulk {
             cx,
             no,
             view,
-            lottery: Lottery::new(cx, no, view, &self.sources, (flight_time + round_trip) * 2),
+            lottery: Lottery::new(cx, self, no, (flight_time + round_trip) * 2),
             class,
             weight: self.weights.of(run.name.kind),
             fairness: &self.fairness,
