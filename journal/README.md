@@ -50,6 +50,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |
 | [failed-greetings](failed-greetings.md) | Who brings records while a greeting is lost? | The common neighbours, as help. |
 | [depots](depots.md) | Who sends what a sleeper has missed? | The nodes that lack nothing themselves. |
+| [serial-radio](serial-radio.md) | Must slots be guarded where frames never collide? | No: a hub sees hidden nodes wait for each other. |
 | [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. |
 | [lone-sender](lone-sender.md) | Why did one sender leave a fast radio idle? | Its search stopped at its own new losses. |
 | [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |

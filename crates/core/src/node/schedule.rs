@@ -260,7 +260,7 @@ impl Node {
         let is_alone = links.heard.is_empty()
             && self.schema.ids().any(|kind| links.carries(kind) && self.schema.has_deadline(kind));
         if !is_alone
-            && medium.is_guarded
+            && medium.has_hidden
             && self.urgent.is_active(now, links)
             && self.urgent.is_sparse(now, links)
         {

@@ -46,6 +46,8 @@ pub struct Medium {
     pub(super) grid: Grid,
     /// Whether frames must end with their slots.
     pub is_guarded: bool,
+    /// Whether nodes around here are hidden from each other.
+    pub has_hidden: bool,
     /// The queue that the access aims at, in [units](Self::queue_unit).
     pub(super) queue_frames: f64,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
@@ -77,6 +79,7 @@ impl Medium {
             worth: Worth::new(intervals.broadcast, &tuning),
             grid: Grid::new(intervals, size, 0, &tuning),
             is_guarded: intervals.broadcast,
+            has_hidden: intervals.broadcast,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             pressed_until: Time::ZERO,
             is_busy: false,

@@ -77,6 +77,8 @@ pub struct Clock {
     pub slowness: u8,
     /// Whether it has seen hidden nodes itself, and does not just follow its neighbours.
     pub sees_hidden: bool,
+    /// Whether the radio keeps hidden nodes apart, if it has seen enough to tell.
+    pub sees_serial: Option<bool>,
 }
 
 /// What a node asks of the channel.
@@ -110,8 +112,12 @@ impl TableEntry {
 impl Schedule {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Clock(Clock { micros, slowness, sees_hidden }) => {
-                out.push(ItemKind::Clock.tag(&[*sees_hidden]));
+            Self::Clock(Clock { micros, slowness, sees_hidden, sees_serial }) => {
+                out.push(ItemKind::Clock.tag(&[
+                    *sees_hidden,
+                    *sees_serial == Some(true),
+                    *sees_serial == Some(false),
+                ]));
                 out.extend(&((micros / CLOCK_TICK_MICROS) << 3 | i64::from(*slowness)).to_le_bytes()[..6]);
             }
             Self::Table(entries) => {
@@ -167,7 +173,8 @@ impl Schedule {
                 Self::Clock(Clock {
                     micros: (bits >> 3) * CLOCK_TICK_MICROS,
                     slowness: bits as u8 & 7,
-                    sees_hidden: flags == 1,
+                    sees_hidden: flags & 1 != 0,
+                    sees_serial: (flags & 6 != 0).then_some(flags & 4 == 0),
                 })
             }
             _ => return None,

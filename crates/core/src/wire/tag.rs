@@ -37,7 +37,7 @@ kinds! {
 
     // Links and the scheduler
     Table = 0x40, flags: 3;
-    Clock = 0x48, flags: 1;
+    Clock = 0x70, flags: 3;
     Receipt = 0x4a, flags: 1;
     Surroundings = 0x54, flags: 0;
     Lag = 0x4c, flags: 0;

@@ -28,6 +28,13 @@ fn tube_short() {
     play_builtin("tube-short");
 }
 
+/// Between guarded slots this seed delivers about 0.77.
+#[test]
+fn patchy_short_loses_no_air_to_guards_where_frames_never_collide() {
+    let report = play(&Scenario::load("patchy-short").unwrap());
+    assert!(report.delivered_share > 0.82, "{report}");
+}
+
 #[test]
 fn havoc() {
     play_builtin("havoc");

@@ -6,6 +6,7 @@ pub(super) mod grid;
 mod hidden;
 mod own_queue;
 pub(super) mod plan;
+mod serial;
 mod slots;
 pub(super) mod table;
 mod timing;
@@ -33,7 +34,7 @@ pub struct Slotted {
     slots: Slots,
     own_queue: OwnQueue,
     /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
-    serial_until: Time,
+    queuing_until: Time,
     /// When this node's frames will have left, if each outside the slots waits for one of another node's.
     served_at: Time,
     /// When a home frame last had room for reports, however short its slot was.
@@ -49,7 +50,7 @@ impl Slotted {
         Self {
             slots: Slots::new(me, size, intervals, tuning, now),
             own_queue: OwnQueue::new(now),
-            serial_until: Time::ZERO,
+            queuing_until: Time::ZERO,
             served_at: now,
             reports_at: now,
             home_at: Time::ZERO,
@@ -60,13 +61,18 @@ impl Slotted {
     /// Follows the links and the time.
     pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links) {
         if medium.delay.queue(now) > medium.queue_target() * SERIAL_QUEUE {
-            self.serial_until = now + Duration::from_secs_f64(medium.tuning.serial_for);
+            self.queuing_until = now + Duration::from_secs_f64(medium.tuning.serial_for);
         }
         self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter());
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
+        medium.has_hidden = self.slots.has_table();
         medium.queue_frames =
-            if medium.is_guarded { medium.tuning.hidden_target } else { medium.tuning.queue_target };
-        if medium.has_writers && !medium.is_guarded && links.may_have_hidden(now, medium.round()) {
+            if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };
+        if medium.has_writers
+            && !medium.is_guarded
+            && !self.slots.is_serial()
+            && links.may_have_hidden(now, medium.round())
+        {
             medium.pacer.pauses.pause(now, DOUBT_PAUSE);
         }
         medium.advance(now, links, |node| self.slots.bid_of(node, links));
@@ -79,7 +85,7 @@ impl Slotted {
         if grant.is_home {
             self.slots.fill(now, bid, medium.is_brief(now), draft);
         }
-        if grant.is_home || !grant.is_guarded {
+        if grant.is_home || !self.slots.has_table() {
             self.has_bid = bid.backlog > 0;
         }
     }
@@ -104,6 +110,7 @@ impl Slotted {
         let Some(wait) = wait else { return self.own_queue.hear(from, arrived, air, Duration::MAX, 0.0) };
         let real_air = air.mul_f64((medium.slowdown.factor() / medium.grid.stretch()).max(1.0));
         self.own_queue.hear(from, arrived, real_air, wait, links.losses.share(from));
+        self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
         self.slots.note_air(from, is_plain.then_some(air), clock_in(heard).is_some());
         self.slots.note_bid(from, heard.bid());

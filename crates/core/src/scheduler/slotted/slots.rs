@@ -5,7 +5,8 @@
 //!
 //! A radio waits for the frames that it hears, so among neighbours the slots only spread the frames out, and may
 //! overlap. Two nodes that merely share a listener destroy each other's frames there. Once such [`Hidden`] nodes have
-//! been seen, slots are *guarded*: frames end with them, and bids travel in a [`Table`].
+//! been seen, slots are *guarded*: frames end with them, and bids travel in a [`Table`]. On a [`Serial`] radio only the
+//! table is needed.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use super::election::Election;
 use super::grid::Grid;
 use super::hidden::Hidden;
 use super::plan::{Plan, Round};
+use super::serial::Serial;
 use super::table::{Entry, Table};
 use crate::intervals::{Intervals, ms};
 use crate::link::Links;
@@ -28,6 +30,11 @@ const FOREIGN_TIME: Duration = ms(400);
 const FOREIGN_MICROS: i64 = 700;
 /// The most that jitter takes from each end of a body.
 const MOST_MARGIN: f64 = 0.0012;
+/// Larger teams keep their guards on a serial radio, where these also ration the relayed parts. Without them `chain`, with twelve
+/// nodes, delivers a tenth less and has late records.
+const MOST_SERIAL_NODES: usize = 8;
+/// The size that the home frame of a rival out of hearing is taken to have: its headers, a pose and some feedback.
+const UNHEARD_HOME_BYTES: usize = 120;
 /// A node's usual airtime follows each round's by this share.
 const USUAL_GAIN: f64 = 0.1;
 
@@ -39,6 +46,7 @@ pub struct Slots {
     pub grid: Grid,
     pub clock: SlotClock,
     hidden: Hidden,
+    pub serial: Serial,
     table: Table,
     peers: PerNode<SlotPeer>,
     /// How far ahead the clock is of a node that does not hear this one, and until when that matters.
@@ -48,7 +56,8 @@ pub struct Slots {
     heard: NodeSet,
     plan: Plan,
     is_plan_stale: bool,
-    is_guarded: bool,
+    has_table: bool,
+    is_serial: bool,
     has_hidden_rivals: bool,
 }
 
@@ -75,6 +84,7 @@ impl Slots {
             grid: Grid::new(intervals, size, 0, &tuning),
             clock: SlotClock::new(now),
             hidden: Hidden::new(tuning.hidden_after, now),
+            serial: Serial::default(),
             table: Table::new(size, &tuning),
             peers: PerNode::filled(SlotPeer { near_at: now, ..SlotPeer::default() }),
             foreign: (0, Time::ZERO),
@@ -82,14 +92,25 @@ impl Slots {
             heard: NodeSet::EMPTY,
             plan: Plan::default(),
             is_plan_stale: true,
-            is_guarded: true,
+            has_table: true,
+            is_serial: false,
             has_hidden_rivals: false,
         }
     }
 
     /// Whether frames must end with their slots.
     pub fn is_guarded(&self) -> bool {
-        self.is_guarded
+        self.has_table && !self.is_serial
+    }
+
+    /// Whether bids travel in the table.
+    pub fn has_table(&self) -> bool {
+        self.has_table
+    }
+
+    /// Whether the radio keeps frames apart, even those of nodes that do not hear each other.
+    pub fn is_serial(&self) -> bool {
+        self.is_serial
     }
 
     /// Whether the radio alone cannot keep this node's frames apart from its present rivals'.
@@ -99,9 +120,10 @@ impl Slots {
 
     /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`].
     pub fn advance(&mut self, now: Time, links: &Links, slowness: u8, jitter: f64) {
-        let is_guarded = self.hidden.advance(now, links);
+        self.is_serial = self.team.len() <= MOST_SERIAL_NODES && self.serial.holds(now);
+        let has_table = self.hidden.advance(now, links);
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
-        let slowness = if is_guarded { slowness } else { 0 };
+        let slowness = if has_table { slowness } else { 0 };
         if slowness != self.grid.slowness {
             self.grid = Grid::new(&self.intervals, self.team.len(), slowness, &self.tuning);
             (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
@@ -118,11 +140,11 @@ impl Slots {
         if !heard.covers(links.heard) {
             self.table.retell();
         }
-        self.is_plan_stale |= heard != links.heard && !is_guarded;
+        self.is_plan_stale |= heard != links.heard && !has_table;
         if std::mem::take(&mut self.is_plan_stale)
-            | (std::mem::replace(&mut self.is_guarded, is_guarded) != is_guarded)
+            | (std::mem::replace(&mut self.has_table, has_table) != has_table)
         {
-            if is_guarded { self.plan_guarded(now, links, jitter) } else { self.plan_open(links) }
+            if has_table { self.plan_by_table(now, links, jitter) } else { self.plan_open(links) }
         }
     }
 
@@ -131,18 +153,35 @@ impl Slots {
         // A node that has just fallen silent here may only have become hidden, so it keeps its slots while others hear it.
         let present = links.heard | links.layout.beyond | NodeSet::of(self.me);
         let bids: Vec<_> = self.team.iter().map(|node| self.peers[node].bid).collect();
-        let election = Election::among(present, &bids, &self.grid, self.frames_committed(), &self.tuning);
+        self.plan_among(present, &bids, NodeSet::EMPTY);
+    }
+
+    /// Plans open slots among the nodes that are `present`, some of which may be `unheard` here.
+    fn plan_among(&mut self, present: NodeSet, bids: &[Bid], unheard: NodeSet) {
+        let election = Election::among(present, bids, &self.grid, self.frames_committed(), &self.tuning);
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
-        let usual = |node: NodeId| if present.contains(node) { self.peers[node].usual_air as i64 } else { 0 };
+        let unheard_air = self.intervals.base_rate.airtime(UNHEARD_HOME_BYTES).as_micros() as i64;
+        let usual = |node: NodeId| match () {
+            () if unheard.contains(node) => unheard_air,
+            () if present.contains(node) => self.peers[node].usual_air as i64,
+            () => 0,
+        };
         (self.plan, self.has_hidden_rivals) = (Plan::open(&round, micros(self.tuning.overrun), usual), false);
     }
 
-    fn plan_guarded(&mut self, now: Time, links: &Links, jitter: f64) {
+    fn plan_by_table(&mut self, now: Time, links: &Links, jitter: f64) {
         let mut entries: Vec<_> = self.team.iter().map(|node| self.table.current(node, self.round)).collect();
         // A link that is not in the table yet carries collisions all the same.
         for node in (links.heard | NodeSet::of(self.me)).iter() {
             let hears = if node == self.me { links.heard } else { links.session(node).hears };
             entries[node.index()].get_or_insert(Entry { round: self.round, bid: Bid::default(), hears });
+        }
+        if self.is_serial {
+            // The radio carries one frame at a time, so all known nodes are rivals, however far apart.
+            let known = self.team.iter().filter(|node| entries[node.index()].is_some()).collect();
+            let bids: Vec<_> =
+                entries.iter().map(|entry| entry.map(|entry| entry.bid).unwrap_or_default()).collect();
+            return self.plan_among(known, &bids, known - links.heard);
         }
         let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
         for node in self.team.iter() {
@@ -201,7 +240,7 @@ impl Slots {
     /// Notes the bid in a frame that was sent or heard.
     pub fn note_bid(&mut self, node: NodeId, bid: Bid) {
         let before = std::mem::replace(&mut self.peers[node].bid, bid);
-        self.is_plan_stale |= !self.is_guarded && (before.backlog == 0) != (bid.backlog == 0);
+        self.is_plan_stale |= !self.has_table && (before.backlog == 0) != (bid.backlog == 0);
     }
 
     /// Notes the airtime of a frame that was heard, unless it has bulk.
@@ -222,8 +261,9 @@ impl Slots {
             micros,
             slowness,
             sees_hidden: self.hidden.is_seen(),
+            sees_serial: self.serial.seen(),
         })));
-        if self.is_guarded && !self.heard.is_empty() {
+        if self.has_table && !self.heard.is_empty() {
             self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard });
             let entries =
                 self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.team });
@@ -248,6 +288,7 @@ impl Slots {
         if clock.sees_hidden {
             self.hidden.hear_of(now);
         }
+        self.serial.hear_of(now, clock.sees_serial);
         // Another grid counts other rounds.
         let entries =
             entries.iter().filter(|entry| entry.node != self.me && clock.slowness == self.grid.slowness);

@@ -84,7 +84,11 @@ impl Asking<'_> {
             links.rate(outlet.audience),
             slotted.slots.air_left(now).saturating_sub(slotted.own_queue.drained_at() - now + self.trim()),
         );
-        let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
+        let bytes = match reason {
+            Reason::Bulk if slotted.slots.is_serial() => medium.intervals.frame_bytes,
+            Reason::Bulk if !is_home => bytes.max(self.least_bytes()),
+            _ => bytes,
+        };
         let bytes = if self.needs_no_slot() { medium.intervals.frame_bytes } else { bytes };
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.
@@ -143,7 +147,7 @@ impl Asking<'_> {
         let Self { medium, slotted, now, demand, .. } = *self;
         let (round, has_backlog) = (medium.round(), medium.has_backlog());
         // The table must be told as often as the node speaks, even if its bulk keeps the promise.
-        let is_table_due = medium.is_guarded
+        let is_table_due = slotted.slots.has_table()
             && now + round * 9 / 10 > slotted.home_at + medium.pace(self.traffic).min(round * 2);
         let is_bid_due = slotted.has_bid != has_backlog || has_backlog && is_table_due;
         let wanted = [
@@ -200,7 +204,7 @@ impl Asking<'_> {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if reason == Reason::LastCall && !demand.is_surging
                 || !slots.has_hidden_rivals()
-                || now < slotted.serial_until =>
+                || now < slotted.queuing_until =>
             {
                 (due, reason)
             }
