@@ -51,6 +51,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [failed-greetings](failed-greetings.md) | Who brings records while a greeting is lost? | The common neighbours, as help. |
 | [depots](depots.md) | Who sends what a sleeper has missed? | The nodes that lack nothing themselves. |
 | [serial-radio](serial-radio.md) | Must slots be guarded where frames never collide? | No: a hub sees hidden nodes wait for each other. |
+| [faint-links](faint-links.md) | Who repeats a record for a listener that barely hears its origin? | The neighbours between them. |
 | [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. |
 | [lone-sender](lone-sender.md) | Why did one sender leave a fast radio idle? | Its search stopped at its own new losses. |
 | [overload](overload.md) | What if they do not fit? | Each node reports its demand, and all work out the same shares. |

@@ -63,9 +63,11 @@ impl Losses {
         Self { radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
     }
 
-    /// Notes a frame of `node` that came after `missed` lost ones.
-    pub fn note(&mut self, node: NodeId, missed: u8) {
-        self.radio.note(missed, PRIOR_RADIO_FRAMES);
+    /// Notes a frame of `node` that came after `missed` lost ones. `is_typical`: whether its link says anything of the others.
+    pub fn note(&mut self, node: NodeId, missed: u8, is_typical: bool) {
+        if is_typical {
+            self.radio.note(missed, PRIOR_RADIO_FRAMES);
+        }
         self.links[node.index()].note(missed, PRIOR_LINK_FRAMES);
     }
 

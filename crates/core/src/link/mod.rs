@@ -339,11 +339,12 @@ impl Links {
     ) -> Duration {
         let from = envelope.sender;
         let was_heard = self.heard.contains(from);
+        let is_typical = !self.intervals.broadcast || !self.is_bypassed(now, from);
         let peer = &mut self.peers[from.index()];
         let session = peer.session.as_mut().expect("opened by now");
         // Without broadcast, many probes go into an outage, and are no sign of loss.
         if was_heard && (self.intervals.broadcast || !session.ends_outage(now, preamble)) {
-            self.losses.note(from, session.missed_before(preamble));
+            self.losses.note(from, session.missed_before(preamble), is_typical);
         }
         // A link is down once a silence is too long to be chance: about one in 10^5.
         let least_loss = if self.intervals.broadcast { 0.05 } else { 0.005 };

@@ -18,6 +18,10 @@ const STEPS: f64 = 15.0;
 const FAINT: f64 = 0.5;
 /// A link that delivers less is left alone where there is a better one.
 pub const GOOD_DELIVERY: f64 = 0.5;
+/// Retransmissions go round a link that loses more than this, by one that loses less than this. They lie either side of
+/// the half at which a link gets helpers, so that both ends agree although their measurements differ.
+const BYPASSED_LOSS: f64 = 0.6;
+const RELAY_LOSS: f64 = 0.4;
 
 /// What is known of the reports that have gone each way between this node and one teammate.
 #[derive(Clone, Default)]
@@ -112,6 +116,12 @@ impl Links {
     pub fn well_heard(&self, listener: NodeId) -> NodeSet {
         let heard = if listener == self.me { self.heard } else { self.session(listener).hears };
         heard - self.peer(listener).reports.faint
+    }
+
+    /// Whether the link to `node` loses most frames, while a good neighbour is nearer to it.
+    pub fn is_bypassed(&self, now: Time, node: NodeId) -> bool {
+        let has_good = |relays: NodeSet| relays.iter().any(|relay| self.losses.share(relay) < RELAY_LOSS);
+        self.losses.share(node) > BYPASSED_LOSS && self.nearer_to(now, node).is_some_and(has_good)
     }
 
     /// The neighbours that have probably heard a broadcast of `sender`.

@@ -26,6 +26,9 @@ const HELPERS_A_MISS: usize = 2;
 const MOST_HELPERS: usize = 6;
 /// Helpers leave this share of the time that is left after any copy that they hear.
 const HELP_GAP: f64 = 0.15;
+/// The same round a faint link, where every record needs help and the first copy mostly arrives. `journal/faint-links.md` has the runs.
+const FAINT_HELPERS: usize = 3;
+const FAINT_HELP_GAP: f64 = 0.4;
 /// Helpers offer this many parts at most. The origin sends a longer backlog itself.
 const HELP_WINDOW: usize = 3;
 /// Those out of the origin's range get one version of a busy key in this time, from one of this many relays.
@@ -112,6 +115,10 @@ impl Urgent {
         let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
         let mut lead = round.mul_f64(HELP_ROUNDS);
         let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
+        // A copy over another faint link would most likely be lost too.
+        if is_faint && feed.is_latest && !links.well_heard(node).contains(self.me) {
+            return;
+        }
         if !feed.is_latest && oldest.count == 1 || is_faint {
             lead += round;
         }
@@ -124,8 +131,10 @@ impl Urgent {
         } else {
             1 + (covers + latency / 2 - oldest.arrived).div_duration_f64(round) as u32
         };
+        let (most, gap_share) =
+            if is_faint { (FAINT_HELPERS, FAINT_HELP_GAP) } else { (MOST_HELPERS, HELP_GAP) };
         if self.rank(links, feed, oldest.seq, node)
-            >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(MOST_HELPERS)
+            >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most)
         {
             return;
         }
@@ -141,7 +150,7 @@ impl Urgent {
             if held.bytes.len() > links.intervals.frame_bytes / 4 && now < session.since + DEADLINE {
                 continue;
             }
-            let gap = (last_call(oldest) - now).mul_f64(HELP_GAP)
+            let gap = (last_call(oldest) - now).mul_f64(gap_share)
                 + links.rate(NodeSet::of(node)).bytes_time(held.bytes.len()) * 2;
             pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[links.slot(node)] + gap)));
         }

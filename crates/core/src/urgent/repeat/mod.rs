@@ -83,7 +83,9 @@ impl Urgent {
     ) {
         let (feed, channel) = (&self.feeds[feed_index], self.budgets[links.radio].channel);
         let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
-        if session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
+        // The way round a faint link may be longer than a type's hops allow.
+        let is_bypassed = feed.hops.is_none() && links.is_bypassed(now, node);
+        if is_bypassed || session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
             return;
         }
         let is_neighbour = links.neighbours.contains(node);
