@@ -31,6 +31,20 @@ So teams of more than eight keep their guards.
 A factorial screen then changed seven things, of which none moved delivery by a point: full frames whatever the slot, the longer queue of a team without hidden nodes, pauses for missed records,
 a lower ceiling on the load, table entries told once, more weight on listeners, and a deeper search.
 
+## Late records
+With open slots, eight hours of seed 11 had 6 late records in `patchy` and 1 in `tube`, where guarded ones had 2 and none. A trace showed two groups that had lost touch, each of which
+took the whole channel. Their nodes then heard a frame every 80 ms, so the mean wait over six frames lagged by half a second.
+
+`patchy-short` with links that are up a quarter of the time shows that more often:
+
+| design | late in seeds 1 to 3 | in seeds 1 to 10 | delivered in seeds 1 to 3, % |
+| --- | --- | --- | --- |
+| Guarded | 3 | | 54.7 |
+| Open | 3 | | 60.6 |
+| A lower ceiling on the load | 4 | | 60.8 |
+| Bulk pauses for as long as the queue is long | 0, but 4 in a team that splits | | 60.3 |
+| **The mean wait covers 100 ms at most** | **0** | **0** | **61.7** |
+
 ## What stands in the way in `tube`
 Screens of 26 constants found nothing worth more than about a point of delivery, and most such gains cost picture. A frame of the middle rovers serves 3.3 of 3.9 listeners.
 Once their own records have crossed, what is left reaches two or three listeners whoever sends it. By that estimate XOR mixes end near 55% delivered, where the cut-set bound has 65%.
