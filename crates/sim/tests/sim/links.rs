@@ -162,9 +162,15 @@ fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pr
           { type = "note", nodes = ["a", "b"], every = "250ms", bytes = 40000, keys = 1, until = "35s" },
         ]
         fault = [{ at = "40s", node = "d", kind = "wipe", for = "1s" }]"#;
-    let outcome = start(&rille_scenario::Scenario::parse(text).unwrap()).finish();
-    assert!(outcome.report.violations.is_empty(), "{}", outcome.report);
-    assert!(outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream), "nothing was pruned");
+    // In some seeds c has sent all the findings before the new boot knows the link for faint.
+    let has_gap = |&seed: &u64| {
+        let outcome =
+            start(&rille_scenario::Scenario { seed, ..rille_scenario::Scenario::parse(text).unwrap() })
+                .finish();
+        assert!(outcome.report.violations.is_empty(), "{}", outcome.report);
+        outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream)
+    };
+    assert!((1..=6).filter(has_gap).count() > 0, "nothing was pruned");
 }
 
 /// Until its greeting is answered, `c` can use none of `a`'s frames. On a lossy link that can take longer than the deadline.
