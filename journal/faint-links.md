@@ -10,9 +10,12 @@ quarter of the air, and their small frames much of the rest.
 | As it was | 15.9 | 45 | 176 |
 | No tries of its own for a link that a good neighbour has a way round. Two helpers and not six, only over good links, and further apart | 21.5 | 20 | 179 |
 | Such a link's losses say nothing of the radio | 27.3 | 46 | 110 |
-| **Three helpers** | **27.2** | **38** | **112** |
+| Three helpers | 27.2 | 38 | 112 |
+| **Only a neighbour that is nearer to the listener counts as a way round** | **26.1** | **40** | **120** |
 
 The second step was found in a trace: origins sent a guess 23 ms after each pose, for listeners on good links. The faint links' losses had passed for bursts of the whole radio.
+
+Without the last step, a neighbour whose own way leads back through the origin would count, and the only link to a node would get no tries.
 
 One helper, later help, or help for fewer versions each gained 0.6 to 0.8 points, and made 60 to 200 more records late in a run. They were left out.
 

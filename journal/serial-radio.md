@@ -32,7 +32,8 @@ A factorial screen then changed seven things, of which none moved delivery by a 
 a lower ceiling on the load, table entries told once, more weight on listeners, and a deeper search.
 
 ## Late records
-With open slots, eight hours of seed 11 had 6 late records in `patchy` and 1 in `tube`, where guarded ones had 2 and none. A trace showed two groups that had lost touch, each of which
+With open slots, eight hours of seed 11 gave 96.3 / 96.8 in `patchy` and 81.2 / 48.7 in `tube`, as picture / delivered, against 94.3 / 89.3 and 79.9 / 44.8.
+But they had 6 late records in `patchy` and 1 in `tube`, where guarded ones had 2 and none. A trace showed two groups that had lost touch, each of which
 took the whole channel. Their nodes then heard a frame every 80 ms, so the mean wait over six frames lagged by half a second.
 
 `patchy-short` with links that are up a quarter of the time shows that more often:
@@ -44,6 +45,8 @@ took the whole channel. Their nodes then heard a frame every 80 ms, so the mean 
 | A lower ceiling on the load | 4 | | 60.8 |
 | Bulk pauses for as long as the queue is long | 0, but 4 in a team that splits | | 60.3 |
 | **The mean wait covers 100 ms at most** | **0** | **0** | **61.7** |
+
+No whole shift has been played with that.
 
 ## What stands in the way in `tube`
 Screens of 26 constants found nothing worth more than about a point of delivery, and most such gains cost picture. A frame of the middle rovers serves 3.3 of 3.9 listeners.
