@@ -46,7 +46,8 @@ took the whole channel. Their nodes then heard a frame every 80 ms, so the mean 
 | Bulk pauses for as long as the queue is long | 0, but 4 in a team that splits | | 60.3 |
 | **The mean wait covers 100 ms at most** | **0** | **0** | **61.7** |
 
-No whole shift has been played with that.
+No whole shift has been played with that. It applies only on a serial radio: in a chain with collisions at half its declared rate, it raised the median share of collided frames from 6% to 9%.
+One seed of that chain also passed for serial, and 23% collided. So a slowed channel keeps its guards.
 
 ## What stands in the way in `tube`
 Screens of 26 constants found nothing worth more than about a point of delivery, and most such gains cost picture. A frame of the middle rovers serves 3.3 of 3.9 listeners.

@@ -15,9 +15,9 @@ const JITTER_MEMORY: f64 = 10.0;
 const MOST_JITTER: f64 = 0.2;
 /// A measurement of the queue fades over this time when no other follows.
 const QUEUE_MEMORY: f64 = 0.5;
-/// With broadcast the mean wait covers no more than this time. Few frames are heard while nodes out of range jam the channel, and
+/// On a serial radio the mean wait covers no more than this time. Few frames are heard while nodes out of range jam the channel, and
 /// the queue then grows by as much in that time.
-const BROADCAST_MEAN_TIME: f64 = 0.1;
+const SERIAL_MEAN_TIME: f64 = 0.1;
 /// The usual wait covers about this many frames.
 const USUAL_FRAMES: f64 = 64.0;
 /// The usual report covers as many, and no more than this time: the listeners of a jammed node seldom speak.
@@ -28,8 +28,8 @@ const MOST_FLOORS: [f64; 2] = [0.05, 0.2];
 
 pub struct Delay {
     tuning: Tuning,
-    /// The longest time that the mean wait covers.
-    mean_time: f64,
+    /// Whether the radio is known to carry one frame at a time for the whole team.
+    pub is_serial: bool,
     /// For each node, the wait of its last frame.
     last_waits: PerNode<f64>,
     /// The longest wait that two frames in a row of one sender have had, since this node last reported.
@@ -49,11 +49,11 @@ pub struct Delay {
 }
 
 impl Delay {
-    pub fn new(tuning: Tuning, broadcast: bool, now: Time) -> Self {
+    pub fn new(tuning: Tuning, now: Time) -> Self {
         let last_waits = PerNode::filled(0.0);
         Self {
             tuning,
-            mean_time: if broadcast { BROADCAST_MEAN_TIME } else { QUEUE_MEMORY },
+            is_serial: false,
             last_waits,
             standing: (0.0, NodeId(0)),
             heard_at: now,
@@ -86,7 +86,8 @@ impl Delay {
             self.standing = (wait.min(before), from);
         }
         let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
-        let gain = self.tuning.mean_frames.recip().max(elapsed / self.mean_time).min(1.0);
+        let mean_time = if self.is_serial { SERIAL_MEAN_TIME } else { QUEUE_MEMORY };
+        let gain = self.tuning.mean_frames.recip().max(elapsed / mean_time).min(1.0);
         self.wait += (wait - self.wait) * gain;
         self.reported += (reported - self.reported) * gain;
         self.usual_wait += (wait - self.usual_wait) / USUAL_FRAMES;

@@ -71,7 +71,7 @@ impl Medium {
             tuning,
             outlets: Outlet::all(teammates, intervals.broadcast),
             pacer: Pacer::new(tuning, now),
-            delay: Delay::new(tuning, intervals.broadcast, now),
+            delay: Delay::new(tuning, now),
             slowdown: Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes)),
             flight: Latency::default(),
             gauges: vec![Gauge::new(intervals.first_rate); size],

@@ -148,7 +148,7 @@ fn clocks_meet_without_pushing_each_other_ahead_whatever_the_latency() {
 #[test]
 fn frames_that_are_handed_over_in_bunches_show_no_queue_and_frames_that_wait_do() {
     let queue = |arrival: fn(u64) -> u64| {
-        let mut delay = Delay::new(*TUNING, true, Time::ZERO);
+        let mut delay = Delay::new(*TUNING, Time::ZERO);
         for sent in (1..400).map(|frame| frame * 12_500) {
             delay.hear(Time(arrival(sent)), NodeId(1), (arrival(sent) - sent) as f64 / 1e6, 0.012, 0.0);
         }

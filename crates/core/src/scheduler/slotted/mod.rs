@@ -65,6 +65,7 @@ impl Slotted {
         }
         self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter());
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
+        medium.delay.is_serial = self.slots.is_serial();
         medium.has_hidden = self.slots.has_table();
         medium.queue_frames =
             if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };
@@ -110,7 +111,10 @@ impl Slotted {
         let Some(wait) = wait else { return self.own_queue.hear(from, arrived, air, Duration::MAX, 0.0) };
         let real_air = air.mul_f64((medium.slowdown.factor() / medium.grid.stretch()).max(1.0));
         self.own_queue.hear(from, arrived, real_air, wait, links.losses.share(from));
-        self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
+        // On a slowed channel a frame's start is too uncertain, and frames that merely touch seem to have waited.
+        if medium.grid.slowness == 0 {
+            self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
+        }
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
         self.slots.note_air(from, is_plain.then_some(air), clock_in(heard).is_some());
         self.slots.note_bid(from, heard.bid());

@@ -120,7 +120,7 @@ impl Slots {
 
     /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`].
     pub fn advance(&mut self, now: Time, links: &Links, slowness: u8, jitter: f64) {
-        self.is_serial = self.team.len() <= MOST_SERIAL_NODES && self.serial.holds(now);
+        self.is_serial = self.team.len() <= MOST_SERIAL_NODES && slowness == 0 && self.serial.holds(now);
         let has_table = self.hidden.advance(now, links);
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
         let slowness = if has_table { slowness } else { 0 };
