@@ -46,6 +46,8 @@ From the simulator, on seed 1 alone. The teams of three ran for 20 s.
 
 With unicast's caution, a broadcast rate that was too high never fell: 89% and 811 drops at 20 Mbit/s. It now has 35 drops. The first gauge, which any six queued frames lowered, gave 100 and 95%.
 
+Of 485 cases of `--focus radios` that ended, 5 had late records, and 4 had waits that the same cases lack with one radio. Those are not traced. Seven more were stopped after 30 s.
+
 Findings miss their goal of 5 s. The likely cause, not traced, is that a repair on the modem waits 3.8 s for a summary and then for the other listeners'.
 
 ## Fast unicast beside broadcast
