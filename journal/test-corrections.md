@@ -325,3 +325,15 @@ Over 40 seeds the old checker objects to 15 and the new one to none. Without the
 | 1baeade5, e4f2c282 | A boot belongs to the disk that it started on. A repeat in place of an unacknowledged gap is allowed for a record that the checker learns of later, as for any other. |
 | aa54f6b1 | The claims' random runs count voters. Their old seeds draw what they did. `relay` is no longer a wrong role. |
 | 811428ac* | Records are owed only within `hops`, and arriving from beyond is a violation. Types without it are judged as before. |
+
+### Radios, wants and large teams
+
+The same model read these later, up to b03514a6, and replayed none of their seeds.
+
+| commit | what | verdict |
+| --- | --- | --- |
+| 39db12fd | But for P6, only a radio that carries every type makes neighbours. Two nodes' values are not compared if any radio that both have leaves the type out. | One radio is judged as before. With several it is laxer than the promises: the comparison is off even while the mesh is up, and nodes that share only a modem are no neighbours for the types that it does carry. Both should go by type and by the links that are up. Three stalls beside such a modem were found on real processes, and not by the swarm. |
+| b03514a6 | A wanted key's deletion counts for `in_step` only in its turn. Wanted keys are not compared while either node holds an early value. | That is the design, and the manual says so. It is broader than needed, since an early value of any type excuses every wanted key. The cause in `contacts` 215 was inferred, and not traced. |
+| 4bc18fb8, 39db12fd, b03514a6 | Refusals of over 32 nodes, of slower radios and of wants left their tests. | Right. Those now work, and the new limits are asserted. |
+| | The test of a faint holder plays six seeds, of which one must show a gap. | Each must keep every promise. The guard is weaker than for one fixed seed, but still shows that the history is reached. |
+| | Home slots need not be in the order of places. | As strict: each node has exactly one, and none overlap. |
