@@ -370,6 +370,7 @@ impl Bulk {
         self.tend_queries(cx);
         self.probes.tend(cx);
         self.forget_holders();
+        self.share_early(cx);
         self.lineage.expire(cx.now, cx.links.neighbours);
     }
 

@@ -47,6 +47,13 @@ impl Early {
         !self.staged.is_empty()
     }
 
+    /// The places after `last`, and then the others.
+    pub fn places_after(&self, last: Option<Place>) -> impl Iterator<Item = Place> {
+        let last = last.unwrap_or(Place { run: 0, start: 0, end: 0 });
+        let later = self.by_place.range(Place { end: last.end + 1, ..last }..);
+        later.chain(self.by_place.range(..=last)).map(|(place, _)| *place)
+    }
+
     pub fn count(&self) -> usize {
         self.by_place.len()
     }

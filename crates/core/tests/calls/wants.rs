@@ -340,6 +340,17 @@ fn a_carrier_takes_the_want_there_and_the_value_back() {
 }
 
 #[test]
+fn connected_nodes_agree_on_an_early_value_while_its_origin_is_away() {
+    let mut team = slow_team(4, None);
+    team.group(&[0, 1]);
+    team.get_early(b"new");
+    team.cut = vec![(1, 3), (3, 1)];
+    team.group(&[1, 2, 3]);
+    team.run(60);
+    assert_eq!([2, 3].map(|node| team.get(node, LATEST, "tile")), [Some(b"new".into()), Some(b"new".into())]);
+}
+
+#[test]
 fn the_longest_list_crosses_lossy_links_and_ends_with_its_want() {
     let mut team = slow_team(3, None);
     team.cut = vec![(0, 2), (2, 0)];

@@ -38,6 +38,8 @@ pub struct Wants {
     holders: BTreeMap<Place, NodeSet>,
     /// The neighbours that wait for this node to say so.
     receipts: BTreeMap<Place, NodeSet>,
+    /// The early value that was last considered for telling unasked.
+    shared: Option<Place>,
     turns: Turns,
     /// The nodes for which an item is due.
     untold: NodeSet,

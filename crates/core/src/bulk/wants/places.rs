@@ -17,6 +17,8 @@ use crate::wire::{Draft, Item, Label};
 const MOST_DOUBLINGS: u32 = 7;
 /// The tellings that come before the first doubling, because one frame in ten is lost.
 const QUICK_TRIES: u32 = 3;
+/// The places that are told unasked at each tick, which fit in a frame without bulk.
+const SHARED_PLACES: usize = 8;
 
 /// When a place is to be told.
 #[derive(Default)]
@@ -118,6 +120,21 @@ impl Bulk {
         if asked == Some(cx.store.me) && (!has_it || cx.store.is_damaged_early(place)) {
             self.tell(cx, run, start..end);
             self.teller.follow_up(cx.now, run, sender, NodeSet::EMPTY);
+        }
+    }
+
+    /// Tells early places, in turn, to the neighbours that have their bytes behind a hole that stands. Reads would otherwise differ
+    /// for as long as the origin is away (P4).
+    pub(in crate::bulk) fn share_early(&mut self, cx: &Context) {
+        for place in cx.store.early.places_after(self.wants.shared).take(SHARED_PLACES) {
+            self.wants.shared = Some(place);
+            let spread = &self.views[place.run as usize].spread;
+            let behind = (cx.sharing(place.run) - self.holders_of(cx, place)).iter();
+            let ready: NodeSet =
+                behind.filter(|node| spread.lacking(place.start..place.end, *node) == 0).collect();
+            if !ready.is_empty() && self.holes.stands(cx.now, place.run) {
+                self.wants.answer(place, ready);
+            }
         }
     }
 
