@@ -9,16 +9,7 @@ import rille
 
 import lab
 from field_lab import until
-from roles_lab import CONTROL, line, team
-
-SLOW_RADIO = """
-[radios.uhf]
-kind = "unicast"
-rate_bps = 57_600
-nodes = ["n0", "n2"]
-addresses = { n0 = "127.0.0.1:7600", n2 = "127.0.0.1:7602" }
-types = ["finding"]
-"""
+from roles_lab import CONTROL, SLOW_RADIO, line, team
 
 nodes = team("voter", "voter", "observer", rate_bps=20_000_000, tables="" if CONTROL else SLOW_RADIO)
 file = nodes[1].dir / "team.toml"

@@ -9,6 +9,14 @@ from itertools import pairwise
 from lab import FOLDER, RILLE, Node
 
 CONTROL = "--control" in sys.argv
+SLOW_RADIO = """
+[radios.uhf]
+kind = "unicast"
+rate_bps = 57_600
+nodes = ["n0", "n2"]
+addresses = { n0 = "127.0.0.1:7600", n2 = "127.0.0.1:7602" }
+types = ["finding"]
+"""
 _links: set[frozenset[int]] = set()
 
 
