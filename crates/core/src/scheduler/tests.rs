@@ -207,7 +207,6 @@ fn a_grant_leaves_the_scheduler_due() {
         is_asked: false,
         is_surging: false,
         is_bursting: false,
-        is_prompting: false,
         unacknowledged: None,
     };
     let (now, traffic) = (Time::ZERO + ms(5), Traffic { pace: ms(500), origins: 1, last_written: None });

@@ -109,8 +109,6 @@ pub enum Item<'a> {
     Full {
         mission_critical: bool,
     },
-    /// Asks the listeners to save what they have of the sender's runs, and to say so at once.
-    Prompt,
     Introduction(Introduction<'a>),
     Bulletin(BulletinItem<'a>),
     /// Asks neighbours to say when the sender has all that they hold now.
@@ -254,7 +252,6 @@ impl<'a> Item<'a> {
                 put_nodes(out, terms.excused);
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
             }
-            Self::Prompt => out.push(ItemKind::Prompt.tag(&[])),
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::Introduction(line) => line.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
@@ -397,7 +394,6 @@ impl<'a> Item<'a> {
             },
             ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
-            ItemKind::Prompt => Self::Prompt,
             ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })
     }

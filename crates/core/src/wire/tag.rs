@@ -70,7 +70,6 @@ kinds! {
     AskBoots = 0x84, flags: 0;
     Boots = 0x85, flags: 0;
     Full = 0x86, flags: 1;
-    Prompt = 0x8f, flags: 0;
 
     // Recovery
     Lack = 0x90, flags: 2;

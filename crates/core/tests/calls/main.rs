@@ -28,7 +28,6 @@ mod messages;
 mod newcomers;
 mod overload;
 mod piles;
-mod prompts;
 mod reading;
 mod recipients;
 mod refill;

@@ -111,9 +111,6 @@ impl Node {
         self.place_wait(call, receipt);
         self.follow_store(now);
         self.check_new_wait(call);
-        if self.waits.places.contains_key(&call) {
-            self.prompts.note_wait(now, self.waited_for(call) & self.links.neighbours, named.is_some());
-        }
         Ok(call)
     }
 
@@ -144,9 +141,6 @@ impl Node {
     fn end_wait(&mut self, call: CallId, notice: Notice) {
         self.waits.forget(call);
         self.notices.push_back(notice);
-        if self.waits.places.is_empty() {
-            self.prompts.cancel();
-        }
     }
 
     /// Forgets a wait whose caller has gone.
