@@ -49,6 +49,9 @@ def trace(request: int, threads: list[int]) -> None:
 
 
 publish(2)
+# A busy host can stop the bridge before the signal does. Only this makes sure that the long pause begins at message 20.
+if LONG and not until(lambda: len(set(heard.texts)) == sent, 30):
+    verdict(False, f"{DDS}: of the {sent} messages before the pause, only {len(heard.texts)} arrived")
 for process in paused:
     process.send_signal(signal.SIGSTOP)
 publish(pause)
@@ -72,7 +75,7 @@ figure = f"{DDS}: after a pause of {pause} s, of {sent} messages these are lost:
 if LONG:
     lost = [n for n in range(sent) if str(n) not in plain.texts]
     # The pause begins at message 20, and finding each other again takes a few seconds.
-    excused = set(range(19, sent - 20)) if set(range(40 + LEASE * 10, 600)) <= set(lost) else set()
+    excused = set(range(20, sent - 20)) if set(range(40 + LEASE * 10, 600)) <= set(lost) else set()
     if UDP:
         excused -= set(range(620)) - set(lost)
     verdict(set(missing()) <= excused, f"{figure}; a plain subscriber lost {spans(lost)}")
