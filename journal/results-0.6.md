@@ -3,6 +3,45 @@
 0.6.0 is not finished. These figures are of commit df2ac4d4 unless a row says otherwise. The machine has 32 cores, and its load was
 30 to 140 except where it says idle. The entries that [the index](README.md) lists have each change by itself.
 
+## The latest figures
+
+This table is of 8634e81f or of the commit of each entry. It replaces the rows below where they differ. Most figures are of one seed.
+
+| goal | measured | |
+| --- | --- | --- |
+| No fixable loss or wrong answer | Those listed at df2ac4d4 are fixed or [judged impossible](impossible.md), but for a write without `called_us` that waits in its client. | Disputed there |
+| 5,000 seeds of each focus, 10,000 default | No violation but lateness in 5,000 each of `disks`, `restarts` and `roles`, on builds before radios and wants. `radios`: 4 stalls in 485. `messages`: 2 errors of the checker and set-up in 1,000. Wants: 950 clean, with two eased rules. | Missed |
+| `kestrel` 93.5 / 86 | [91.9 / 80.1](depots.md), before the last change of the bid. Its first 190 minutes gain 0.5 / 2.0 after it. | Missed |
+| `patchy` 97 / 98.5; `tube` 83 / 55 | [96.3 / 96.8 with 6 late; 81.2 / 48.7 with 1](serial-radio.md). 0.5.0 had 2 and 0 late. No whole shift has run with the later queue estimate. | Missed |
+| `survey-tube-20` 80.5 / 88.5 | [79.9 / 88.6](small-messages.md) | Half |
+| `faint` 24; `jitter` 60 | 25.9; 50.5 | Met; missed |
+| A lone sender, 60% | 59% | Nearly |
+| Clouds under `xz -9`; messages within 1.5 times zstd | [0.85 and 0.94 times](table-coder.md); scans 1.0, transforms 1.2 to 1.5, odometry up to 1.54, JSON 3.5 | Met, but for the last two |
+| Processor time 0.4 times; 7 GB a day; the simulator at 150 | [0.99 to 1.06; 14.7; 46 to 69](node-cost.md) | Missed |
+| "Replicated" in 10 and 100 ms | [Met, and taken out again](prompts.md) | Missed |
+| Wants within their limits | [All](wants.md), on the five seeds that were also tuned on | Met there |
+| `dock` 65; `three-radios`; `n4` 85 | 2.9; 47% of the maps, with findings at a p95 of 8.2 s against 5; 48.6 | Missed |
+| `rate_bps = "auto"` at 90% | 89 to 101% over 20 s. The first 5 s were not timed. | Nearly |
+| `hops-total-32` 55; `all-total-32` 80; `relay-line` 70 | 5.1; 29.7; 7.9 in its first two minutes | Missed |
+| A core of 38,000 lines; a manual of 45,000 words | 43,310; 59,000 | Missed, and worse |
+
+Hubs, 500 Mbit/s on a cable and the change of keys have not begun. 150 teams and the peers were not run.
+
+Three pieces of work are in the history, and not in the product:
+
+| commit | gains | why it is left out |
+| --- | --- | --- |
+| 9642a28f | Home slots by neighbourhood: `hops-total-32` 54.0, `all-total-32` 64.6, `relay-line` 52.3 | No swarm has run on it. |
+| a8e12144 | Trains of unicast frames: `dock` 57 | A test of fairness fails, and it is untried over UDP. |
+| 0343fa76 | Fewer tries on slow radios: `n4` 58.2 | More records are late with eight nodes. |
+
+Seed 201, three runs each in turn on an idle machine, with thin LTO. None had a violation.
+
+| picture / delivered | `kestrel-short` | `patchy-short` | `tube-short` | seconds for all three at once |
+| --- | --- | --- | --- | --- |
+| c0373c2d | 84.2 / 68.9 | 86.1 / 78.7 | 74.3 / 43.6 | 7.1, 7.9, 8.0 |
+| 8634e81f | 84.7 / 71.6 | 88.5 / 87.8 | 75.4 / 47.6 | 8.4, 9.0, 9.2 |
+
 ## Losses and wrong answers
 
 | goal | measured | |
