@@ -75,6 +75,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
 | [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |
+| [prompts](prompts.md) | How soon can a write be replicated? | In 10 to 60 ms, by a design that is taken out for now. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
 | [wants](wants.md) | How does a needed value pass the backlog? | It keeps its place in its run, and is shown early. |
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
