@@ -76,3 +76,5 @@ the pacer for 16 (49.0 to 49.3 on `relay-line`).
 - Through full relays, 19 in a row, 4.7 MB crossed in four minutes on 100 Mbps. The likely cause is that acknowledgements take up to 2 s for each hop.
 - `fleet` takes over 160 s to simulate for 10 s, with no function above 4%. It has not been played to its end.
 - Admission still adds up the whole team's time-sensitive demand, whatever the `hops`. Hearsay is still told for each node and run.
+
+With the three changes and the longer round, all of `relay-line` delivers 52.3%, with none of 215,820 late and claims at a p95 of 11 s. `all-total-32` delivers 71.2% on seed 12.
