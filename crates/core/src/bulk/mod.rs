@@ -171,6 +171,8 @@ pub struct Context<'a> {
     pub links: &'a AllLinks,
     /// Those of the radio whose frame is being read or filled, and otherwise of the node's first.
     pub radio: &'a Links,
+    /// Whether that frame was for this node alone, though the radio broadcasts.
+    pub is_direct: bool,
 }
 
 impl Bulk {
@@ -417,7 +419,11 @@ impl Context<'_> {
 
     /// The neighbours that have probably heard a frame of `sender` which this node heard.
     fn overhearers(&self, sender: NodeId) -> NodeSet {
-        if self.radio.intervals.broadcast { self.links.earshot(sender) } else { NodeSet::EMPTY }
+        if self.radio.intervals.broadcast && !self.is_direct {
+            self.links.earshot(sender)
+        } else {
+            NodeSet::EMPTY
+        }
     }
 
     /// The neighbours that can be relied on for a run. What a retired one holds may be given up.

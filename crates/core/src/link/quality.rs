@@ -131,6 +131,7 @@ impl AllLinks {
         }
         self[radio].peers[me.index()].reports.faint = links.faint(me, links.heard);
         let hops = self.view_mut().survey_distances(now);
+        self[radio].horizon = self.horizon;
         let links = &mut self[radio];
         let shares = pack(team.iter().map(|node| {
             (links.delivery(node, me) * STEPS).round().max(links.heard.contains(node).into()) as u8

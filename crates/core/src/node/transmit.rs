@@ -78,10 +78,7 @@ impl Node {
         self.outbox.note_frame(outlet, &filled, has_more_reports);
 
         let bytes = draft.bytes;
-        let stamp = self.radios[radio].next_stamp(now, &self.links[radio]);
-        let frame = self.radios[radio]
-            .sealer
-            .seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp }, draft);
+        let (frame, stamp) = self.seal(now, radio, draft);
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
         let sent =
@@ -89,9 +86,18 @@ impl Node {
         self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
-        self.counters.frames_sent += 1;
-        self.counters.sent += bytes;
         Transmit { radio, to: grant.to, frame, bytes }
+    }
+
+    /// Counts and seals a frame. Returns its stamp too.
+    pub(super) fn seal(&mut self, now: Time, radio: usize, draft: Draft) -> (Vec<u8>, Time) {
+        self.counters.frames_sent += 1;
+        self.counters.sent += draft.bytes;
+        let stamp = self.radios[radio].next_stamp(now, &self.links[radio]);
+        let frame = self.radios[radio]
+            .sealer
+            .seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp }, draft);
+        (frame, stamp)
     }
 
     /// Whether a grant is for a home slot as long as a frame. The slowest radios have no other slots.

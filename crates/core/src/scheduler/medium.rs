@@ -50,6 +50,8 @@ pub struct Medium {
     pub(super) queue_frames: f64,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pub(super) pressed_until: Time,
+    /// Until when it bids for [trains](super::trains).
+    pub(super) fast_until: Time,
     /// Whether this node or one that it knows of has bulk to send.
     pub(super) is_busy: bool,
     is_alone: bool,
@@ -79,6 +81,7 @@ impl Medium {
             is_guarded: intervals.broadcast,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             pressed_until: Time::ZERO,
+            fast_until: Time::ZERO,
             is_busy: false,
             is_alone: true,
             has_writers: false,
@@ -112,13 +115,14 @@ impl Medium {
         let starved = self.pacer.advance(
             now,
             &Conditions {
-                share: share::share(
-                    self.me,
-                    known,
-                    &bids,
-                    self.grid.frames_committed(&self.intervals, &self.tuning),
-                    &self.tuning,
-                ),
+                share: if now < self.fast_until { share::FAST_ODDS.recip() } else { 1.0 }
+                    * share::share(
+                        self.me,
+                        known,
+                        &bids,
+                        self.grid.frames_committed(&self.intervals, &self.tuning),
+                        &self.tuning,
+                    ),
                 known: known.len(),
                 team_size: self.teammates.len() + 1,
                 has_slots: self.intervals.broadcast,
@@ -189,6 +193,7 @@ impl Medium {
         let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
+            false if now < self.fast_until => Bid { worth: Bid::FAST, backlog: Bid::MOST_BACKLOG },
             false => Bid { worth: self.worth.of(links), backlog },
         }
     }

@@ -14,6 +14,8 @@ const WORTH_OF_ONE: f64 = 128.0;
 const BACKLOG_FRAMES: [f64; Bid::MOST_BACKLOG as usize] =
     [0., 1., 2., 3., 4., 5., 6., 8., 10., 13., 16., 20., 25., 32., 40.];
 const ENDLESS_FRAMES: u64 = 50;
+/// A node on a fast link gets this many times the air of all others, which so keep a share.
+pub const FAST_ODDS: f64 = 19.0;
 
 /// What this node's bulk has lately been worth.
 pub struct Worth {
@@ -39,7 +41,7 @@ impl Worth {
     /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
     pub fn of(&self, links: &Links) -> u8 {
         let value = self.value + (links.neighbours.len().max(1) as f64).log2() * self.listener_power;
-        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::PRESSED - 1)) as u8
+        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::FAST - 1)) as u8
     }
 }
 
@@ -60,8 +62,11 @@ pub fn share(node: NodeId, nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tun
     let mut open: NodeSet = nodes.iter().filter(|&node| bids[node].backlog > 0).collect();
     let worths = open.iter().map(|node| bids[node].worth);
     let (best, mut weights) =
-        (worths.filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0), PerNode::filled(0.0));
+        (worths.filter(|worth| *worth < Bid::FAST).max().unwrap_or(0), PerNode::filled(0.0));
     open.iter().for_each(|node| weights[node] = weight(bids[node].worth, best, tuning));
+    let fast: NodeSet = open.iter().filter(|&node| bids[node].worth == Bid::FAST).collect();
+    let slow: f64 = (open - fast).iter().map(|node| weights[node]).sum();
+    fast.iter().for_each(|node| weights[node] = slow.max(1.0) * FAST_ODDS);
     let most = |node: NodeId| {
         BACKLOG_FRAMES.get(usize::from(bids[node].backlog)).map_or(1.0, |backlog| backlog / frames)
     };

@@ -30,11 +30,33 @@ pub enum Schedule {
         step: u8,
         wait_millis: u8,
     },
+    /// The first item of a frame for one node on a broadcast radio, with the count of the frame that it is or answers.
+    Direct(Direct, u8),
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
         node: NodeId,
         millis: u8,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direct {
+    Frame {
+        to: NodeId,
+        asks: bool,
+    },
+    /// With the [step](crate::rate::Rate::step) of the rate at which those frames came.
+    Answer {
+        to: NodeId,
+        step: u8,
+    },
+}
+
+impl Direct {
+    pub fn to(self) -> NodeId {
+        let (Self::Frame { to, .. } | Self::Answer { to, .. }) = self;
+        to
+    }
 }
 
 /// Without broadcast, names the newest frame that has come from the addressee.
@@ -91,6 +113,8 @@ pub struct Bid {
 impl Bid {
     /// The worth of a node whose time-sensitive records need more than its home slot.
     pub const PRESSED: u8 = u8::MAX;
+    /// That of one which is sending bulk over a fast link.
+    pub const FAST: u8 = u8::MAX - 1;
     pub const MOST_BACKLOG: u8 = 15;
 }
 
@@ -128,6 +152,12 @@ impl Schedule {
             Self::Speed { node, step, wait_millis } => {
                 out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
             }
+            Self::Direct(Direct::Frame { to, asks }, count) => {
+                out.extend([ItemKind::Direct.tag(&[*asks]), to.0, *count])
+            }
+            Self::Direct(Direct::Answer { to, step }, count) => {
+                out.extend([ItemKind::DirectAnswer.tag(&[]), to.0, *step, *count])
+            }
             Self::Lag { node, ticks } => {
                 out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
@@ -160,6 +190,12 @@ impl Schedule {
             ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },
             ItemKind::Speed => {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
+            }
+            ItemKind::Direct => {
+                Self::Direct(Direct::Frame { to: take_node(input)?, asks: flags == 1 }, input.byte()?)
+            }
+            ItemKind::DirectAnswer => {
+                Self::Direct(Direct::Answer { to: take_node(input)?, step: input.byte()? }, input.byte()?)
             }
             ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },
             ItemKind::Clock => {

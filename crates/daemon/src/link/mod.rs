@@ -36,7 +36,9 @@ impl Link {
     pub fn new(identity: &Identity, clock: Clock) -> Self {
         let transports = identity.transports.iter().cloned().enumerate();
         let radios = transports.filter_map(|(radio, transport)| {
-            Some((radio, RadioLink::new(Route::new(transport?, identity.me, radio), clock)))
+            let mut route = Route::new(transport?, identity.me, radio);
+            route.is_dedicated = identity.team.radios().nth(radio)?.is_dedicated;
+            Some((radio, RadioLink::new(route, clock)))
         });
         Self { radios: radios.collect(), has_told_problems: false }
     }

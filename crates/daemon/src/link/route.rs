@@ -28,7 +28,9 @@ pub struct Route {
     pub me: NodeId,
     /// The radio's place among the team's.
     pub radio: usize,
-    /// For unicast, every node that has the radio.
+    /// Whether the radio joins just two nodes, so that its group serves as the address of either.
+    pub is_dedicated: bool,
+    /// For unicast every node that has the radio, and otherwise those that have been heard.
     peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -40,7 +42,7 @@ impl Route {
             }
             _ => BTreeMap::new(),
         };
-        Self { transport, me, radio, peers }
+        Self { transport, me, radio, is_dedicated: false, peers }
     }
 
     /// The name of each interface. If the transport names none, there is one without a name.
@@ -61,7 +63,7 @@ impl Route {
     /// What to bind. None of these changes when the interface's address does.
     pub fn local_address(&self) -> SocketAddr {
         match &self.transport {
-            Transport::Shared { destination, .. } => (*destination).into(),
+            Transport::Shared { destination, .. } => (Ipv4Addr::UNSPECIFIED, destination.port()).into(),
             Transport::Unicast { addresses, .. } => match addresses[&self.me] {
                 mine if mine.ip().is_loopback() => mine.into(),
                 mine => (Ipv4Addr::UNSPECIFIED, mine.port()).into(),
@@ -88,6 +90,9 @@ impl Route {
     /// Notes where an authentic frame came from.
     pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
         let (Sender::Fresh(node) | Sender::Unproved(node)) = sender;
+        if let (Transport::Shared { destination, .. }, Sender::Fresh(_)) = (&self.transport, sender) {
+            self.peers.entry(node).or_insert_with(|| Peer::new((*destination).into()));
+        }
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard(now, sender, source);
         }
@@ -107,7 +112,12 @@ impl Route {
     pub fn paths(&mut self, now: Time, to: Option<NodeId>) -> Vec<Path> {
         let interfaces = self.named_interfaces().len().max(1);
         match &self.transport {
-            Transport::Shared { destination, .. } => Path::on_each(interfaces, (*destination).into()),
+            Transport::Shared { destination, .. } => {
+                match to.and_then(|to| self.peers.get_mut(&to)).filter(|_| !self.is_dedicated) {
+                    Some(peer) => peer.paths(now, interfaces),
+                    None => Path::on_each(interfaces, (*destination).into()),
+                }
+            }
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
             Transport::Unicast { .. } => {
                 let addressed = |node| to.map_or(node != self.me, |to| node == to);

@@ -96,6 +96,8 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
     socket.set_send_buffer_size(BUFFER_BYTES)?;
     if let (Transport::Shared { .. }, Some((_, index))) = (&route.transport, interface) {
         socket.set_reuse_address(true)?;
+        // It listens at every address for direct frames, but to no other group.
+        socket.set_multicast_all_v4(false)?;
         if let Some(group) = route.group() {
             socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(index))?;
         }

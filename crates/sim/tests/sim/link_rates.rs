@@ -84,3 +84,19 @@ fn a_slow_neighbour_leaves_the_good_link_most_of_the_air() {
     let report = play(&scenario("abc", &format!("{body}\n{load}")));
     assert!(report.goodput_bps > 5e6 && report.worst_node_share > 0.0, "{report}");
 }
+
+#[test]
+fn a_fast_link_beside_broadcast_is_used_and_makes_nothing_late_when_it_falls() {
+    let body = format!(
+        r#"duration = "20s"
+        radio.access = "carrier-sense"
+        topology = [{{ at = "2s", rates = [{{ between = ["a", "b"], rate_bps = 50_000_000, frame_overhead_us = 150 }}] }}, {{ at = "12s" }}]
+        load = [
+          {POSES},
+          {{ type = "warning", nodes = ["b"], every = "50ms", bytes = 40 }},
+          {{ type = "tile", nodes = ["b"], backlog = 800, bytes = 50000 }},
+        ]"#
+    );
+    let report = play(&scenario("abc", &body));
+    assert!(report.goodput_bps > 5e6, "{report}");
+}
