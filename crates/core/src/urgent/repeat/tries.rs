@@ -8,6 +8,10 @@ use crate::urgent::{DEADLINE, LAST_CALL};
 
 /// A delivery may fail once in 10 to this power. The estimate of the loss is rough, so that has a factor of ten to spare.
 const NINES: f64 = 10.0;
+/// It is lower where as many frames of these bytes would take over this share of the deadline, but not below this.
+const TRY_BYTES: usize = 150;
+const TRY_SHARE: f64 = 0.25;
+const LEAST_NINES: f64 = 5.0;
 /// A link's measured loss counts as this many tries that succeeded, against those that a record has missed.
 const TRUSTED_TRIES: f64 = 3.0;
 /// The tries that a helper stands for if the origin's link is faint, and if the part is large.
@@ -76,7 +80,7 @@ impl Need<'_> {
         // tries against it.
         let doubts = (race.misses - 1.0).max(0.0);
         let risk = self.risk.max(doubts / (doubts + TRUSTED_TRIES));
-        let nines = if self.channel.is_idle { NINES * 2.0 } else { NINES };
+        let nines = if self.channel.is_idle { NINES * 2.0 } else { self.affordable_nines() };
         let missing = |help: f64, least: f64| {
             ((-nines / risk.log10() - free - help).max(least) - self.unheard).ceil().max(0.0)
         };
@@ -89,6 +93,12 @@ impl Need<'_> {
             false => missing(help.min(SURE_HELP) + crowd, (LEAST_TRIES - crowd).max(0.0)),
         };
         Missing { safe, likely }
+    }
+
+    /// On a slow radio the tries for so many do not fit the deadline, and would only take the air from all else.
+    fn affordable_nines(&self) -> f64 {
+        (DEADLINE.div_duration_f64(self.intervals.base_rate.airtime(TRY_BYTES)) * TRY_SHARE)
+            .clamp(LEAST_NINES, NINES)
     }
 
     /// The tries that helpers add, if they have the part and the latency leaves time for a denial and its answer.
