@@ -27,6 +27,9 @@ This table is of 8634e81f or of the commit of each entry. It replaces the rows b
 
 Hubs, 500 Mbit/s on a cable and the change of keys have not begun. 150 teams and the peers were not run.
 
+The independent record check, with roles, radios, commands and wants, ran on 8634e81f: 16 teams, 117,811 writes, 16,210 commands, 1,405 wants and 1,062 faults. No command came twice, late or astray.
+It found a want that missed a value whose version tied with a deletion, which is fixed, and a listed stall of `in_step`. Five teams had not settled after 70 s, and four of those were not traced.
+
 Three pieces of work are in the history, and not in the product:
 
 | commit | gains | why it is left out |

@@ -337,3 +337,9 @@ The same model read these later, up to b03514a6, and replayed none of their seed
 | 4bc18fb8, 39db12fd, b03514a6 | Refusals of over 32 nodes, of slower radios and of wants left their tests. | Right. Those now work, and the new limits are asserted. |
 | | The test of a faint holder plays six seeds, of which one must show a gap. | Each must keep every promise. The guard is weaker than for one fixed seed, but still shows that the history is reached. |
 | | Home slots need not be in the order of places. | As strict: each node has exactly one, and none overlap. |
+
+## The bridge's long pause
+
+`bridge-pause-loses-messages --long` once lost the two messages before the pause on a busy host, and a plain subscriber did not. The script fixed the pause's start by a sleep. It now waits for those messages, and excuses one fewer.
+A model that did not write the change found the old script wrong and the new one stricter on loss (model-labelled). It did not clear the bridge: the script no longer has messages in flight at the stop, and on waking
+the bridge joins ROS anew before it drains its old subscription. It also named three ways in which the script can still fail by chance: a recovery of over 6 s, a drain later than 1 s with `--udp`, and a lease that ends 2 s late.

@@ -70,13 +70,6 @@ impl Floors {
         self.versions(kind, key).iter().map(|seen| seen.version).max().unwrap_or(0)
     }
 
-    /// Whether a version of a key has been seen that wins against this one.
-    pub fn is_beaten(&self, kind: &str, key: &str, origin: &str, version: u64) -> bool {
-        self.versions(kind, key)
-            .iter()
-            .any(|seen| (seen.version, &*self.origins[seen.origin]) > (version, origin))
-    }
-
     /// The floors of one key.
     pub fn of_key(&self, kind: &str, key: &str) -> Vec<Floor> {
         self.messages(kind, key, self.versions(kind, key)).collect()

@@ -74,8 +74,8 @@ pub struct Want {
     /// `None` from the node's going away until it is back.
     stream: Option<Streaming<proto::Values>>,
     received: VecDeque<Change>,
-    /// The version and origin that each key was last given with. A node that has restarted sends them again.
-    given: BTreeMap<String, (u64, String)>,
+    /// The version and origin that each key was last given with, and whether deleted. A node that has restarted sends them again.
+    given: BTreeMap<String, (u64, String, bool)>,
 }
 
 impl Want {
@@ -104,12 +104,12 @@ impl Want {
         let (Change::Value(Record { id, key, version, .. })
         | Change::Deletion(Deletion { id, key, version })) = change;
         let (RecordId { kind, origin, .. }, mut floors) = (id, self.client.floors());
-        if floors.is_beaten(kind, key, origin, *version) || !floors.raise(kind, key, origin, *version) {
+        if floors.highest(kind, key) > *version || !floors.raise(kind, key, origin, *version) {
             return false;
         } else if matches!(change, Change::Deletion(_)) {
             floors.note_deletion(kind, key, origin, *version);
         }
-        let rank = (*version, origin.clone());
+        let rank = (*version, origin.clone(), matches!(change, Change::Deletion(_)));
         self.given.insert(key.clone(), rank.clone()) != Some(rank)
     }
 

@@ -38,7 +38,7 @@ class AsyncWant(ResumingStream[Record | Deletion]):
         self._floors = floors
         self._received: deque[Record | Deletion] = deque()
         # The version and origin that each key was last given with. A node that restarts sends them again.
-        self._given: dict[str, tuple[int, str]] = {}
+        self._given: dict[str, tuple[int, str, type]] = {}
 
     def next_received(self) -> Record | Deletion | None:
         """The next value or deletion if it has already arrived."""
@@ -46,13 +46,13 @@ class AsyncWant(ResumingStream[Record | Deletion]):
             change = self._received.popleft()
             origin = (change.place if isinstance(change, Deletion) else change.id).origin
             kind, key, version = self._kind, change.key, change.version
-            seen = self._floors.above(kind, key, version - 1)
-            if any((floor, other) > (version, origin) for other, floor in seen):
+            given = (version, origin, type(change))
+            if self._floors.highest(kind, key) > version:
                 continue
-            if self._floors.lift(kind, key, origin, version) and self._given.get(key) != (version, origin):
+            if self._floors.lift(kind, key, origin, version) and self._given.get(key) != given:
                 if isinstance(change, Deletion):
                     self._floors.note_deletion(kind, key, origin, version)
-                self._given[key] = (version, origin)
+                self._given[key] = given
                 return change
         return None
 

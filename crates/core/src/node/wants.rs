@@ -39,8 +39,11 @@ struct WantStream {
     /// The keys whose values are damaged, or cannot be read just now.
     unreadable: BTreeSet<String>,
     /// For each key, the highest version and origin that its client has seen, and whether this stream has given that.
-    seen: BTreeMap<String, ((u64, NodeId), bool)>,
+    seen: BTreeMap<String, (WantRank, bool)>,
 }
+
+/// A version and its origin. A deletion has none, since it hides no value of its own version. Nor has a floor, which may be of one.
+type WantRank = (u64, Option<NodeId>);
 
 impl OpenWants {
     pub fn new(now: Time) -> Self {
@@ -83,7 +86,7 @@ impl Node {
         self.take_floors(now, &floors)?;
         let mut seen = BTreeMap::new();
         for floor in floors.into_iter().filter(|floor| floor.kind == kind) {
-            let rank = ((floor.version, floor.origin), false);
+            let rank = ((floor.version, None), false);
             seen.entry(floor.key).and_modify(|seen| *seen = rank.max(*seen)).or_insert(rank);
         }
         let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
@@ -141,7 +144,8 @@ impl Node {
                 }
                 let winner = keyed.values.iter().copied().max_by_key(|value| store.rank(*value));
                 let Some(value) = winner.or(keyed.tombstone) else { continue };
-                let (id, rank) = (store[value.run].id_at(value.end), store.rank(value));
+                let id = store[value.run].id_at(value.end);
+                let rank = (value.version, winner.map(|_| id.origin));
                 if stream.seen.get(&keyed.key).is_some_and(|seen| *seen > (rank, false)) {
                     continue;
                 } else if winner.is_none() {
