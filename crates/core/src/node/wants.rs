@@ -42,7 +42,7 @@ struct WantStream {
     seen: BTreeMap<String, (WantRank, bool)>,
 }
 
-/// A version and its origin. A deletion has none, since it hides no value of its own version. Nor has a floor, which may be of one.
+/// A version and its origin. A deletion has none, since it hides no value of its own version.
 type WantRank = (u64, Option<NodeId>);
 
 impl OpenWants {
@@ -86,7 +86,7 @@ impl Node {
         self.take_floors(now, &floors)?;
         let mut seen = BTreeMap::new();
         for floor in floors.into_iter().filter(|floor| floor.kind == kind) {
-            let rank = ((floor.version, None), false);
+            let rank = ((floor.version, Some(floor.origin)), false);
             seen.entry(floor.key).and_modify(|seen| *seen = rank.max(*seen)).or_insert(rank);
         }
         let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
@@ -146,7 +146,10 @@ impl Node {
                 let Some(value) = winner.or(keyed.tombstone) else { continue };
                 let id = store[value.run].id_at(value.end);
                 let rank = (value.version, winner.map(|_| id.origin));
-                if stream.seen.get(&keyed.key).is_some_and(|seen| *seen > (rank, false)) {
+                // A floor does not say whether it is a deletion's.
+                let survived = winner.and(keyed.tombstone).map(|it| (it.version, Some(store.rank(it).1)));
+                let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != survived);
+                if seen.is_some_and(|seen| *seen > (rank, false)) {
                     continue;
                 } else if winner.is_none() {
                     deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version });
