@@ -9,3 +9,5 @@
 **Fix.** The bridge takes all that are ready, and merges them by their source time stamps. **Cost.** None.
 
 **Test.** `tests/bugs/fixed/bridge-pause-older-publisher-wins.py`.
+
+**Open again.** It showed in 1 of 20 rounds of one CI run, and was not traced, so the script is now in `tests/bugs/open`. The merge orders only the messages of one take, and DDS may have given the older one in a later take.
