@@ -38,3 +38,10 @@ Two nodes on such a link left 35% of the air idle. A sender now sits out as many
 a loss of 22%. The pair's idle air fell to 6.5%, and its goodput rose from 260 to 399 kbit/s. The price is that bulk goes on for longer into an outage of a lossy link.
 
 It costs one more pass over the runs every two seconds, for each teammate in reach that is owed anything.
+
+## Radios that leave a type out
+The estimate first took the teammate's best radio for every type. A modem that kept it in touch made time out of reach count as time without progress, hid the relays, and a faster radio lent its rate.
+Types are now grouped by the radio that they leave by, each group is measured apart, and the longest counts.
+
+Relays' distances count every radio, so nothing says whether such a type's route beyond a relay is up. It counts as up while the teammate gets something every 10 s.
+Counting the relay's progress too gave 1,125 s for 85 s. With no chain of radios in the team file, the answer is `never`.

@@ -102,7 +102,7 @@ pub struct PeerStatus {
     pub owed_time_sensitive: u64,
     /// Bytes of its own `all` records that this node knows of and lacks. Retiring it gives up those that no teammate has.
     pub missing: u64,
-    /// The time in reach until it has the bulk that it is owed now.
+    /// The time in reach until it has the bulk that it is owed now. `Duration::MAX` if no radios carry some of it there.
     pub drain: Duration,
     /// What waits on it, if this boot has had its word, directly or through teammates.
     pub waiting: Option<Waiting>,

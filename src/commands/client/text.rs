@@ -25,6 +25,8 @@ pub fn span(duration: Duration) -> String {
         0 => format!("{} ms", duration.as_millis()),
         1..60 => format!("{:.1} s", duration.as_secs_f64()),
         seconds @ 60..3600 => format!("{} min {} s", seconds / 60, seconds % 60),
+        // The most that the API can say.
+        seconds if seconds >= u64::MAX / 1_000_000 => "never".into(),
         seconds => format!("{} h {} min", seconds / 3600, seconds / 60 % 60),
     }
 }

@@ -101,7 +101,7 @@ pub struct Bulk {
     copies: Copies,
     pub probes: Probes,
     pub wants: Wants,
-    progress: BTreeMap<NodeId, Progress>,
+    progress: BTreeMap<(NodeId, usize), Progress>,
     /// Whether there may be more to send than when that was last asked.
     news: bool,
     /// The mission-critical bytes that have passed waiting key records, and that those have not had their share of.

@@ -116,3 +116,59 @@ fn a_sender_beside_one_that_keeps_writing() {
         r#"{ type = "finding", nodes = ["b"], bytes = 10000, every = "250ms", arrivals = "periodic" }"#;
     check("abc", "", &[tiles("a", 300), findings.into()], &[0], 2);
 }
+
+const FAST_WITHOUT_TILES: &str = "[radios.other]\nrate_bps = 20_000_000\ntypes = [\"finding\"]";
+const SLOW_WITHOUT_TILES: &str = "[radios.other]\nrate_bps = 100_000\ntypes = [\"finding\"]";
+
+/// What the first node says of the last at each of `times`, in seconds.
+fn estimates<const N: usize>(nodes: &str, setting: &str, times: [u64; N]) -> [f64; N] {
+    let body = format!("duration = \"20m\"\nload = [{}]\n{setting}", tiles("a", 500));
+    let mut simulation = start(&scenario(nodes, &body));
+    times.map(|second| {
+        simulation.run_until(seconds(second));
+        simulation.status(NodeId(0)).unwrap().peers.last().unwrap().drain.as_secs_f64()
+    })
+}
+
+#[test]
+fn a_faster_radio_that_leaves_the_type_out_lends_it_no_rate() {
+    let [unmeasured, measured] = estimates("ab", FAST_WITHOUT_TILES, [2, 20]);
+    assert!((0.75..1.25).contains(&(unmeasured / (measured + 18.0))), "{unmeasured} {measured}");
+}
+
+#[test]
+fn time_on_a_radio_that_leaves_the_type_out_is_not_time_in_reach() {
+    for (nodes, groups) in [("ab", "[]"), ("abc", r#"[["a", "b"]]"#)] {
+        let parting = format!("topology = [{{ at = \"20s\", groups = {groups} }}]\n{SLOW_WITHOUT_TILES}");
+        let [before, after] = estimates(nodes, &parting, [20, 200]);
+        assert!((0.75..1.4).contains(&(after / before)), "{nodes}: {before} {after}");
+    }
+}
+
+#[test]
+fn a_radio_that_leaves_the_type_out_hides_no_relay() {
+    check("abcd", &format!("{LINE}\n{SLOW_WITHOUT_TILES}"), &[tiles("a", 200)], &[0], 3);
+    let star = r#"topology = [{ groups = [["a", "b", "c", "d"], ["d", "e"]] }]"#;
+    check("abcde", &format!("{star}\n{SLOW_WITHOUT_TILES}"), &[tiles("abc", 80)], &[0, 1, 2], 4);
+}
+
+#[test]
+fn types_on_different_radios_drain_side_by_side() {
+    let findings = r#"{ type = "finding", nodes = ["a"], bytes = 20000, backlog = 50 }"#;
+    let radios = format!("radio = {{ types = [\"tile\"] }}\n{SLOW_WITHOUT_TILES}");
+    check("ab", &radios, &[tiles("a", 220), findings.into()], &[0], 1);
+}
+
+#[test]
+fn one_sender_behind_a_slow_gateway() {
+    let radios = r#"radio = { nodes = ["a", "b"] }
+        radios.gateway = { nodes = ["b", "c"], access = "duplex", rate_bps = 256_000, types = ["tile"] }"#;
+    check("abc", radios, &[tiles("a", 220)], &[0], 2);
+}
+
+#[test]
+fn a_type_that_no_chain_of_radios_carries_never_drains() {
+    let radios = r#"radio = { nodes = ["a", "b"] }
+        radios.gateway = { nodes = ["b", "c"], types = ["finding"] }"#;
+    assert_eq!(estimates("abc", radios, [10]), [std::time::Duration::MAX.as_secs_f64()]);
+}
