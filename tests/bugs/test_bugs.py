@@ -50,6 +50,7 @@ VARIANTS = [
     "bridge-publishers-have-no-node --kilted",
     "bridge-rejoin-loses-warnings --restart",
     "bridge-rejoin-repeats-to-healthy-subscriber --latched",
+    "bridge-repaired-older-message-wins --latched",
     "bridge-repeats-history-after-new-disk --restart",
     "bridge-restart-beside-other-subscriber-loses --echo",
     "bridge-restart-loses-to-slow-subscriber --bulk",

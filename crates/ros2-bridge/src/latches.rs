@@ -89,9 +89,9 @@ impl Latches {
         Ok(self.places.entry(place).insert_entry(latch).get().written_to(place, None))
     }
 
-    /// Gives a place again to the message of a publisher that was taken for gone.
+    /// Gives a place to an older message: one that was overtaken, or whose publisher was taken for gone.
     ///
-    /// Teammates publish it once more, so the topic's newest message follows it.
+    /// Teammates publish it, so the topic's newest message follows it.
     pub fn restore(&mut self, position: Position, message: Bytes) -> Result<Vec<Change>, &'static str> {
         let newest = self.turns.max(1);
         let mut changes = vec![self.put(position, message)?];

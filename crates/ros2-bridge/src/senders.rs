@@ -11,6 +11,15 @@ use bytes::Bytes;
 use crate::positions::{Position, Positions, PublisherId};
 use crate::rcl::{Gid, Sample};
 
+pub struct Message {
+    pub position: Position,
+    /// Whether its publisher's numbers leave none out.
+    pub is_counted: bool,
+    /// Nanoseconds on the publisher's wall clock.
+    pub time: i64,
+    pub payload: Bytes,
+}
+
 #[derive(Default)]
 pub struct Senders {
     pub are_anonymous: bool,
@@ -22,14 +31,14 @@ pub struct Senders {
 
 impl Senders {
     /// Takes what transient-local publishers have sent to a new subscription. The bridge has `seen` some of it before.
-    pub fn histories(&mut self, samples: Vec<Sample>, seen: &Positions) -> Vec<(Position, Bytes)> {
+    pub fn histories(&mut self, samples: Vec<Sample>, seen: &Positions) -> Vec<Message> {
         self.heard = Some(BTreeSet::new());
         self.recognise(&samples, seen);
         self.number(samples, |_| None)
     }
 
     /// Takes messages that come after all that the bridge has `seen`, unless a publisher is back with its history.
-    pub fn news(&mut self, samples: Vec<Sample>, seen: &Positions) -> Vec<(Position, Bytes)> {
+    pub fn news(&mut self, samples: Vec<Sample>, seen: &Positions) -> Vec<Message> {
         let back = if self.heard.is_some() { self.recognise(&samples, seen) } else { Vec::new() };
         self.number(samples, |publisher| seen.of(publisher).filter(|_| !back.contains(&publisher)))
     }
@@ -59,11 +68,7 @@ impl Senders {
     /// An anonymous publisher's numbers start above its `floor`.
     ///
     /// Messages that have waited come publisher by publisher. This merges them by the time of their publication.
-    fn number(
-        &mut self,
-        samples: Vec<Sample>,
-        floor: impl Fn(PublisherId) -> Option<i64>,
-    ) -> Vec<(Position, Bytes)> {
+    fn number(&mut self, samples: Vec<Sample>, floor: impl Fn(PublisherId) -> Option<i64>) -> Vec<Message> {
         let (mut messages, mut last) = (Vec::new(), BTreeMap::new());
         for Sample { payload, publisher, number, time } in samples {
             let publisher = *self.names.get(&publisher).unwrap_or(&publisher);
@@ -74,14 +79,11 @@ impl Senders {
                 last.get(&publisher).copied().or_else(|| floor(publisher).filter(|_| number.is_none()));
             let time = before.map_or(time, |before: i64| time.max(before + 1));
             last.insert(publisher, time);
-            messages.push((
-                time,
-                Position { publisher, number: number.unwrap_or(time), place: None },
-                payload,
-            ));
+            let position = Position { publisher, number: number.unwrap_or(time), place: None };
+            messages.push(Message { position, is_counted: number.is_some(), time, payload });
         }
-        messages.sort_by_key(|(time, ..)| *time);
-        messages.into_iter().map(|(_, position, payload)| (position, payload)).collect()
+        messages.sort_by_key(|message| message.time);
+        messages
     }
 
     /// The publishers that are there, if the graph has `listed` these.
@@ -106,8 +108,8 @@ mod tests {
         messages.iter().map(sample).collect()
     }
 
-    fn positions(messages: Vec<(Position, Bytes)>) -> Vec<(u8, i64)> {
-        messages.iter().map(|(position, _)| (position.publisher[0], position.number)).collect()
+    fn positions(messages: Vec<Message>) -> Vec<(u8, i64)> {
+        messages.iter().map(|it| (it.position.publisher[0], it.position.number)).collect()
     }
 
     #[test]
