@@ -74,6 +74,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
+| [key-change](key-change.md) | Which key seals a frame during a change? | The old one only for a listener that lacks the new. |
 | [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |
 | [prompts](prompts.md) | How soon can a write be replicated? | In 10 to 60 ms, by a design that is taken out for now. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |

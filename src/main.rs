@@ -44,6 +44,7 @@ commands! {
     Init => init,
     Node => node,
     Restored => restored,
+    Key => key,
 
     // Talking to a running node.
     Put => put,

@@ -10,8 +10,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use rille_daemon::{
-    create_dir, create_node, furnish_node, is_chosen, new_key, read_key, read_newcomers, read_team_file,
-    write_key, write_team_file,
+    create_dir, create_node, furnish_node, is_chosen, new_key, read_keys, read_newcomers, read_team_file,
+    write_keys, write_team_file,
 };
 use rille_program::terminal::safe_lines;
 use rille_types::{Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile};
@@ -115,7 +115,7 @@ fn create(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
     create_dir(dir, 0o777)?;
     let (team_file, key_file) = (dir.join(NodeDir::TEAM_FILE), dir.join(NodeDir::KEY_FILE));
     write_team_file(&team_file, text)?;
-    write_key(&key_file, &key)?;
+    write_keys(&NodeDir::new(dir), &key.clone().into())?;
     let mut said = vec![
         format!("Made a team of {}:", team.nodes.len()),
         format!("  {}  (the team file)", team_file.display()),
@@ -131,7 +131,7 @@ fn create(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
 
 /// Returns the lines to print.
 fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Result<Vec<String>> {
-    let key = read_key(&dir.join(NodeDir::KEY_FILE))?;
+    let keys = read_keys(&NodeDir::new(dir))?;
     for (_, node_dir) in node_dirs(dir, team).filter(|(_, node_dir)| node_dir.team_file().exists()) {
         let (_, before) = read_team_file(&node_dir.team_file(), newcomers)?;
         ensure!(
@@ -147,7 +147,7 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
         node.index() < team.founders().len() || node_dir.name_file().exists()
     };
     for (node, node_dir) in node_dirs(dir, team).filter(is_due) {
-        furnish_node(&node_dir, text, newcomers, &key, &team.nodes[node.index()])?;
+        furnish_node(&node_dir, text, newcomers, &keys, &team.nodes[node.index()])?;
         let note = if node_dir.log().exists() || node_dir.first_start_file().exists() {
             ""
         } else {

@@ -11,6 +11,7 @@ pub mod delete;
 pub mod export;
 pub mod get;
 pub mod init;
+pub mod key;
 pub mod merge;
 pub mod node;
 pub mod put;

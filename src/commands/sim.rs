@@ -73,7 +73,7 @@ fn setting(text: &str) -> Result<(String, f64), String> {
 
 fn focus(text: &str) -> Result<Focus, &'static str> {
     text.parse()
-        .or(Err("expected `everything`, `disks`, `contacts`, `room`, `restarts`, `roles`, `messages`, `hops` or `large`"))
+        .or(Err("expected `everything`, `disks`, `contacts`, `room`, `restarts`, `roles`, `messages`, `hops`, `large`, `radios` or `keys`"))
 }
 
 fn seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {

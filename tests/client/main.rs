@@ -4,6 +4,7 @@ mod changes;
 mod commands;
 mod deletion;
 mod endings;
+mod keys;
 mod library;
 mod limits;
 mod order;

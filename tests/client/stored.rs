@@ -97,10 +97,10 @@ fn an_upgrade_from_0_4_0_asks_whether_the_node_was_a_recipient_of_what_its_curso
 
 /// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
 fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Vec<Record>> {
-    let Identity { team, me, key, .. } = identity;
+    let Identity { team, me, .. } = identity;
     let config = Config {
         team: team.clone(),
-        key: key.clone(),
+        keys: rille_types::TeamKey([7; 32]).into(),
         me: *me,
         boot: BootId::from_u64(boot),
         clock: None,

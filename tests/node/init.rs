@@ -18,7 +18,8 @@ fn a_new_team_has_one_private_key_and_names_nowhere_to_send() {
     let [rover, lander] = ["Rôver \"1\"", "lander"].map(|name| Identity::read(&team.dir(name)).unwrap());
     assert_eq!((rover.name(), lander.name(), &*rover.team.name), ("Rôver \"1\"", "lander", "Équipe {x}"));
     assert!(
-        rover.key == lander.key && rover.key != Identity::read(&Team::init(&[]).dir("lander")).unwrap().key
+        rover.keys() == lander.keys()
+            && rover.keys() != Identity::read(&Team::init(&[]).dir("lander")).unwrap().keys()
     );
     assert_eq!(rover.transports, [None]);
     assert_eq!((mode(team.path().join("team.key")), mode(team.dir("lander").key_file())), (0o600, 0o600));
@@ -27,14 +28,14 @@ fn a_new_team_has_one_private_key_and_names_nowhere_to_send() {
 #[test]
 fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
     let team = Team::init(&["--nodes", "a,b"]);
-    let key = Identity::read(&team.dir("b")).unwrap().key;
+    let key = Identity::read(&team.dir("b")).unwrap().keys();
     fs::remove_dir_all(team.dir("b").path()).unwrap();
     team.edit(".", |text| text.replace("mtu = 1500", "mtu = 1200"));
     assert!(rille(team.path(), &["init", "."]).status.success());
 
     let [a, b] = ["a", "b"].map(|name| Identity::read(&team.dir(name)).unwrap());
     assert_eq!((a.team.radio.mtu, b.team.radio.mtu), (1200, 1200));
-    assert!(a.key == key && b.key == key);
+    assert!(a.keys() == key && b.keys() == key);
     assert!(team.dir("a").log().exists() && !team.dir("b").log().exists());
 
     assert!(refusal(team.path(), &["init", "a"]).contains("a node's directory"));

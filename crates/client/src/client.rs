@@ -54,6 +54,14 @@ impl Client {
             .await
     }
 
+    /// Has the node read its key files again, as `rille key` does.
+    pub async fn reload_keys(&self) -> Result<()> {
+        self.connection
+            .call(Repeat::Safe, |mut node| async move { node.reload_keys(Empty {}).await })
+            .await
+            .map(drop)
+    }
+
     /// Has a node with an empty or old disk send its `latest` writes and answer reads, although no teammate with a sound
     /// disk has answered it. Returns whether it was waiting for one.
     pub async fn resume(&self) -> Result<bool> {

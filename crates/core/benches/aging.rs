@@ -110,7 +110,7 @@ fn report_start(script: &mut Script, boots: u32) {
     let (config, disk) = (
         Config {
             team,
-            key: TeamKey([7; 32]),
+            keys: TeamKey([7; 32]).into(),
             me: NodeId(0),
             boot,
             clock: None,

@@ -222,6 +222,8 @@ pub struct Bulletin {
     pub slowest: Option<(NodeId, u64)>,
     /// This boot's [`FrameBytes`], in their order.
     pub sent: [u64; 4],
+    /// Public names of its keys: the team's, and then perhaps the old one.
+    pub keys: Vec<[u8; 2]>,
 }
 
 impl Bulletin {

@@ -2,23 +2,25 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rille_core::Node;
 use rille_log::FsDisk;
 use rille_types::{
-    Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, Transport, parse_toml, read_text_file,
+    Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, TeamKeys, Transport, parse_toml,
+    read_text_file,
 };
 
 use crate::growth::is_chosen;
+use crate::keys::{read_keys, write_keys};
 use crate::moves::keep_signs_of_move;
 
 /// Far above any real team file, key or name.
 const MAX_FILE_BYTES: u64 = 1 << 20;
-const OWNER_ONLY: u32 = 0o600;
+pub(crate) const OWNER_ONLY: u32 = 0o600;
 const READABLE: u32 = 0o644;
 
 /// What a node's directory says about who it is.
@@ -28,8 +30,8 @@ pub struct Identity {
     pub team: Arc<Team>,
     /// Its place in the team.
     pub me: NodeId,
-    /// The team's secret.
-    pub key: TeamKey,
+    /// The team's secrets, as they were last read. Clones share them.
+    pub(crate) keys: Arc<Mutex<TeamKeys>>,
     /// For each of the team's radios, how its frames travel, if it has the radio and the team file says.
     pub transports: Vec<Option<Transport>>,
     pub(crate) files: TeamFiles,
@@ -60,19 +62,19 @@ impl Identity {
     /// Reads the team file, the key and the node's name.
     pub fn read(dir: &NodeDir) -> Result<Self> {
         let (files, me) = Self::read_files(dir)?;
-        Self::new(files, me, read_key(&dir.key_file())?)
+        Self::new(files, me, Arc::new(read_keys(dir)?.into()))
     }
 
-    fn new(files: TeamFiles, me: NodeId, key: TeamKey) -> Result<Self> {
+    fn new(files: TeamFiles, me: NodeId, keys: Arc<Mutex<TeamKeys>>) -> Result<Self> {
         let deployment = files.check()?;
         let transports = deployment.transports.iter().map(|radio| radio[me.index()].clone()).collect();
         let team = Arc::new(deployment.team_of(me));
-        Ok(Self { team, me, key, transports, files })
+        Ok(Self { team, me, keys, transports, files })
     }
 
     /// The same node in a team that has grown. Files that have been edited since wait for the next start.
     pub(crate) fn with_newcomers(&self, newcomers: NewcomerFile) -> Result<Self> {
-        Self::new(TeamFiles { newcomers, ..self.files.clone() }, self.me, self.key.clone())
+        Self::new(TeamFiles { newcomers, ..self.files.clone() }, self.me, self.keys.clone())
     }
 
     /// Reads the team file and the node's name, which is all that reading its log takes.
@@ -99,6 +101,11 @@ impl Identity {
         Ok((files, me))
     }
 
+    /// The keys that it uses.
+    pub fn keys(&self) -> TeamKeys {
+        crate::shared::lock(&self.keys).clone()
+    }
+
     /// The node's name.
     pub fn name(&self) -> &str {
         &self.team.nodes[self.me.index()]
@@ -108,7 +115,7 @@ impl Identity {
 /// Makes the directory of a node of a brand-new team, from the text of its team file.
 pub fn create_node(dir: &NodeDir, team_file: &str, key: &TeamKey, me: NodeId) -> Result<()> {
     let Deployment { team, .. } = TeamFile::parse(team_file)?;
-    furnish_node(dir, team_file, &NewcomerFile::default(), key, &team.nodes[me.index()])?;
+    furnish_node(dir, team_file, &NewcomerFile::default(), &key.clone().into(), &team.nodes[me.index()])?;
     Node::format(&team, me, Arc::new(open_disk(dir)?))
         .with_context(|| format!("cannot format {}", dir.log().display()))
 }
@@ -129,14 +136,14 @@ pub fn mark_restored(dir: &NodeDir) -> Result<()> {
 /// Makes the directory of a node that has been added to the team of the node in `teammate`. It has no log, so one that
 /// `has_run` starts as on a replaced disk.
 pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: bool) -> Result<()> {
-    let Identity { team, key, files, .. } = Identity::read(teammate)?;
+    let Identity { team, files, .. } = Identity::read(teammate)?;
     ensure!(team.node_id(name).is_some(), "{} does not list {name:?}", teammate.newcomer_file().display());
     ensure!(
         is_chosen(&files.newcomers),
         "{} has been edited or cannot be written, so {name:?} could not start from it. Use another node",
         teammate.newcomer_file().display()
     );
-    furnish_node(dir, &files.text, &files.newcomers, &key, name)?;
+    furnish_node(dir, &files.text, &files.newcomers, &read_keys(teammate)?, name)?;
     // However long another list is, it may have been left by another team.
     write_newcomers(dir, &files.newcomers)?;
     let mark = dir.first_start_file();
@@ -158,7 +165,7 @@ pub fn furnish_node(
     dir: &NodeDir,
     team_file: &str,
     newcomers: &NewcomerFile,
-    key: &TeamKey,
+    keys: &TeamKeys,
     name: &str,
 ) -> Result<()> {
     // The group may enter, to reach the socket.
@@ -168,7 +175,7 @@ pub fn furnish_node(
         write_newcomers(dir, newcomers)?;
     }
     write_team_file(&dir.team_file(), team_file)?;
-    write_key(&dir.key_file(), key)?;
+    write_keys(dir, keys)?;
     replace_file(&dir.name_file(), format!("{name}\n"), READABLE)
 }
 
@@ -195,30 +202,6 @@ pub fn write_team_file(path: &Path, text: &str) -> Result<()> {
     replace_file(path, text, READABLE)
 }
 
-/// Draws a team's key from the system's random source.
-pub fn new_key() -> Result<TeamKey> {
-    let mut key = [0; 32];
-    getrandom::fill(&mut key).map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
-    Ok(TeamKey(key))
-}
-
-/// Reads a key file.
-pub fn read_key(path: &Path) -> Result<TeamKey> {
-    let mut key = [0; 32];
-    if hex::decode_to_slice(read_text(path)?.trim(), &mut key).is_err() {
-        bail!("{} is not 64 hexadecimal digits\n  fix: copy the team's key file again", path.display());
-    }
-    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
-        tracing::warn!("other users can read the team's key: run chmod 600 on {}", path.display());
-    }
-    Ok(TeamKey(key))
-}
-
-/// Writes a key file that only its owner can read.
-pub fn write_key(path: &Path, key: &TeamKey) -> Result<()> {
-    replace_file(path, format!("{}\n", hex::encode(key.0)), OWNER_ONLY)
-}
-
 /// Opens the log's directory, which is made if it is missing.
 pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     // The directory of a running node may have been deleted, and no node could start from a log alone.
@@ -242,7 +225,12 @@ pub(crate) fn lock(dir: &NodeDir) -> Result<File> {
     }
 }
 
-fn read_text(path: &Path) -> Result<String> {
+/// Whether a process runs the node in `dir`, or is starting to.
+pub fn is_running(dir: &NodeDir) -> bool {
+    lock(dir).is_err()
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
     read_text_file(path, MAX_FILE_BYTES).with_context(|| format!("cannot read {}", path.display()))
 }
 
@@ -267,6 +255,11 @@ pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) ->
         // A draft left by a crash might have wider permissions.
         let _ = fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        if mode == OWNER_ONLY {
+            // What root writes, the node's user must be able to read. Nobody else may give a file away, or needs to.
+            let home = fs::metadata(parent_of(path))?;
+            let _ = fchown(&file, Some(home.uid()), Some(home.gid()));
+        }
         file.write_all(content.as_ref())?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
@@ -275,7 +268,7 @@ pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) ->
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn remove_file(path: &Path) -> Result<()> {
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
     let remove =
         || if path.try_exists()? { fs::remove_file(path).and_then(|()| sync_parent(path)) } else { Ok(()) };
     remove().with_context(|| format!("cannot remove {}", path.display()))

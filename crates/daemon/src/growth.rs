@@ -16,7 +16,8 @@ use rille_core::Node;
 use rille_log::FsDisk;
 use rille_types::{FileError, NewcomerFile, NodeDir, NodeId, NodeTable, Time, Transport};
 
-use crate::directory::{Identity, read_key, read_newcomers, write_newcomers};
+use crate::directory::{Identity, read_newcomers, write_newcomers};
+use crate::keys::read_key;
 use crate::shared::Shared;
 
 /// A try writes a file on the driver's thread.
@@ -48,7 +49,7 @@ pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>
 pub fn check_key(shared: &Shared) -> Result<()> {
     let file = shared.dir().key_file();
     ensure!(
-        !read_key(&file).is_ok_and(|key| key != shared.identity.key),
+        !read_key(&file).is_ok_and(|key| key != shared.identity.keys().current),
         "{} has changed since this node started, and a new node with that key would hear nobody: finish the change of \
          key first, or put the old one back",
         file.display()

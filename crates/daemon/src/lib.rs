@@ -16,6 +16,7 @@ mod files;
 mod fingerprint;
 mod growth;
 mod heap;
+mod keys;
 mod link;
 mod metrics;
 mod moves;
@@ -38,10 +39,11 @@ use tokio::task::JoinSet;
 
 pub use clock::Skew;
 pub use directory::{
-    Identity, create_dir, create_node, furnish_newcomer, furnish_node, mark_restored, new_key, read_key,
-    read_newcomers, read_team_file, write_key, write_team_file,
+    Identity, create_dir, create_node, furnish_newcomer, furnish_node, is_running, mark_restored,
+    read_newcomers, read_team_file, write_team_file,
 };
 pub use growth::is_chosen;
+pub use keys::{new_key, read_key, read_keys, write_keys};
 pub use moves::keep_signs_of_move;
 
 use crate::clock::{Alarm, Clock};

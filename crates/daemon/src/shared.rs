@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, anyhow};
 use rille_core::{Config, Node, Status};
-use rille_types::{BootId, NodeDir, Team, Time};
+use rille_types::{BootId, NodeDir, Team, TeamKeys, Time};
 use tokio::sync::Notify;
 
 use crate::above::Above;
@@ -33,7 +33,7 @@ pub struct Shared {
     turn_ended: Notify,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("after a panic inside the node, its state cannot be trusted")
 }
 
@@ -68,6 +68,13 @@ impl Shared {
         &self.dir
     }
 
+    /// Has this boot and all later ones use `keys`.
+    pub fn set_keys(&self, keys: TeamKeys) -> Result<(), Down> {
+        self.give_input(|boot, now| boot.node.set_keys(now, &keys))?;
+        *lock(&self.identity.keys) = keys;
+        Ok(())
+    }
+
     /// Opens the log and starts a new boot.
     pub async fn start_boot(self: &Arc<Self>) -> anyhow::Result<()> {
         self.start_with(Self::open).await
@@ -95,7 +102,7 @@ impl Shared {
 
     fn open(&self) -> anyhow::Result<Boot> {
         let bits = getrandom::u64().map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
-        let Identity { team, me, key, .. } = &self.identity;
+        let Identity { team, me, keys, .. } = &self.identity;
         let boot = BootId::from_u64(bits);
         let node = with_reserve(&self.dir, || {
             let disk = open_disk(&self.dir)?
@@ -104,7 +111,7 @@ impl Shared {
             let cannot_open = || format!("cannot open {}", self.dir.log().display());
             let config = Config {
                 team: team.clone(),
-                key: key.clone(),
+                keys: lock(keys).clone(),
                 me: *me,
                 boot,
                 clock: self.clock.name(),

@@ -333,6 +333,8 @@ pub enum FaultWord {
     Revoke,
     ChangeDiskFaults,
     ChangeRole,
+    ChangeKey,
+    EndKey,
     SubscribeNow,
     LoseFloors,
     Delete,

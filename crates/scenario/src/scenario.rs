@@ -384,6 +384,11 @@ pub enum Trouble {
     DiskFaults(usize),
     /// A teammate's operator gives it this role.
     Role(Role),
+    /// Its operator gives it the team's second key.
+    NewKey {
+        /// Whether it still has the first.
+        keeps_old: bool,
+    },
     /// It starts again with this disk budget.
     Budget(u64),
     /// From now on it must be within its budget, and have room for every write.

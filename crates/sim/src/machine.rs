@@ -10,7 +10,7 @@ use rille_claims::TaskView;
 use rille_core::{Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
-use rille_types::{BootId, NodeId, Team, TeamKey, Time};
+use rille_types::{BootId, NodeId, Team, TeamKey, TeamKeys, Time};
 
 use crate::air::Frame;
 use crate::application::{self, Application, Context, Versions};
@@ -57,7 +57,8 @@ pub struct Machine {
     pub team: Arc<Team>,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
     machines: usize,
-    key: TeamKey,
+    first_key: TeamKey,
+    keys: TeamKeys,
     pub clock: Clock,
     pub storage: Storage,
     pub application: Application,
@@ -88,7 +89,8 @@ impl Machine {
             me,
             team: scenario.first_team(me),
             machines: scenario.nodes.len(),
-            key: scenario.key(),
+            first_key: scenario.key(),
+            keys: scenario.key().into(),
             clock,
             storage: prepared.storage,
             application: Application::new(scenario, me, prepared.token),
@@ -307,7 +309,7 @@ impl Machine {
         let boot = BootId::from_u64(self.rng.random());
         let config = Config {
             team: self.team.clone(),
-            key: self.key.clone(),
+            keys: self.keys.clone(),
             me: self.me,
             boot,
             clock: Some(self.clock.name),
@@ -540,6 +542,13 @@ impl Machine {
             }
             Trouble::Stall => self.application.stalls += 1,
             Trouble::Leave => self.tell(NodeChange::Retire, now),
+            Trouble::NewKey { keeps_old } => {
+                let current = TeamKey(self.first_key.0.map(|byte| !byte));
+                self.keys = TeamKeys { current, old: keeps_old.then(|| self.first_key.clone()) };
+                if let Some(process) = &mut self.process {
+                    process.node.set_keys(self.clock.monotonic(now), &self.keys);
+                }
+            }
             Trouble::Budget(bytes) => {
                 self.storage.allow(bytes);
                 self.team = Arc::new(Team { disk_budget: Some(bytes), ..(*self.team).clone() });

@@ -28,7 +28,7 @@ pub use radios::{FIRST_RADIO, FurtherRadioTable, MAX_RADIOS, RadioPlan, RadioSco
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,
-    TypeDef, Urgency, UrgentLimits,
+    TeamKeys, TypeDef, Urgency, UrgentLimits,
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{

@@ -54,6 +54,11 @@ impl NodeDir {
         self.0.join(Self::KEY_FILE)
     }
 
+    /// The key before that, while it is being changed.
+    pub fn old_key_file(&self) -> PathBuf {
+        self.key_file().with_added_extension("old")
+    }
+
     /// One line that says which of the team's nodes this is.
     pub fn name_file(&self) -> PathBuf {
         self.0.join("node.name")

@@ -173,3 +173,18 @@ impl UrgentLimits {
 /// The secret that encrypts and authenticates a team's frames.
 #[derive(Clone, PartialEq, Eq)]
 pub struct TeamKey(pub [u8; 32]);
+
+/// The keys that a node has.
+#[derive(Clone, PartialEq, Eq)]
+pub struct TeamKeys {
+    /// The team's key.
+    pub current: TeamKey,
+    /// The one before it, until the operator ends the change.
+    pub old: Option<TeamKey>,
+}
+
+impl From<TeamKey> for TeamKeys {
+    fn from(current: TeamKey) -> Self {
+        Self { current, old: None }
+    }
+}

@@ -11,7 +11,7 @@ use super::text::{list, percent, safe, size, span, table};
 impl Printable for TeamStatus {
     fn text(&self) -> String {
         table(
-            ["NODE", "AS OF", "VERSION", "WAITING", "DRAIN", "HEARS, WITH LOSS"],
+            ["NODE", "AS OF", "VERSION", "KEY", "WAITING", "DRAIN", "HEARS, WITH LOSS"],
             self.nodes.iter().map(row),
         )
     }
@@ -21,9 +21,9 @@ impl Printable for TeamStatus {
     }
 }
 
-fn row(it: &Teammate) -> [String; 6] {
+fn row(it: &Teammate) -> [String; 7] {
     let Some(age) = it.age_ms.map(Duration::from_millis) else {
-        return [&safe(&it.node), "never", "-", "-", "-", "-"].map(String::from);
+        return [&safe(&it.node), "never", "-", "-", "-", "-", "-"].map(String::from);
     };
     let waiting: Vec<_> =
         it.waiting.iter().map(|each| format!("{} {}", each.r#type, size(each.bytes))).collect();
@@ -36,6 +36,7 @@ fn row(it: &Teammate) -> [String; 6] {
         safe(&it.node),
         span(age) + " ago",
         safe(&it.version),
+        safe(it.keys.join(", old ")),
         list(&waiting),
         drain.map_or("-".into(), safe),
         list(&hears),

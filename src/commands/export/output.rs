@@ -25,7 +25,14 @@ pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
         let mut logged = fs::read_dir(dir.log()).into_iter().flatten().flatten();
         let is_logged = logged.any(|entry| is_same(&target, &entry.path()));
         ensure!(!is_in_log && !is_logged, "that is inside the log; choose another directory");
-        let own = [dir.team_file(), dir.newcomer_file(), dir.key_file(), dir.name_file(), dir.socket()];
+        let own = [
+            dir.team_file(),
+            dir.newcomer_file(),
+            dir.key_file(),
+            dir.old_key_file(),
+            dir.name_file(),
+            dir.socket(),
+        ];
         let own = [&own[..], &[dir.first_start_file(), dir.above_file(), dir.stopped_file()]].concat();
         let is_own = own.iter().any(|own| *own == target || is_same(own, &target));
         ensure!(!is_own, "the node needs that file; choose another name");

@@ -105,8 +105,15 @@ impl Node {
             owed_peers.max_by_key(|peer| peer.drain).map(|peer| (peer.node, peer.drain.as_millis() as u64));
         let sent = self.counters.sent;
         let sent = [sent.header, sent.control, sent.urgent, sent.bulk];
-        let bulletin =
-            Bulletin { version: env!("CARGO_PKG_VERSION").into(), hears, unlisted, waiting, slowest, sent };
+        let bulletin = Bulletin {
+            version: env!("CARGO_PKG_VERSION").into(),
+            hears,
+            unlisted,
+            waiting,
+            slowest,
+            sent,
+            keys: self.key_ids(),
+        };
         let body = postcard::to_stdvec(&bulletin).expect("plain data always encodes");
         self.bulletins.hold(now, self.store.me, now.0 as i64, &body);
     }

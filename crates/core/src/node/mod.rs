@@ -6,6 +6,7 @@ mod claims;
 mod commit;
 mod introductions;
 mod invariants;
+mod keyring;
 mod memory;
 mod pieces;
 mod radio;
@@ -27,7 +28,7 @@ use std::time::Duration;
 
 use rille_claims::Fingerprint;
 use rille_log::{Disk, Log, RunNo};
-use rille_types::{BootId, NodeId, Team, TeamKey, Time};
+use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
 
 use self::admission::Admission;
 use self::claims::ClaimsHost;
@@ -58,8 +59,8 @@ const REPORT_TICKS: u64 = 4;
 pub struct Config {
     /// Its team.
     pub team: Arc<Team>,
-    /// The team's secret.
-    pub key: TeamKey,
+    /// The team's secrets.
+    pub keys: TeamKeys,
     /// Its place in the team.
     pub me: NodeId,
     /// Fresh random bits at every start. Nonces and record identities rest on them.
@@ -122,6 +123,8 @@ pub struct Node {
     counters: Counters,
     /// Holds each frame's body while it is read.
     scratch: Vec<u8>,
+    /// The last frame under the other key, if that has yet to leave.
+    frame_copy: Option<Transmit>,
 }
 
 impl Node {
@@ -135,12 +138,12 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
-        let Config { team, key, me, boot, clock, fingerprint } = config;
+        let Config { team, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
         let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
         cursors::drop_unwanted_disputes(&mut store);
         let links = AllLinks::new(&schema, me, boot, now);
-        let radios = RadioState::all(&schema, &key, &links, me);
+        let radios = RadioState::all(&schema, &keys, &links, me);
         let outlets = radios.iter().enumerate().flat_map(|(index, radio)| {
             radio.scheduler.medium.audiences().map(move |audience| (index, audience))
         });
@@ -170,6 +173,7 @@ impl Node {
             ticks: 0,
             counters: Counters::default(),
             scratch: Vec::new(),
+            frame_copy: None,
             schema,
             links,
             radios,

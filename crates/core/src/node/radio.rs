@@ -1,21 +1,21 @@
-//! What a node keeps for each radio, beside its [links](crate::link): the key, the stamps and the scheduler.
+//! What a node keeps for each radio, beside its [links](crate::link): the keys, the stamps and the scheduler.
 
 use std::time::Duration;
 
-use rille_types::{NodeId, TeamKey, Time};
+use rille_types::{NodeId, TeamKeys, Time};
 
+use super::keyring::Keyring;
 use crate::intervals::ms;
 use crate::link::{AllLinks, Links};
 use crate::scheduler::{Scheduler, Tuning};
 use crate::schema::Schema;
 use crate::urgent::Channel;
-use crate::wire::Sealer;
 
 /// How far stamps may run ahead of the clock to stay unique.
 pub const STAMP_LEAD: Duration = ms(2);
 
 pub struct RadioState {
-    pub sealer: Sealer,
+    pub keyring: Keyring,
     pub scheduler: Scheduler,
     /// The place of its first outlet among those of all radios.
     pub first_outlet: usize,
@@ -25,14 +25,14 @@ pub struct RadioState {
 
 impl RadioState {
     /// One for each of the team's radios.
-    pub fn all(schema: &Schema, key: &TeamKey, links: &AllLinks, me: NodeId) -> Vec<Self> {
+    pub fn all(schema: &Schema, keys: &TeamKeys, links: &AllLinks, me: NodeId) -> Vec<Self> {
         let (mut radios, mut first_outlet) = (Vec::new(), 0);
         for radio in schema.team.radios() {
             let scheduler =
                 Scheduler::new(schema.team.nodes.len(), &links[radio.index], Tuning::DEFAULT, me, links.born);
             let outlets = scheduler.medium.audiences().count();
             radios.push(Self {
-                sealer: Sealer::new(key, radio.name),
+                keyring: Keyring::new(keys, radio.name),
                 scheduler,
                 first_outlet,
                 stamp: Time::ZERO,

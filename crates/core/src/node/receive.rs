@@ -36,9 +36,9 @@ impl Node {
         frame: &[u8],
     ) -> Option<Sender> {
         let mut body = std::mem::take(&mut self.scratch);
-        let envelope = self.radios[radio].sealer.open(frame, &mut body);
-        let sender = match envelope.and_then(|envelope| Some((envelope, wire::parse(&body)?))) {
-            Some((envelope, (_, items))) if envelope.sender == self.store.me => {
+        let opened = self.radios[radio].keyring.open(frame, &mut body);
+        let sender = match opened.and_then(|(key, envelope)| Some((key, envelope, wire::parse(&body)?))) {
+            Some((_, envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;
                     if self.links[radio].hear_duplicate_node(now, envelope, &items) {
@@ -47,12 +47,16 @@ impl Node {
                 }
                 None
             }
-            Some((envelope, (_, items))) if envelope.sender.index() >= self.schema.team.nodes.len() => {
+            Some((key, envelope, (_, items))) if envelope.sender.index() >= self.schema.team.nodes.len() => {
+                self.radios[radio].keyring.hear(now, Sender::Unproved(envelope.sender), key, &items);
                 self.hear_unlisted(now, &items);
                 None
             }
-            Some((envelope, (preamble, items))) if self.links[radio].members.contains(envelope.sender) => {
+            Some((key, envelope, (preamble, items)))
+                if self.links[radio].members.contains(envelope.sender) =>
+            {
                 self.take_frame((now, arrived), radio, envelope, preamble, &items, frame.len())
+                    .inspect(|sender| self.radios[radio].keyring.hear(now, *sender, key, &items))
             }
             _ => {
                 self.counters.frames_rejected += 1;
@@ -129,7 +133,7 @@ impl Node {
                     self.links[radio].take_rate(from, Rate::of_step(step))
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
-                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) => {}
+                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) | Item::BothKeys(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, radio, envelope, item),

@@ -86,6 +86,7 @@ impl Node {
             .flatten()
             .chain(self.radio_problems())
             .chain(self.own_problems(now))
+            .chain(self.key_problem())
             .chain(disputes)
             .chain(self.wants_problem())
             .chain(self.urgent.problems(now))

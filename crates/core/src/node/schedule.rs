@@ -119,7 +119,12 @@ impl Node {
         if self.bulk.take_news() {
             self.outbox.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
-        (0..self.radios.len()).find_map(|radio| self.poll_radio(now, radio))
+        let copy = self.frame_copy.take();
+        let transmit =
+            copy.or_else(|| (0..self.radios.len()).find_map(|radio| self.poll_radio(now, radio)))?;
+        self.counters.frames_sent += 1;
+        self.counters.sent += transmit.bytes;
+        Some(transmit)
     }
 
     fn poll_radio(&mut self, now: Time, radio: usize) -> Option<Transmit> {

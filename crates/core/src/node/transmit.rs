@@ -34,6 +34,9 @@ impl Node {
         if self.links[radio].intervals.stamp_micros < TICK_MICROS {
             draft.allow_fine_stamp();
         }
+        if let Some(both) = self.radios[radio].keyring.both() {
+            draft.push(&both);
+        }
         if self.store.is_full(Class::Key) {
             draft.push(&Item::Full { mission_critical: self.store.is_full(Class::MissionCritical) });
         }
@@ -79,18 +82,25 @@ impl Node {
 
         let bytes = draft.bytes;
         let stamp = self.radios[radio].next_stamp(now, &self.links[radio]);
-        let frame = self.radios[radio]
-            .sealer
-            .seal(Envelope { sender: self.store.me, boot: self.store.boot, stamp }, draft);
+        let envelope = Envelope { sender: self.store.me, boot: self.store.boot, stamp };
+        let (frame, copy) =
+            self.radios[radio].keyring.seal(now, &self.links[radio], grant.to, envelope, draft);
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
-        let sent =
-            Sent { frame: &frame, stamp, optional_bytes, is_bulk, has_overflow: filled.has_more, asks };
+        // To the scheduler, a frame and its copy are one long frame.
+        let both = copy.as_ref().map(|copy| [&frame[..], copy].concat());
+        let sent = Sent {
+            frame: both.as_ref().unwrap_or(&frame),
+            stamp,
+            optional_bytes,
+            is_bulk,
+            has_overflow: filled.has_more,
+            asks,
+        };
         self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
-        self.counters.frames_sent += 1;
-        self.counters.sent += bytes;
+        self.frame_copy = copy.map(|frame| Transmit { radio, to: grant.to, frame, bytes });
         Transmit { radio, to: grant.to, frame, bytes }
     }
 

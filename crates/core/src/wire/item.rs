@@ -109,6 +109,8 @@ pub enum Item<'a> {
     Full {
         mission_critical: bool,
     },
+    /// The sender has two keys, whose ids differ in these bits. It says so in every frame.
+    BothKeys(u32),
     Introduction(Introduction<'a>),
     Bulletin(BulletinItem<'a>),
     /// Asks neighbours to say when the sender has all that they hold now.
@@ -253,6 +255,10 @@ impl<'a> Item<'a> {
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
             }
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
+            Self::BothKeys(ids) => {
+                out.push(ItemKind::BothKeys.tag(&[]));
+                out.extend(ids.to_le_bytes());
+            }
             Self::Introduction(line) => line.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
             Self::WantList(list) => list.encode(out),
@@ -394,6 +400,7 @@ impl<'a> Item<'a> {
             },
             ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
+            ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
             ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })
     }

@@ -55,6 +55,7 @@ pub fn parse(body: &[u8]) -> Option<(Preamble, Vec<Item<'_>>)> {
 }
 
 /// A frame being filled.
+#[derive(Clone)]
 pub struct Draft {
     buffer: Vec<u8>,
     /// Where in it the body starts.

@@ -2,7 +2,7 @@
 
 use rille_types::{BootId, NodeId};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Said {
     /// The boots that labels have given, each with its origin and the boot of its run's parent.
     /// A boot writes a run of each type, and they mostly follow the runs of one other boot.

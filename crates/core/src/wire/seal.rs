@@ -6,6 +6,7 @@
 
 use rille_types::{BootId, FIRST_RADIO, NodeId, TeamKey, Time};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
+use ring::digest::{SHA256, digest};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
 use super::Draft;
@@ -49,6 +50,8 @@ impl Envelope {
 /// Seals and opens the frames of one radio.
 pub struct Sealer {
     secret: Prk,
+    /// Names the team's key, and tells nothing about it.
+    pub key_id: u32,
     /// Empty for the first radio.
     radio: String,
 }
@@ -56,7 +59,9 @@ pub struct Sealer {
 impl Sealer {
     pub fn new(key: &TeamKey, radio: &str) -> Self {
         let radio = if radio == FIRST_RADIO { "" } else { radio }.to_owned();
-        Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), radio }
+        let hash = digest(&SHA256, &key.0);
+        let key_id = u32::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash is longer"));
+        Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), key_id, radio }
     }
 
     /// The key is "less safe" only in that its user chooses the nonces.

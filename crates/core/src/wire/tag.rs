@@ -71,6 +71,9 @@ kinds! {
     Boots = 0x85, flags: 0;
     Full = 0x86, flags: 1;
 
+    // Keys
+    BothKeys = 0x8f, flags: 0;
+
     // Recovery
     Lack = 0x90, flags: 2;
     Query = 0x97, flags: 0;

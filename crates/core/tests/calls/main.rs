@@ -20,6 +20,7 @@ mod epochs;
 mod gaps;
 mod hearsay;
 mod histories;
+mod keys;
 mod layout;
 mod left_out;
 mod level;

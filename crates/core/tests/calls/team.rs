@@ -135,7 +135,7 @@ impl Script {
         let clock = self.clocks.get(&node).copied().unwrap_or(Some(0));
         let config = Config {
             team,
-            key: TeamKey([7; 32]),
+            keys: TeamKey([7; 32]).into(),
             me: NodeId(node as u8),
             boot,
             clock,

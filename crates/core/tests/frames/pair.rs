@@ -61,7 +61,7 @@ impl Pair {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
             let config = Config {
                 team: team.clone(),
-                key: TeamKey(KEY),
+                keys: TeamKey(KEY).into(),
                 me,
                 boot,
                 clock: None,

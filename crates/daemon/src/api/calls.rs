@@ -370,6 +370,12 @@ impl node_server::Node for Calls {
         Ok(proto::Resumption { was_waiting }.into())
     }
 
+    async fn reload_keys(&self, _: Request<Empty>) -> Reply<Empty> {
+        let refuse = |error| replies::refusal(Refusal::Invalid(format!("{error:#}")));
+        self.shared.set_keys(crate::read_keys(self.shared.dir()).map_err(refuse)?)?;
+        Ok(Empty {}.into())
+    }
+
     async fn get_team_status(&self, _: Request<Empty>) -> Reply<proto::TeamStatus> {
         Ok(self.shared.give_input(|boot, now| team_status(self.team(), &mut boot.node, now))?.into())
     }

@@ -27,6 +27,7 @@ fn described(team: &Team, teammate: Teammate, age: Duration, bulletin: Bulletin)
     Teammate {
         age_ms: Some(age.as_millis() as u64),
         version: bulletin.version,
+        keys: bulletin.keys.iter().map(hex::encode).collect(),
         hears: bulletin.hears.into_iter().map(hearing).collect(),
         hears_more: bulletin.unlisted.into(),
         waiting: bulletin

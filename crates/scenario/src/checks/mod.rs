@@ -308,6 +308,8 @@ impl FaultTable {
             Leave => FaultKind::Trouble(Trouble::Leave),
             Join => FaultKind::Trouble(Trouble::Join),
             Revoke => FaultKind::Trouble(Trouble::Revoke),
+            ChangeKey => FaultKind::Trouble(Trouble::NewKey { keeps_old: true }),
+            EndKey => FaultKind::Trouble(Trouble::NewKey { keeps_old: false }),
             ChangeRole => FaultKind::Trouble(Trouble::Role(self.role.unwrap_or_default())),
             ChangeDiskFaults => {
                 let faults =

@@ -48,7 +48,7 @@ impl Bench {
         let node = Node::open(
             Config {
                 team,
-                key: scenario.key(),
+                keys: scenario.key().into(),
                 me,
                 boot,
                 clock: (!is_history).then_some(clock.name),

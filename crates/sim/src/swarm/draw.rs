@@ -14,7 +14,11 @@ use super::deadline::deadline_is_possible;
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
     let (text, mut draw) = (case_without_wants(focus, seed), Draw::new(focus, seed));
-    draw.wants(&Scenario::parse(&text).expect("a drawn scenario is valid"));
+    let case = Scenario::parse(&text).expect("a drawn scenario is valid");
+    draw.wants(&case);
+    if focus == Focus::Keys {
+        draw.change_of_key(&case);
+    }
     text + &draw.tables
 }
 
@@ -28,6 +32,12 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Restarts => draw.restarts(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
+        Focus::Keys => {
+            return case_without_wants(
+                draw.one_of([Focus::Everything, Focus::Disks, Focus::Roles, Focus::Radios]),
+                seed,
+            );
+        }
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Large => return draw.large_case(seed),
     }

@@ -25,6 +25,8 @@ pub enum Focus {
     Large,
     /// Each of the others in turn, with further radios.
     Radios,
+    /// A case of another focus, in which the team's key is changed.
+    Keys,
 }
 
 impl Focus {

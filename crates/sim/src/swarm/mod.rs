@@ -6,6 +6,7 @@ mod deadline;
 mod draw;
 mod faults;
 mod focus;
+mod keys;
 mod messages;
 mod radios;
 mod report;

@@ -1,0 +1,122 @@
+//! Chooses the key for each frame while the team's key is being changed.
+//!
+//! A node with two keys opens frames with either, and says in each of its own that it has both. It uses the old one only for
+//! a listener that lacks the new one, or to be found. If its listeners have no key in common, the frame leaves twice.
+//!
+//! Invariants:
+//! - Every listener that is heard can open a frame, if it shares a key with this node.
+//! - A recorded frame can add a key to those in use, and never take one away.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, TeamKeys, Time};
+
+use super::{Node, Sender};
+use crate::link::Links;
+use crate::wire::{Draft, Envelope, Item, Sealer};
+
+/// How long a node without a session is taken to be listening: as long as it is greeted.
+const LISTENS_FOR: Duration = Duration::from_secs(6);
+
+/// The keys of one radio: the team's, and then perhaps the old one.
+pub struct Keyring(Vec<HeldKey>);
+
+struct HeldKey {
+    sealer: Sealer,
+    /// The nodes that share only this key, and when each last showed that.
+    needed_by: BTreeMap<NodeId, Time>,
+}
+
+impl Keyring {
+    pub fn new(keys: &TeamKeys, radio: &str) -> Self {
+        let held = |key| HeldKey { sealer: Sealer::new(key, radio), needed_by: BTreeMap::new() };
+        Self([&keys.current].into_iter().chain(&keys.old).map(held).collect())
+    }
+
+    fn ids(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|key| key.sealer.key_id)
+    }
+
+    /// The item that says that the sender has both keys.
+    pub fn both(&self) -> Option<Item<'static>> {
+        Some(Item::BothKeys(self.0.get(1)?.sealer.key_id ^ self.0[0].sealer.key_id))
+    }
+
+    /// Decrypts a frame into `body`. Also returns the place of its key.
+    pub fn open(&self, frame: &[u8], body: &mut Vec<u8>) -> Option<(usize, Envelope)> {
+        self.0.iter().enumerate().find_map(|(place, key)| Some((place, key.sealer.open(frame, body)?)))
+    }
+
+    /// Notes which keys the sender of a frame has.
+    pub fn hear(&mut self, now: Time, sender: Sender, key: usize, items: &[Item]) {
+        let Some(both) = self.both() else { return };
+        let (Sender::Fresh(node) | Sender::Unproved(node)) = sender;
+        if sender == Sender::Fresh(node) {
+            self.0.iter_mut().for_each(|key| _ = key.needed_by.remove(&node));
+        }
+        if !items.contains(&both) {
+            self.0[key].needed_by.insert(node, now);
+        }
+    }
+
+    /// The frame for the addressee `to`, or for a broadcast, and its copy under the other key if that is needed too.
+    pub fn seal(
+        &self,
+        now: Time,
+        links: &Links,
+        to: Option<NodeId>,
+        envelope: Envelope,
+        draft: Draft,
+    ) -> (Vec<u8>, Option<Vec<u8>>) {
+        let [current, old] = &self.0[..] else { return (self.0[0].sealer.seal(envelope, draft), None) };
+        let audience = to.map_or(NodeSet::ANYBODY, NodeSet::of);
+        let listens = |(node, at): (&NodeId, &Time)| {
+            audience.contains(*node) && (links.heard.contains(*node) || now < *at + LISTENS_FOR)
+        };
+        let is_needed =
+            |key: &HeldKey| (audience & links.heard).is_empty() || key.needed_by.iter().any(listens);
+        if !is_needed(old) {
+            return (current.sealer.seal(envelope, draft), None);
+        }
+        let copy = is_needed(current).then(|| current.sealer.seal(envelope, draft.clone()));
+        (old.sealer.seal(envelope, draft), copy)
+    }
+}
+
+impl Node {
+    /// Uses other keys from now on. The links that share one of them stay up.
+    pub fn set_keys(&mut self, now: Time, keys: &TeamKeys) {
+        for (state, radio) in self.radios.iter_mut().zip(self.schema.team.radios()) {
+            let mut keyring = Keyring::new(keys, radio.name);
+            if let Some(old) = keyring.0.get_mut(1) {
+                old.needed_by.extend(self.links[radio.index].heard.iter().map(|node| (node, now)));
+            }
+            if keyring.ids().ne(state.keyring.ids()) {
+                state.keyring = keyring;
+            }
+        }
+    }
+
+    /// Public names of this node's keys: the team's, and then perhaps the old one.
+    pub(super) fn key_ids(&self) -> Vec<[u8; 2]> {
+        self.radios[0].keyring.ids().map(|id| (id as u16).to_be_bytes()).collect()
+    }
+
+    pub(super) fn key_problem(&self) -> Option<String> {
+        let old_keys: Vec<_> =
+            self.radios.iter().map(|radio| radio.keyring.0.get(1)).collect::<Option<_>>()?;
+        let behind: NodeSet = old_keys.iter().flat_map(|key| key.needed_by.keys().copied()).collect();
+        Some(match behind & self.store.teammates() {
+            NodeSet::EMPTY => {
+                "This node still accepts the old key. Run `rille key end` once `rille status --team` shows \
+                               the new one on every node."
+                    .into()
+            }
+            behind => format!(
+                "The new key is missing on {}, so this node speaks the old one there. Bring it with `rille key change --to`.",
+                self.schema.names(behind)
+            ),
+        })
+    }
+}

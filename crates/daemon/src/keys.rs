@@ -1,0 +1,46 @@
+//! The key files of a node's or a team's directory.
+//!
+//! Invariant: whenever the power fails, the directory still has the key that it had, until the change is ended.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Result, anyhow, bail};
+use rille_types::{NodeDir, TeamKey, TeamKeys};
+
+use crate::directory::{OWNER_ONLY, read_text, remove_file, replace_file};
+
+/// Draws a team's key from the system's random source.
+pub fn new_key() -> Result<TeamKey> {
+    let mut key = [0; 32];
+    getrandom::fill(&mut key).map_err(|error| anyhow!("the system gave no random bytes: {error}"))?;
+    Ok(TeamKey(key))
+}
+
+/// Reads a key file.
+pub fn read_key(path: &Path) -> Result<TeamKey> {
+    let mut key = [0; 32];
+    if hex::decode_to_slice(read_text(path)?.trim(), &mut key).is_err() {
+        bail!("{} is not 64 hexadecimal digits\n  fix: copy the team's key file again", path.display());
+    }
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        tracing::warn!("other users can read the team's key: run chmod 600 on {}", path.display());
+    }
+    Ok(TeamKey(key))
+}
+
+/// Reads a directory's keys.
+pub fn read_keys(dir: &NodeDir) -> Result<TeamKeys> {
+    let (current, old) = (read_key(&dir.key_file())?, dir.old_key_file());
+    let old = old.exists().then(|| read_key(&old)).transpose()?;
+    Ok(TeamKeys { old: old.filter(|old| *old != current), current })
+}
+
+/// Writes a directory's keys, so that only its owner can read them.
+pub fn write_keys(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
+    let write = |path: &Path, key: &TeamKey| replace_file(path, hex::encode(key.0) + "\n", OWNER_ONLY);
+    keys.old.iter().try_for_each(|old| write(&dir.old_key_file(), old))?;
+    write(&dir.key_file(), &keys.current)?;
+    if keys.old.is_none() { remove_file(&dir.old_key_file()) } else { Ok(()) }
+}

@@ -1,0 +1,86 @@
+//! `rille key`
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rille_client::{Client, Error};
+use rille_daemon::{is_running, new_key, read_key, read_keys, write_keys};
+use rille_program::note_unprinted;
+use rille_types::{NodeDir, TeamKeys};
+
+/// A node that is starting may have read its keys already. It answers once its log is open.
+const START: Duration = Duration::from_secs(60);
+
+/// Change the team's key, one node at a time and without restarts
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Take a new key, and keep the old one for teammates that have only that
+    Change {
+        /// A node's directory, or the team's
+        dir: PathBuf,
+        /// The new key: the team.key of the first directory that was changed [default: a random one]
+        #[arg(long, value_name = "FILE")]
+        to: Option<PathBuf>,
+    },
+    /// Forget the old key. A node that has only that one is no longer heard
+    End {
+        /// A node's directory, or the team's
+        dir: PathBuf,
+    },
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (Action::Change { dir, .. } | Action::End { dir }) = &args.action;
+    let dir = NodeDir::new(dir);
+    let before = read_keys(&dir)?;
+    let (keys, said) = match &args.action {
+        Action::Change { to, .. } => change(&dir, before, to.as_deref())?,
+        Action::End { .. } => (before.current.into(), "Only the present key opens frames here now.".into()),
+    };
+    write_keys(&dir, &keys)?;
+    if is_running(&dir) {
+        reload(&dir).context("the key files are written, but the node has not taken them: run this again")?;
+    }
+    note_unprinted(writeln!(io::stdout(), "{said}"));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The keys after the change, and what to tell the operator.
+fn change(dir: &NodeDir, before: TeamKeys, to: Option<&Path>) -> Result<(TeamKeys, String)> {
+    let (path, file) = (dir.path().display(), dir.key_file());
+    let said = format!(
+        "{path} has the new key, and still speaks the old one.\nTake a copy of {} to each other node, and run \
+         `rille key change DIR --to COPY` there.\nWhen all have it, run `rille key end DIR` on each.",
+        file.display()
+    );
+    let current = match (to, &before.old) {
+        (Some(file), _) => read_key(file)?,
+        (None, Some(_)) => before.current.clone(),
+        (None, None) => new_key()?,
+    };
+    if current == before.current {
+        let said =
+            if before.old.is_some() { said } else { format!("{path} has that key already, and no old one.") };
+        return Ok((before, said));
+    }
+    ensure!(
+        before.old.is_none(),
+        "{path} is still changing to another key\n  fix: end that change with `rille key end`, or undo it by moving \
+         team.key.old over team.key"
+    );
+    Ok((TeamKeys { current, old: Some(before.current) }, said))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn reload(dir: &NodeDir) -> Result<(), Error> {
+    Client::new(dir.socket()).with_patience(START).reload_keys().await
+}

@@ -1,0 +1,66 @@
+//! Changing the key of a running team.
+
+use std::fs;
+use std::path::Path;
+
+use crate::commands::{finish, objects, text};
+use crate::team::{self, Node};
+
+fn key(action: &str, dir: &Path, to: Option<&Path>, status: i32) -> String {
+    let mut command = team::rille();
+    command.args(["key", action]).arg(dir).args(to.map(|file| format!("--to={}", file.display())));
+    finish(&mut command, status).1
+}
+
+fn send(from: &Node, to: &str, timeout: &str, status: i32) {
+    text(from, &["put", "finding", "ice", "here", "--received-by", to, "--timeout", timeout], status);
+}
+
+#[test]
+fn a_rover_that_missed_the_change_is_heard_until_the_operator_ends_it() {
+    let (team, [lander, rover, mut away]) = team::running();
+    text(&away, &["claim", "pit"], 0);
+    away.kill();
+    let new = team.path().join("team.key");
+    key("change", team.path(), None, 0);
+    for node in [&lander, &rover] {
+        key("change", &node.path, Some(&new), 0);
+    }
+
+    away.start();
+    send(&away, "lander", "60s", 0);
+    assert!(text(&lander, &["status"], 0).contains(r#"The new key is missing on "rover-2","#));
+    let nodes = &objects(&lander, &["status", "--team", "--wait", "60s"], 0)[0]["nodes"];
+    assert_eq!(nodes[0]["keys"], nodes[1]["keys"]);
+    assert_eq!(nodes[2]["keys"].as_array().unwrap()[..], nodes[0]["keys"].as_array().unwrap()[1..]);
+
+    for node in [&lander, &rover] {
+        key("end", &node.path, None, 0);
+    }
+    send(&rover, "lander", "60s", 0);
+    send(&away, "lander", "2s", 4);
+    send(&lander, "rover-2", "2s", 4);
+
+    key("change", &away.path, Some(&new), 0);
+    send(&away, "lander", "60s", 0);
+    text(&away, &["complete", "pit"], 0);
+}
+
+#[test]
+fn a_change_can_be_repeated_and_a_bad_one_leaves_the_keys_alone() {
+    let (team, [lander, rover, _]) = team::stopped();
+    let keys = |dir: &Path| ["team.key", "team.key.old"].map(|name| fs::read(dir.join(name)).ok());
+    let [first, _] = keys(team.path());
+    key("change", team.path(), None, 0);
+    let changed = keys(team.path());
+    assert!(changed[0] != first && changed[1] == first);
+
+    key("change", team.path(), None, 0);
+    key("change", &rover.path, None, 0);
+    assert!(key("change", team.path(), Some(&rover.path.join("team.key")), 1).contains("still changing"));
+    assert!(key("change", team.path(), Some(&rover.path.join("node.name")), 1).contains("64 hexadecimal"));
+    assert_eq!(keys(team.path()), changed);
+
+    finish(team::rille().arg("init").arg(team.path()), 0);
+    assert_eq!(keys(&lander.path), changed);
+}
