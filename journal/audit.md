@@ -212,7 +212,7 @@ Every `fill` of the core was read for state that one outlet can use up for anoth
 
 It judged only what was delivered. Any `expired` of a time-sensitive record was accepted, "catching up" was never reported
 to it, any budget excused any refusal for room, and nothing asked that a wait ends. It now asks for
-[reasons](../docs/reference/report.md#needless-answers). It would still miss two of the faults: a retired node never runs again in the
+[reasons](../crates/check/README.md#needless-answers). It would still miss two of the faults: a retired node never runs again in the
 simulator, and nothing there reads a disk's time-sensitive records. It finds the first in 1 of seeds 1 to 200, because only
 one such write in a hundred waits. Raising that share would change the timing of every regression seed.
 
@@ -230,7 +230,7 @@ the limit is 20 s.
 
 Three runs of `64d5019`, once each and with the checks unchanged, had no finding: the whole plan of faults on seven hosts,
 and seeds 81 and 82 (unicast) at a load average of 51 to 63. They had 152,907 saved writes, and none of 217,664 deliveries
-was late. [The audit's page](../docs/internals/audit.md#results) has the table for the two seeds.
+was late. [The audit's page](../docs/internals/audit.md) has the table for the two seeds.
 
 The three faults of `562b5a1` did not show:
 
@@ -408,7 +408,7 @@ With that backlog, a newcomer said "catching up" for some type for 150 s in the 
 | `987ce3d` | one machine, 8 nodes, seed 27, at a load average of 30 to 40 | 7 of 37,761 late without a flood, and 7 of the flood's 5,490. One false crash: a wiped node was killed before it had a log. |
 | `437ca7b` | nine hosts | 107,238 writes. Late: 0 of 223,919 without a flood, 1 of 95,337 poses and warnings in one (505 ms), and 32 of the flood's 30,492, half of them in a one-way partition. Nothing else. |
 | `8cb96dc` | one machine, unicast at 8 Mbit/s, seed 32 | One pose of 10,248 in floods took 509 ms. Nothing else. |
-| `6afc1f6` | nine hosts, and one machine twice | See [the audit's page](../docs/internals/audit.md#results). |
+| `6afc1f6` | nine hosts, and one machine twice | See [the audit's page](../docs/internals/audit.md). |
 
 ## The results of 0.4.0 in full
 
