@@ -10,7 +10,7 @@ fi
 [ -d "$here/.venv" ] || python3 -m venv "$here/.venv"
 # Zenoh 1.10.2 sometimes floods a multicast link with subscriber declarations, so the older one does better.
 "$here/.venv/bin/pip" install --quiet --disable-pip-version-check \
-    eclipse-zenoh==1.7.2 cyclonedds==11.0.1 "$here/../../python" >&2
+    eclipse-zenoh==1.7.2 cyclonedds==11.0.1 numpy zstandard "$here/../../python" >&2
 cargo build --release --manifest-path "$here/../../Cargo.toml" --target-dir "$here/../../target" --package rille
 
 exec "$here/.venv/bin/python" "$here/batch.py" "$@"

@@ -13,12 +13,16 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
+import zstandard
+
 from hosts import INTERFACE
 from scenario import Scenario, Table, address
 
 # Records of its backlog that a node is handed, at time 0. The peers keep them in memory, and this is twice
 # what the channel can carry in the `backlog` scenario. The rest is still owed.
 BACKLOG_CAP = 400
+# The peers do not compress, so their users would. This is the highest level that needs no extra memory.
+ZSTD_LEVEL = 19
 
 
 class Node:
@@ -36,7 +40,8 @@ class Node:
 
     def deliver(self, payload: bytes) -> None:
         """Call from any thread when the system hands over a whole record."""
-        self.note("got", payload)
+        is_packed = payload.startswith(zstandard.FRAME_HEADER)
+        self.note("got", zstandard.decompress(payload) if is_packed else payload)
 
     def thread(self, target: Callable[..., object], *args: object) -> None:
         """Starts a thread whose failure ends the process, so that the run is marked."""
@@ -73,6 +78,8 @@ def main(spec: Table) -> None:
                 payload = scenario.payload(write)
                 sleep_until(write.at)
                 node.note("put", payload, write.id)
+                if write.cells and not spec["system"].startswith("rille"):
+                    payload = zstandard.compress(payload, ZSTD_LEVEL)
                 adapter.write(kind, write.key, payload)
 
     node.note("ready", b"")

@@ -9,9 +9,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from recordings import tiles
+
 Table = dict[str, Any]
 Pair = tuple[int, int]
 Span = tuple[float, float]
+
+# Random bytes before a recorded tile, as a stamp would be. They tell equal tiles apart.
+STAMP_BYTES = 8
 
 RADIO_DEFAULTS: Table = {
     "rate_bps": 1_000_000,
@@ -34,6 +39,7 @@ class Write(NamedTuple):
     key: int
     size: int
     backlog: bool
+    cells: bytes = b""  # What follows the random bytes.
 
 
 def seconds(text: str) -> float:
@@ -68,6 +74,9 @@ class Scenario:
         self.nodes = range(len(self.names))
         self.types: dict[str, Table] = {kind["name"]: kind for kind in raw.get("type", [])}
         self.loads: list[Table] = raw.get("load", [])
+        self.recordings = {
+            load["type"]: tiles(load["recording"]) for load in self.loads if "recording" in load
+        }
         if (
             raw.get("fault")
             or any(load.get("history") or load.get("shared_keys") for load in self.loads)
@@ -157,6 +166,9 @@ class Scenario:
         for number, load in enumerate(self.loads):
             if self.names[node] not in load["nodes"]:
                 continue
+            if "recording" in load:
+                writes += self._replay(load, number, node)
+                continue
             rng = self.rng("load", number, node)
             backlog = load.get("backlog", 0)
             times = [0.0] * backlog + [at for at in self._arrivals(load, rng) if self.awake(node, at)]
@@ -167,6 +179,23 @@ class Scenario:
                 key, size = rng.choices(keys, cum_weights=weights)[0], rng.randint(low, high)
                 writes.append(Write(f"{node}.{number}.{index}", at, load["type"], key, size, index < backlog))
         return sorted(writes, key=lambda write: write.at)
+
+    def _replay(self, load: Table, number: int, node: int) -> list[Write]:
+        """Each writer drives another stretch of the recording."""
+        start = load["nodes"].index(self.names[node]) * seconds(load["stagger"])
+        return [
+            Write(
+                f"{node}.{number}.{index}",
+                at - start,
+                load["type"],
+                key,
+                STAMP_BYTES + len(cells),
+                False,
+                cells,
+            )
+            for index, (at, key, cells) in enumerate(self.recordings[load["type"]])
+            if 0 <= at - start < self.duration and self.awake(node, at - start)
+        ]
 
     def _arrivals(self, load: Table, rng: random.Random) -> list[float]:
         if "every" not in load:
@@ -181,4 +210,4 @@ class Scenario:
         return times
 
     def payload(self, write: Write) -> bytes:
-        return self.rng("payload", write.id).randbytes(write.size)
+        return self.rng("payload", write.id).randbytes(write.size - len(write.cells)) + write.cells

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import run
 from radio import Air
+from recordings import MAPS
 from scenario import Pair, Scenario, Table, is_urgent, pair_of, seconds
 from score import read_events
 
@@ -128,7 +129,7 @@ def inline(value: object) -> str:
 
 
 def vary(args: argparse.Namespace) -> str:
-    """The scenario with the command line's changes. `rille sim` can play it too."""
+    """The scenario with the command line's changes. `rille sim` can play it too, but for `--maps`."""
     raw = tomllib.loads(args.scenario.read_text())
     radio = raw.setdefault("radio", {})
     if args.radio != "model":
@@ -144,6 +145,9 @@ def vary(args: argparse.Namespace) -> str:
         raw.pop("outages", None)
         for node in raw["node"]:
             node.pop("sleep", None)
+    for load in raw["load"]:
+        if args.maps and load["type"] in MAPS:
+            load |= {"recording": MAPS[load["type"]], "stagger": "131.7s"}
     urgent = {kind["name"] for kind in raw["type"] if is_urgent(kind)}
     for load in raw["load"]:
         if load["type"] not in urgent and "every" in load and args.bulk not in (0, 1):
@@ -201,6 +205,7 @@ def parser() -> argparse.ArgumentParser:
     add("--layout", choices=LAYOUTS, help="instead of the scenario's topology")
     add("--steady", action="store_true", help="no outages and no sleeps")
     add("--bulk", type=float, default=1, help="writes bulk records this many times as often; 0 for none")
+    add("--maps", action="store_true", help="recorded map tiles in place of random bytes")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="changes one of a peer's settings")
     add("--seed", type=int, default=21)
     add("--duration", type=int, help="seconds, instead of the scenario's")
