@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures_util::future::{join_all, try_join, try_join_all, try_join3};
 use rille_client::{Client, Policy};
 use tokio::sync::{Notify, RwLock, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::Arrivals;
 use crate::delivered::Delivered;
@@ -25,6 +25,8 @@ use crate::state::State;
 
 /// How long a stop waits for subscribers to acknowledge their messages, and then for the node to save the robot's.
 const GRACE: Duration = Duration::from_secs(5);
+/// A former ROS node listens on for this many times [`DISCOVERY`]. That is the 20 s after which a silent program is given up.
+const HAND_OVER_ROUNDS: u32 = 5;
 
 pub struct Bridge {
     /// It waits out any restart of the node.
@@ -76,6 +78,7 @@ impl Bridge {
             // Last, so that what DDS has acknowledged is in the outboxes.
             _turn = stopped => Ok(()),
         };
+        outbound.iter().for_each(|it| it.hand_over(false));
         join_all(self.delivered.values().map(Delivered::store)).await;
         tokio::select! {
             _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))) => {}
@@ -93,10 +96,13 @@ impl Bridge {
         let (mut ros, mut former) = (Rc::new(ros), None);
         loop {
             let mut listening = Box::pin(listen(ros.clone()));
-            // Most programs find the former node again at once, so it listens on until they have found this one.
             let handing_over = async {
-                let Some(former) = former else { return Ok(None) };
-                timeout(DISCOVERY, former).await.ok().transpose()
+                let Some(former) = former else { return Ok(()) };
+                tokio::select! {
+                    biased;
+                    failure = former => Result::map(failure, drop),
+                    () = hand_over(outbound) => Ok(()),
+                }
             };
             let successor = tokio::select! {
                 // A pause must be known before anything is published after it.
@@ -104,6 +110,7 @@ impl Bridge {
                 successor = ros.successor(&self.routes) => successor?,
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
             };
+            outbound.iter().for_each(|it| it.hand_over(true));
             (ros, former) = (Rc::new(successor), Some(listening));
         }
     }
@@ -116,5 +123,13 @@ impl Bridge {
         let topics = routes.filter_map(|route| self.delivered.get(&route.topic));
         join_all(topics.map(Delivered::keep_stored)).await;
         pending().await
+    }
+}
+
+/// Lasts until the robot's programs have found the new ROS node. Some find the former one first, and others later or never.
+async fn hand_over(outbound: &[Outbound<'_>]) {
+    for round in 1..=HAND_OVER_ROUNDS {
+        sleep(DISCOVERY).await;
+        outbound.iter().for_each(|it| it.hand_over(round < HAND_OVER_ROUNDS));
     }
 }

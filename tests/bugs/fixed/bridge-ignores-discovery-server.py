@@ -5,15 +5,14 @@ Expected: messages are carried both ways. With --control the variable is unset.
 
 import os
 import subprocess
-import sys
 
 import lab
-from connectors_lab import CONTROL, SOURCED, need, robots, until, verdict
+from connectors_lab import CONTROL, ENVIRONMENT, SOURCED, need, robots, until, verdict
 
 if not CONTROL:
     os.environ["ROS_DISCOVERY_SERVER"] = "127.0.0.1:11811"
     # Fast DDS 3 first wants the number of its command `server`.
-    command = ["42"] if "--kilted" in sys.argv else []
+    command = ["42"] if b"ROS_DISTRO=kilted" in ENVIRONMENT else []
     words = [*SOURCED, "fast-discovery-server", *command, "-i", "0", "-l", "127.0.0.1", "-p", "11811"]
     lab.started.append(subprocess.Popen(words, stdout=subprocess.DEVNULL))
 robot, teammate = robots(2, [{"name": "/notes", "type": "finding"}])

@@ -11,16 +11,14 @@ Whether a woken process still gets the earlier ones, and whether the publisher e
 to be told everything anew is dropped. The bridge must then get each message that the plain subscriber gets, and go on. Needs nft.
 """
 
-import ctypes
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from connectors_lab import CONTROL, DDS, LEASE, need, robots, spans, until, verdict
+from connectors_lab import CONTROL, DDS, LEASE, held, need, robots, spans, until, verdict
 
-PTRACE_SEIZE, PTRACE_DETACH = 0x4206, 17
 # An ACKNACK of the number 0. Fast DDS leaves it out if a heartbeat happens to come first.
 NO_REQUEST = "table ip lab { chain in { type filter hook input priority 0; @th,64,32 0x52545053 @th,352,8 6 @th,480,32 0 drop; }; }"
 
@@ -43,11 +41,6 @@ def publish(seconds: float) -> None:
         time.sleep(0.1)
 
 
-def trace(request: int, threads: list[int]) -> None:
-    for thread in threads:
-        assert ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
-
-
 publish(2)
 # A busy host can stop the bridge before the signal does. Only this makes sure that the long pause begins at message 20.
 if LONG and not until(lambda: len(set(heard.texts)) == sent, 30):
@@ -60,12 +53,10 @@ if UDP:
     subprocess.run(["nft", NO_REQUEST], check=True)
     names = [name for process in paused for name in Path(f"/proc/{process.pid}/task").glob("*/comm")]
     timers = [int(it.parent.name) for it in names if it.read_text().startswith("dds.ev.")]
-# A stopped thread that is traced stays so when its process goes on.
-trace(PTRACE_SEIZE, timers)
-for process in paused:
-    process.send_signal(signal.SIGCONT)
-publish(1)
-trace(PTRACE_DETACH, timers)
+with held(timers):
+    for process in paused:
+        process.send_signal(signal.SIGCONT)
+    publish(1)
 publish(7)
 until(lambda: str(sent - 1) in heard.texts, 30)
 missing = lambda: [n for n in range(sent) if str(n) not in heard.texts]
