@@ -241,6 +241,14 @@ typedef struct {
   bool in_step;
 } rille_values;
 
+// A radio on which a link is up.
+typedef struct {
+  // The name of its table in the team file.
+  const char *radio;
+  // The rate at which this node sends on it.
+  uint64_t rate_bps;
+} rille_radio_link;
+
 // A teammate, as this node sees it.
 typedef struct {
   const char *node;
@@ -255,6 +263,8 @@ typedef struct {
   uint64_t owed_key;
   // The time in range that sending it all that would take.
   uint64_t drain_us;
+  const rille_radio_link *radios;
+  size_t radio_count;
 } rille_peer;
 
 // How a node is doing.
@@ -319,6 +329,43 @@ typedef struct {
   const rille_task *items;
   size_t count;
 } rille_tasks;
+
+// A node that a teammate hears.
+typedef struct {
+  const char *node;
+  // The share of its frames that are lost.
+  double loss;
+} rille_hearing;
+
+// What waits on a teammate of one type.
+typedef struct {
+  const char *kind;
+  // The most that any one node has yet to acknowledge.
+  uint64_t bytes;
+} rille_backlog;
+
+// A node's last word on itself.
+typedef struct {
+  const char *node;
+  // It said so at most this long ago. With UINT64_MAX no word has come, and all that follows is empty.
+  uint64_t age_ms;
+  // Its release.
+  const char *version;
+  // The 24 nodes that it hears best.
+  const rille_hearing *hears;
+  size_t hears_count;
+  // Its six largest backlogs.
+  const rille_backlog *waiting;
+  size_t waiting_count;
+  // The time in reach that the slowest node needs for those.
+  uint64_t drain_ms;
+} rille_teammate;
+
+// Every node that is not retired, this one too.
+typedef struct {
+  const rille_teammate *items;
+  size_t count;
+} rille_teammates;
 
 // Proof of a saved write. A program may also make one of a record's `id`, `key` and `version`.
 typedef struct {
@@ -578,6 +625,9 @@ int rille_watch_fd(const rille_watch *watch);
 
 // Frees a watch. It does nothing with NULL. Any thread, once no other is in a call on this watch.
 void rille_watch_close(rille_watch *watch);
+
+// Gives each node's last word at once, and has the team send news for a minute. Free it with `rille_free`. Any thread.
+rille_code rille_team_status(const rille_client *client, int32_t timeout_ms, const rille_teammates **team);
 
 // Has the team send some values first, until the want is freed with `rille_want_close`. The `keys` come in their order.
 // Those that start with any of `prefixes` follow, the newest value first. The type must be `latest`, and not

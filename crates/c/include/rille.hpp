@@ -153,11 +153,7 @@ class Want {
 public:
     // The next value or deletion, or null if the time is up.
     Owned<rille_event> next(Timeout timeout = {}) {
-        const rille_event *event = nullptr;
-        if (const auto code = rille_want_next(want_.get(), timeout.ms, &event); code != RILLE_TIMED_OUT) {
-            detail::check(code);
-        }
-        return Owned<rille_event>(event);
+        return detail::take_in_time<rille_event>(rille_want_next, want_.get(), timeout);
     }
     int fd() const noexcept { return rille_want_fd(want_.get()); }
 
@@ -325,6 +321,9 @@ public:
     }
 
     Owned<rille_status> status(Timeout timeout = {}) const { return take<Owned<rille_status>>(rille_get_status, timeout.ms); }
+    List<rille_teammates> team_status(Timeout timeout = {}) const {
+        return take<List<rille_teammates>>(rille_team_status, timeout.ms);
+    }
     void resume(Timeout timeout = {}) const { detail::check(rille_resume(handle(), timeout.ms)); }
 
 private:

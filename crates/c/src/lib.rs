@@ -20,5 +20,6 @@ mod record;
 mod status;
 mod subscription;
 mod tasks;
+mod team;
 mod wants;
 mod write;

@@ -22,6 +22,15 @@ pub enum Link {
     RilleLinkRetired = 4,
 }
 
+/// A radio on which a link is up.
+#[repr(C)]
+pub struct RadioLink {
+    /// The name of its table in the team file.
+    pub radio: *const c_char,
+    /// The rate at which this node sends on it.
+    pub rate_bps: u64,
+}
+
 /// A teammate, as this node sees it.
 #[repr(C)]
 pub struct Peer {
@@ -37,11 +46,20 @@ pub struct Peer {
     pub owed_key: u64,
     /// The time in range that sending it all that would take.
     pub drain_us: u64,
+    pub radios: *const RadioLink,
+    pub radio_count: usize,
 }
 
 impl Peer {
     fn new(peer: proto::Peer, storage: &mut Storage) -> Self {
+        let radio = |it: proto::RadioLink, storage: &mut Storage| RadioLink {
+            radio: storage.text(it.radio),
+            rate_bps: it.rate_bps,
+        };
+        let (radios, radio_count) = storage.array(peer.radios.clone(), radio);
         Self {
+            radios,
+            radio_count,
             link: match peer.link() {
                 peer::Link::Up => Link::RilleLinkUp,
                 peer::Link::OneWay => Link::RilleLinkOneWay,

@@ -54,6 +54,9 @@ static void records() {
     const auto status = lander.status();
     EXPECT(status->node == "lander"s && status->peer_count == 2 && status->peers[1].node == "rover-2"s);
     EXPECT(status->peers[0].link == RILLE_LINK_UP && status->disk_used > 0);
+    EXPECT(status->peers[0].radio_count == 1 && status->peers[0].radios[0].radio == "radio"s);
+    const auto team = lander.team_status();
+    EXPECT(team.size() == 3 && team.begin()->version == std::string(rille_version()) && team.begin()->hears_count > 0);
 
     const auto binary = "\0\xff tile"s;
     const auto receipt = lander.write("map.coarse", "3/é", binary);
