@@ -167,3 +167,11 @@ def test_the_guide(team: list[Node], later: Later) -> None:
     names = {"lander": team[0].client, "rille": rille}
     exec(calling, names)
     assert names["reply"] == b"did drill"
+
+
+def test_a_program_stops_serving_when_its_node_becomes_a_relay(team: list[Node]) -> None:
+    lander, rover, _ = team
+    with rover.client.serve("command") as requests:
+        lander.client.change_team(roles={"rover-1": "relay"}, timeout=LONG)
+        with pytest.raises(rille.Invalid, match="is a relay"):
+            requests.next(LONG)

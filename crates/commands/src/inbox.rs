@@ -65,6 +65,7 @@ impl Inbox {
 
     /// Moves on to the next command.
     pub fn next(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
+        crate::check_standing(node, self.me, &self.name)?;
         node.note_uptime(now, self.expiry);
         for _ in 0..EVENTS_AT_ONCE {
             let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {

@@ -35,6 +35,11 @@ pub fn check_party(team: &Team, node: &Node, kind: TypeId, party: NodeId) -> Res
             format!("{name:?} is not in the `to` of type {:?}, so it gets no command or reply", def.name);
         return Err(Refusal::Invalid(cause));
     }
+    check_standing(node, party, name)
+}
+
+/// The part of that which can change while a node runs.
+fn check_standing(node: &Node, party: NodeId, name: &str) -> Result<(), Refusal> {
     if node.retired().contains(party) {
         return Err(Refusal::Invalid(format!("{name:?} has been retired from the team")));
     }
