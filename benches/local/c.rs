@@ -1,13 +1,15 @@
 //! The calls of `librille` beside those of the Rust client, in turns on one node.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rille_client::{Client, Start};
 
-use crate::harness::{RILLE, random_bytes};
+use crate::harness::{RILLE, Team, random_bytes};
 use crate::{SMALL_BYTES, batch, pair};
 
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
 /// As in `calls.c`.
 const CALLS: usize = 2000;
 const TURNS: usize = 5;
@@ -16,11 +18,7 @@ const TURNS: usize = 5;
 pub async fn run() {
     let team = pair();
     let node = team.start("a").await;
-    let (root, program) = (env!("CARGO_MANIFEST_DIR"), team.path().join("calls"));
-    let mut compile = Command::new("cc");
-    compile.args(["-O2", &format!("-I{root}/crates/c/include"), &format!("{root}/benches/local/calls.c")]);
-    compile.arg(std::path::Path::new(RILLE).with_file_name("librille.a")).args(["-lm", "-o"]).arg(&program);
-    assert!(compile.status().unwrap().success());
+    let program = compile(&format!("{ROOT}/benches/local/calls.c"), &team);
 
     for _ in 0..100 {
         node.client.write_batch(batch("finding", SMALL_BYTES)).await.unwrap();
@@ -31,6 +29,15 @@ pub async fn run() {
         println!("Rust {write:.1} {get:.1} {event:.3}");
         assert!(Command::new(&program).arg(team.dir("a").path()).status().unwrap().success());
     }
+}
+
+/// Returns the program's path, which is in the team's directory.
+pub fn compile(source: &str, team: &Team) -> PathBuf {
+    let (program, mut compile) = (team.path().join("program"), Command::new("cc"));
+    compile.args(["-O2", &format!("-I{ROOT}/crates/c/include"), source]);
+    compile.arg(Path::new(RILLE).with_file_name("librille.a")).args(["-lm", "-o"]).arg(&program);
+    assert!(compile.status().unwrap().success());
+    program
 }
 
 async fn calls(client: &Client) -> [Duration; 3] {

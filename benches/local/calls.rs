@@ -47,9 +47,13 @@ pub async fn rust() {
 pub async fn python() {
     let team = pair();
     let _node = team.start("a").await;
-    let mut command = Command::new(std::env::var_os("RILLE_PYTHON").unwrap_or("python3".into()));
+    let mut command = interpreter();
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/python/benchmark.py")).arg(team.dir("a").path());
     assert!(command.status().unwrap().success());
+}
+
+pub fn interpreter() -> Command {
+    Command::new(std::env::var_os("RILLE_PYTHON").unwrap_or("python3".into()))
 }
 
 async fn single_writes(client: &Client, rivals: &mut [Rival; 2]) {

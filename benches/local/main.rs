@@ -8,6 +8,7 @@ mod contention;
 #[allow(dead_code)]
 #[path = "../../tests/node/harness.rs"]
 mod harness;
+mod interfaces;
 mod restart;
 mod rivals;
 
@@ -32,13 +33,14 @@ async fn main() {
             "calls" => calls::rust().await,
             "python" => calls::python().await,
             "c" => c::run().await,
+            "interfaces" => interfaces::run().await,
             "contention" => contention::run().await,
             "keys" => contention::many_keys().await,
             "restart" => restart::run(1).await,
             "restart-10" => restart::run(10).await,
             _ => {
                 panic!(
-                    "no part is called {part}: try calls, python, c, contention, keys, restart or restart-10"
+                    "no part is called {part}: try calls, python, c, interfaces, contention, keys, restart or restart-10"
                 )
             }
         }
