@@ -432,7 +432,7 @@ impl Context<'_> {
 
     /// The neighbours that have probably heard a frame of `sender` which this node heard.
     fn overhearers(&self, sender: NodeId) -> NodeSet {
-        if self.radio.intervals.broadcast { self.links.earshot(sender) } else { NodeSet::EMPTY }
+        if self.radio.intervals.broadcast { self.radio.earshot(sender) } else { NodeSet::EMPTY }
     }
 
     /// The neighbours that can be relied on for a run. What a retired one holds may be given up.

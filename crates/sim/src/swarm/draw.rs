@@ -41,10 +41,11 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Large => return draw.large_case(seed),
     }
+    let head = draw.head(seed);
     if focus == Focus::Radios {
-        draw.further_radios();
+        draw.further_radios(&head);
     }
-    let text = draw.head(seed) + &draw.tables;
+    let text = head + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
     format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
 }

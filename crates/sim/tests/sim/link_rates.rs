@@ -100,3 +100,16 @@ fn a_modem_that_leaves_a_type_out_does_not_hide_its_way_through_the_mesh() {
     assert!(peers.iter().all(|peer| peer.owed_key == 0), "{peers:?}");
     assert_eq!(finish(simulation).delivered_share, 1.0);
 }
+
+#[test]
+fn bytes_on_one_radio_do_not_pass_for_sent_to_the_listeners_of_another() {
+    let delay = |further| {
+        let load =
+            r#"{ type = "finding", nodes = ["a"], every = "10ms", bytes = 6000, from = "5s", until = "6s" }"#;
+        let body = format!("duration = \"40s\"\nload = [{POSES}, {load}]\n{further}");
+        longest_delay(&play(&scenario("abcdef", &body)), "finding")
+    };
+    let (alone, beside) =
+        (delay(""), delay(r#"radios.dock = { nodes = ["a", "b", "c"], rate_bps = 20_000_000 }"#));
+    assert!(beside < alone * 1.3, "{beside} s against {alone} s");
+}

@@ -161,7 +161,7 @@ impl Bulk {
         segments.iter().for_each(|segment| self.names.told(&segment.run, frame.listeners));
         assert!(frame.draft.push(&Item::Mix(Mix { segments, body: &body })), "the labels were counted");
 
-        let (mut value, near) = (0.0, cx.links.earshot(cx.store.me));
+        let (mut value, near) = (0.0, cx.radio.earshot(cx.store.me));
         for piece in pieces {
             let (offer, len) = (&mut offers[piece.offer], piece.place.len());
             let sent = offer.range.start..offer.range.start + len as u64;
