@@ -46,7 +46,7 @@ From the simulator, on seed 1 alone. The teams of three ran for 20 s.
 
 With unicast's caution, a broadcast rate that was too high never fell: 89% and 811 drops at 20 Mbit/s. It now has 35 drops. The first gauge, which any six queued frames lowered, gave 100 and 95%.
 
-Of 485 cases of `--focus radios` that ended, 5 had late records, and 4 had waits that the same cases lack with one radio. Seven more were stopped after 30 s.
+Of 485 cases of `--focus radios` that ended, 5 had late records, and 4 had waits that the same cases lack with one radio. Seven more never ended: the checker sought a way for a want over a radio that it does not count.
 Three of the four had one cause: a node that overheard bytes took them to have reached all who hear their sender *on any radio*. It then left them to the origin as repairs, while the origin left them to it by lot.
 The fourth was the swarm's: it compared groups that only a modem joined, which was up a quarter of the time and full. Such a radio now ends with the first one's links.
 

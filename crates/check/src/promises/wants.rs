@@ -131,6 +131,7 @@ fn hops(moment: &Moment, node: NodeId, holders: NodeSet) -> Option<u64> {
     let widen =
         |near: &NodeSet| Some(near.iter().fold(*near, |all, it| all | moment.places[it.index()].neighbours));
     let circles = std::iter::successors(Some(NodeSet::of(node)), widen);
-    let has_path = !(moment.places[node.index()].group & holders).is_empty();
-    has_path.then(|| circles.take_while(|near| (*near & holders).is_empty()).count() as u64)
+    // A group may hang together by a radio that makes no neighbours.
+    let longest = moment.places[node.index()].group.len();
+    circles.take(longest).position(|near| !(near & holders).is_empty()).map(|hops| hops as u64)
 }
