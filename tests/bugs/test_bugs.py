@@ -31,6 +31,7 @@ VARIANTS = [
     "bridge-ends-on-older-latch-after-outage --freeze",
     "bridge-ends-on-older-latch-after-outage --restart",
     "bridge-erases-latch-after-catching-up --wipe",
+    "bridge-half-finds-woken-program --subscribers",
     "bridge-ignores-discovery-server --kilted",
     "bridge-large-message-takes-seconds --kilted",
     "bridge-large-messages-miss-best-effort --kilted",

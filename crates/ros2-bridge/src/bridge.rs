@@ -8,9 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join, try_join_all, try_join3};
 use rille_client::{Client, Policy};
-use tokio::sync::{Notify, RwLock, watch};
+use tokio::sync::{Notify, RwLock, RwLockWriteGuard, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::Arrivals;
@@ -40,7 +41,7 @@ pub struct Bridge {
     pub patience: Duration,
     /// Whoever holds it for writing knows that no `all` topic awaits an acknowledgement.
     pub turn: RwLock<()>,
-    /// Tells the flows that the bridge is about to stop.
+    /// Tells the flows that the bridge is about to stop, or to join ROS anew.
     pub parting: Notify,
     /// Of each time-sensitive topic, from all teammates.
     pub delivered: HashMap<String, Delivered>,
@@ -65,8 +66,7 @@ impl Bridge {
         let arrivals = Arrivals::new();
         let stopped = async {
             stop.await;
-            self.parting.notify_waiters();
-            timeout(GRACE, self.turn.write()).await
+            self.part().await
         };
         let outcome = tokio::select! {
             biased;
@@ -88,6 +88,12 @@ impl Bridge {
         outcome
     }
 
+    /// Lets the batches that are under way be acknowledged. No other begins while the result is held.
+    async fn part(&self) -> Option<RwLockWriteGuard<'_, ()>> {
+        self.parting.notify_waiters();
+        timeout(GRACE, self.turn.write()).await.ok()
+    }
+
     /// Runs the flows that need a ROS node, on this one and then on each successor. Returns only with an error.
     async fn carry(&self, ros: Ros, outbound: &[Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
         let listen = async |ros: Rc<Ros>| {
@@ -104,14 +110,15 @@ impl Bridge {
                     () = hand_over(outbound) => Ok(()),
                 }
             };
-            let successor = tokio::select! {
+            tokio::select! {
                 // A pause must be known before anything is published after it.
                 biased;
-                successor = ros.successor(&self.routes) => successor?,
+                () = ros.given_up() => {}
+                _turn = ros.half_blind().then(|()| self.part()) => {}
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
-            };
+            }
             outbound.iter().for_each(|it| it.hand_over(true));
-            (ros, former) = (Rc::new(successor), Some(listening));
+            (ros, former) = (Rc::new(ros.successor(&self.routes)?), Some(listening));
         }
     }
 

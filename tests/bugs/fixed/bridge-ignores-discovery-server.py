@@ -18,12 +18,7 @@ if not CONTROL:
 robot, teammate = robots(2, [{"name": "/notes", "type": "finding"}])
 robot.start_bridge()
 teammate.put("finding", "/notes", "remote")
-robot.spin("""
-publisher = node.create_publisher(String, "/notes", 10)
-node.create_timer(0.1, lambda: publisher.publish(String(data="local")))""")
-got = robot.spin("""
-for topic in "/notes", "/n1/notes":
-    node.create_subscription(String, topic, lambda it: print(it.data), 10)""")
+got = robot.chat(period=0.1, depth=10)
 need(lambda: "local" in got, "the ROS programs find each other", 60)
 holds = until(lambda: "remote" in got and "local" in robot.stored("finding", "/notes"), 20)
 verdict(

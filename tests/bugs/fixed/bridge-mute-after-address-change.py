@@ -23,12 +23,7 @@ if "--localhost" in sys.argv:
     os.environ["ROS_AUTOMATIC_DISCOVERY_RANGE"] = "LOCALHOST"
 robot, teammate = robots(2, [{"name": "/notes", "type": "finding"}])
 robot.start_bridge()
-robot.spin("""
-publisher = node.create_publisher(String, "/notes", 10)
-node.create_timer(0.2, lambda: publisher.publish(String(data="local")))""")
-got = robot.spin("""
-for topic in "/notes", "/n1/notes":
-    node.create_subscription(String, topic, lambda it: print(it.data), 1000)""")
+got = robot.chat(period=0.2, depth=1000)
 client, written = rille.Client(teammate.node.dir), []
 remote = lambda: [text for text in got if text != "local"]
 counts = lambda: [got.count("local"), teammate.stored("finding", "/notes").count("local")]

@@ -12,15 +12,11 @@ to be told everything anew is dropped. The bridge must then get each message tha
 """
 
 import signal
-import subprocess
 import sys
 import time
 from pathlib import Path
 
-from connectors_lab import CONTROL, DDS, LEASE, held, need, robots, spans, until, verdict
-
-# An ACKNACK of the number 0. Fast DDS leaves it out if a heartbeat happens to come first.
-NO_REQUEST = "table ip lab { chain in { type filter hook input priority 0; @th,64,32 0x52545053 @th,352,8 6 @th,480,32 0 drop; }; }"
+from connectors_lab import CONTROL, DDS, LEASE, drop_requests, held, need, robots, spans, until, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1}])
 lander.start_bridge(), rover.start_bridge()
@@ -50,7 +46,7 @@ for process in paused:
 publish(pause)
 timers = []
 if UDP:
-    subprocess.run(["nft", NO_REQUEST], check=True)
+    drop_requests()
     names = [name for process in paused for name in Path(f"/proc/{process.pid}/task").glob("*/comm")]
     timers = [int(it.parent.name) for it in names if it.read_text().startswith("dds.ev.")]
 with held(timers):

@@ -8,16 +8,12 @@ restarted. Expected: it gets only the sixth message. With --control the node kee
 import sys
 import time
 
-from connectors_lab import CONTROL, DDS, need, robots, verdict
+from connectors_lab import CONTROL, DDS, hear_five_notes, need, robots, verdict
 
 RESTART = "--restart" in sys.argv
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1}])
 lander.start_bridge()
-first = lander.program().subscriber("/n1/notes")
-for number in range(5):
-    rover.put("finding", "/notes", number)
-need(lambda: len(first.got) == 5, "the first messages arrive")
-time.sleep(2)
+first = hear_five_notes(lander, rover)
 RESTART and lander.stop_bridge()
 lander.node.kill()
 if not CONTROL:

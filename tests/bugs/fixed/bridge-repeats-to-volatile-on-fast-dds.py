@@ -7,16 +7,12 @@ subscriber is started again. Expected: it gets 5 to 10, once each. With --contro
 
 import time
 
-from connectors_lab import CONTROL, DDS, need, robots, verdict
+from connectors_lab import CONTROL, DDS, hear_five_notes, need, robots, verdict
 
 qos = "reliable" if CONTROL else "transient-local"
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", "subscribers": 1, "qos": qos}])
 lander.start_bridge()
-first = lander.program().subscriber("/n1/notes")
-for number in range(5):
-    rover.put("finding", "/notes", number)
-need(lambda: len(first.got) == 5, "the first messages arrive")
-time.sleep(2)
+first = hear_five_notes(lander, rover)
 first.program.kill()
 rover.put("finding", "/notes", 5)
 time.sleep(1)

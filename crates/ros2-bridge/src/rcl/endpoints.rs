@@ -1,6 +1,6 @@
 //! Publishers and subscriptions of serialized messages.
 
-use std::ffi::CString;
+use std::ffi::{CString, c_char};
 use std::mem::zeroed;
 use std::ptr::null;
 use std::slice;
@@ -12,7 +12,22 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 
 use super::Node;
-use super::abi::{Gid, Handle, MessageInfo, NOTHING_TO_TAKE, Options, Profile, Serialized, TypeSupport};
+use super::abi::{Gid, Handle, MessageInfo, NOTHING_TO_TAKE, Options, Profile, Ptr, Serialized, TypeSupport};
+
+/// Makes a publisher or a subscription, by ROS's two functions for that kind.
+fn open(
+    node: &Node,
+    init: unsafe extern "C" fn(Ptr, Ptr, Ptr, *const c_char, &Options) -> i32,
+    defaults: unsafe extern "C" fn() -> Options,
+    topic: &str,
+    message: TypeSupport,
+    qos: Profile,
+) -> Result<Handle> {
+    let (handle, topic) = (Handle::new(), CString::new(topic)?);
+    let options = Options { qos, ..unsafe { defaults() } };
+    node.rcl.check(unsafe { init(handle.at(), node.handle.at(), message.0, topic.as_ptr(), &options) })?;
+    Ok(handle)
+}
 
 pub struct Publisher {
     handle: Handle,
@@ -21,17 +36,8 @@ pub struct Publisher {
 
 impl Publisher {
     pub fn new(node: &Arc<Node>, topic: &str, message: TypeSupport, qos: Profile) -> Result<Self> {
-        let (rcl, handle, topic) = (&node.rcl, Handle::new(), CString::new(topic)?);
-        unsafe {
-            let (init, options) = (rcl.rcl_publisher_init, (rcl.rcl_publisher_get_default_options)());
-            rcl.check(init(
-                handle.at(),
-                node.handle.at(),
-                message.0,
-                topic.as_ptr(),
-                &Options { qos, ..options },
-            ))?;
-        }
+        let (init, defaults) = (node.rcl.rcl_publisher_init, node.rcl.rcl_publisher_get_default_options);
+        let handle = open(node, init, defaults, topic, message, qos)?;
         Ok(Self { handle, node: node.clone() })
     }
 
@@ -85,21 +91,19 @@ impl Subscription {
         extern "C" fn wake(ready: &Notify, _count: usize) {
             ready.notify_one();
         }
-        let (rcl, handle, topic) = (&node.rcl, Handle::new(), CString::new(topic)?);
-        unsafe {
-            let (init, options) = (rcl.rcl_subscription_init, (rcl.rcl_subscription_get_default_options)());
-            rcl.check(init(
-                handle.at(),
-                node.handle.at(),
-                message.0,
-                topic.as_ptr(),
-                &Options { qos, ..options },
-            ))?;
-            let it = Self { handle, node: node.clone(), ready: Arc::default() };
-            let ready = Arc::as_ptr(&it.ready).cast();
-            rcl.check((rcl.rcl_subscription_set_on_new_message_callback)(it.handle.at(), Some(wake), ready))?;
-            Ok(it)
-        }
+        let rcl = &node.rcl;
+        let handle = open(
+            node,
+            rcl.rcl_subscription_init,
+            rcl.rcl_subscription_get_default_options,
+            topic,
+            message,
+            qos,
+        )?;
+        let it = Self { handle, node: node.clone(), ready: Arc::default() };
+        let (call_back, ready) = (rcl.rcl_subscription_set_on_new_message_callback, Arc::as_ptr(&it.ready));
+        rcl.check(unsafe { call_back(it.handle.at(), Some(wake), ready.cast()) })?;
+        Ok(it)
     }
 
     /// The oldest message that waits.

@@ -81,7 +81,9 @@ impl Node {
         if code == TIMEOUT { Ok(false) } else { self.rcl.check(code).map(|()| true) }
     }
 
+    /// A name without a leading slash is the middleware's own.
     pub fn endpoints(&self, topic: &str, role: Role) -> Result<Vec<Endpoint>> {
+        let is_raw = !topic.starts_with('/');
         let (rcl, topic) = (&self.rcl, CString::new(topic)?);
         let get = match role {
             Role::Publisher => rcl.rcl_get_publishers_info_by_topic,
@@ -89,7 +91,7 @@ impl Node {
         };
         let mut list = EndpointList { length: 0, first: null() };
         unsafe {
-            rcl.check(get(self.handle.at(), &self.allocator, topic.as_ptr(), false, &mut list))?;
+            rcl.check(get(self.handle.at(), &self.allocator, topic.as_ptr(), is_raw, &mut list))?;
             let endpoints = if rcl.is_iron_or_later { read::<33, 0>(&list) } else { read::<0, 8>(&list) };
             rcl.check((rcl.rmw_topic_endpoint_info_array_fini)(&mut list, &self.allocator))?;
             Ok(endpoints)
