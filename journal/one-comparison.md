@@ -51,6 +51,20 @@ Walks of all entries have 0.1%, and one that has found nothing gives way if its 
 
 The price is that amid writes without pause, on a slow radio, a skipped value can take minutes to be found.
 
+## On a crowded channel
+
+Default swarm seed 72000168 had `in_step` true after 16 s beside a deletion: 8 nodes on 106 kbps without broadcast, with all the air taken. Its file failed with 7 of 60 other seeds. Traces showed three causes.
+
+| cause | now |
+| --- | --- |
+| Digests came last in a frame, and a meeting's summaries filled every frame for 15 s. | A digest with tombstones goes before them. |
+| A node knew that it lacked the deletion, and forgot that when its neighbour was silent for 7 s. | It stays out of step for 15 s after the link has gone. |
+| The two had exchanged at most three frames in those 16 s. | No answer can allow for a node that has not been heard. That is a stall of meeting. |
+
+Three of the 60 then failed, all for the third cause. The checker still goes by the radio's range, and objects to those.
+
+A neighbour counts only while a radio that carries the type reaches it. Otherwise two nodes that still shared a modem stayed out of step for good.
+
 ## Tests
 
 `a_node_soon_gets_a_deletion_that_it_has_skipped_for_a_second_one` and `a_deletion_does_not_wait_for_a_backlog_of_its_type` in

@@ -44,5 +44,23 @@ Lowering the bid of holders whose run is incomplete helped a little, but would l
 - A want's stream gave an older value on a disk with read errors. It now waits as reads do.
 - A holder never sent a damaged early value again, because a summary takes back only the prefix. A place now says so.
 - Versions of a busy key pile up beyond the hole, and cannot be voided. A node pauses its wants at a sixteenth of its budget.
-- Where a hole stands, a neighbour can hold the bytes of an early value without reading them, and still says `in_step`. That follows from the rule that `in_step`
-  knows nothing of early values, and two checks now allow for it. Telling such places unasked would close the difference.
+- A neighbour of the asker went on reading the older value, with `in_step` true. Places were first told unasked only behind a hole that stood. The next section replaced that.
+
+## Neighbours of an asker
+
+| option | verdict |
+| --- | --- |
+| Put early values into the digests | Reasoned. Behind a backlog the trees differ everywhere, so only the tombstones' is walked. Early values in that one would differ from their origin's for good. An asker whose digest had the tombstone would get no copy, and its subscribers would wait for the backlog. |
+| Copy every early value into a proxy run | Reasoned. All else then follows, but each wanted byte crosses the team twice. |
+| Copy only tombstones, and send values in their places to each neighbour | Chosen. No tombstone is early any more, so reads merge only values. |
+
+The sweep reuses the wants' sending and telling, with no bid. A place is now answered only once its entry is saved, since "level" rests on that answer.
+
+| step | `delivered_share` of `wants` | of `wants-tube` |
+| --- | --- | --- |
+| No sharing, 3 seeds | 0.096–0.098 | 0.055–0.056 |
+| Each neighbour's losses are repaired by themselves, 3 seeds | 0.088–0.090 | 0.052–0.053 |
+| One holder repairs for all, in mixes: 5 other seeds, and 1 | 0.094–0.095 | 0.055 |
+
+I had guessed that the places would be the cost. It was the repairs: duplicates went from 4.3% of the air to 9.0%, and with mixes to 6.5%.
+Without broadcast nothing bids, so an asker that shared took air from its own standing want, and 200 tiles missed their minute. It now shares with a 64th of the air while values keep coming.

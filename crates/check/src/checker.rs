@@ -358,7 +358,6 @@ impl Checker {
 
     fn delivered(&mut self, at: Time, node: NodeId, entry: &Entry, version: u64) {
         if self.is_latest(entry.kind) {
-            self.latest.deletions.note_delivered(&self.facts, at, node, entry, version);
             self.latest.delivered(&self.facts, &mut self.violations, at, node, (entry, version));
         } else {
             self.order.delivered(&self.facts, &mut self.violations, at, node, entry);

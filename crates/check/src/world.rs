@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{MAX_RADIOS, NodeId, NodeSet, Team, Time};
+use rille_types::{MAX_RADIOS, NodeId, NodeSet, Team, Time, TypeId};
 
 use crate::{Cast, NodeChange};
 
@@ -23,6 +23,12 @@ pub struct Moment {
 impl Moment {
     pub fn neighbours_on(&self, radio: usize, node: NodeId) -> NodeSet {
         self.by_radio.get(radio).map_or(self.places[node.index()].neighbours, |nodes| nodes[node.index()])
+    }
+
+    /// The neighbours of `node` on the radios that carry a type.
+    pub fn neighbours_for(&self, team: &Team, kind: TypeId, node: NodeId) -> NodeSet {
+        let carriers = team.radios().filter(|radio| radio.carries(kind));
+        carriers.fold(NodeSet::EMPTY, |nodes, radio| nodes | self.neighbours_on(radio.index, node))
     }
 
     pub fn has_usable_link(&self) -> bool {

@@ -124,12 +124,18 @@ fn with_neighbours(
     node: NodeId,
     (since, now): (Time, Time),
 ) -> Option<String> {
-    let links =
-        || scenario.radios.iter().filter_map(|radio| radio.topology.iter().rfind(|entry| entry.at <= since));
-    let hears =
-        |from: NodeId, to: NodeId| links().any(|links| links.loss[from.index()][to.index()].is_some());
+    let radios_to = |other: NodeId| {
+        scenario.team.radios().filter(move |radio| {
+            let links = scenario.radios[radio.index].topology.iter().rfind(|entry| entry.at <= since);
+            let hears = |from: NodeId, to: NodeId| {
+                radio.nodes.contains(from)
+                    && links.is_some_and(|it| it.loss[from.index()][to.index()].is_some())
+            };
+            hears(node, other) && hears(other, node)
+        })
+    };
     let mut neighbours =
-        scenario.node_ids().filter(|&other| other > node && hears(node, other) && hears(other, node));
+        scenario.node_ids().filter(|&other| other > node && radios_to(other).next().is_some());
     neighbours.find_map(|other| {
         for each in [node, other] {
             let mut why = None;
@@ -144,26 +150,14 @@ fn with_neighbours(
         let [own, theirs] = [node, other].map(|each| {
             let mut versions = None;
             crew.with(each, |machine| versions = machine.versions(now));
-            let crosses_any_link = |kind| {
-                scenario.team.radios().all(|radio| {
-                    radio.carries(kind) || !radio.nodes.contains(node) || !radio.nodes.contains(other)
-                })
-            };
+            let crosses = |kind| radios_to(other).any(|radio| radio.carries(kind));
             let is_for_both = |to: NodeSet| to.contains(node) && to.contains(other);
             versions.as_mut()?.retain(|(kind, ..), _| {
-                scenario.team.types[kind.index()].to.is_none_or(is_for_both) && crosses_any_link(*kind)
+                scenario.team.types[kind.index()].to.is_none_or(is_for_both) && crosses(*kind)
             });
             versions
         });
-        let (mut own, mut theirs) = own.zip(theirs)?;
-        // An early value is owed to nobody while the hole before it stands.
-        if [node, other].iter().any(|each| crew.look(*each).has_early_values()) {
-            let is_wanted =
-                |kind, key: &str| scenario.wants.iter().any(|it| it.kind == kind && it.covers(key));
-            [&mut own, &mut theirs]
-                .into_iter()
-                .for_each(|it| it.retain(|(kind, key, _), _| !is_wanted(*kind, key)));
-        }
+        let (own, theirs) = own.zip(theirs)?;
         crew.with(node, |machine| machine.recorder.count(Path::NeighboursCompared));
         let difference = difference(scenario, &own, &theirs)?;
         Some(format!("differs from its neighbour {} in {difference}", scenario.team.nodes[other.index()]))

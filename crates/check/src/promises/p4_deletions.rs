@@ -20,8 +20,6 @@ struct Deletion {
     entry: Entry,
     /// When each node's application first and last saw it.
     seen: FxHashMap<NodeId, (Time, Time)>,
-    /// When each node's subscription first gave it.
-    delivered: FxHashMap<NodeId, Time>,
 }
 
 impl Deletion {
@@ -58,19 +56,7 @@ impl Deletions {
                     version,
                     entry: *entry,
                     seen: FxHashMap::from_iter([(node, (at, at))]),
-                    delivered: FxHashMap::default(),
                 }),
-            }
-        }
-    }
-
-    /// Notes that it was `node`'s subscription which gave a write that has been noted.
-    pub fn note_delivered(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, version: u64) {
-        if facts.history.is_deletion(entry) {
-            let key = facts.history.slots[entry.write.slot as usize].key.clone();
-            let known = self.by_key.entry((entry.kind, key)).or_default().iter_mut();
-            for deletion in known.filter(|it| (it.version, it.entry.origin) == (version, entry.origin)) {
-                deletion.delivered.entry(node).or_insert(at);
             }
         }
     }
@@ -98,15 +84,10 @@ impl Deletions {
             .any(|((deleted, _), deletion)| deleted >= version && deletion.seen.contains_key(&node))
     }
 
-    /// When `node`'s application first saw a deletion above this version. That of a wanted key counts only from its turn,
-    /// which the subscription shows.
+    /// When `node`'s application first saw a deletion above this version.
     pub fn known_since(&self, facts: &Facts, node: NodeId, slot: usize, version: u64) -> Option<Time> {
         let above = self.of(facts, slot).filter(|((deleted, _), _)| *deleted > version);
-        let Slot { kind, key, .. } = &facts.history.slots[slot];
-        match facts.setup.wants.iter().any(|want| want.kind == *kind && want.covers(key)) {
-            true => above.filter_map(|(_, deletion)| deletion.delivered.get(&node).copied()).min(),
-            false => above.filter_map(|(_, deletion)| Some(deletion.seen.get(&node)?.0)).min(),
-        }
+        above.filter_map(|(_, deletion)| Some(deletion.seen.get(&node)?.0)).min()
     }
 
     /// The deletions that cover a write of a slot. Of its own version, they cover only another deletion.

@@ -36,7 +36,7 @@ pub fn read(
                 && world
                     .during(since, at)
                     .iter()
-                    .all(|moment| moment.places[node.index()].neighbours.contains(peer))
+                    .all(|moment| moment.neighbours_for(&setup.team, entry.kind, node).contains(peer))
         };
         let peers = world.acquaintances(&setup.team, node, since) & facts.audience(node, entry.kind);
         let is_recipient = facts.def(entry.kind).to.is_none_or(|to| to.contains(node));

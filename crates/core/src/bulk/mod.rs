@@ -59,7 +59,7 @@ pub use self::wants::encode_wants;
 use crate::intervals::{Class, Intervals};
 use crate::link::{AllLinks, Links};
 use crate::store::Store;
-use crate::wire::Draft;
+use crate::wire::{Draft, Scope};
 
 /// A run is a steady flow once it has grown for this long without such a pause.
 const STEADY: Duration = Duration::from_secs(2);
@@ -370,7 +370,7 @@ impl Bulk {
         self.tend_queries(cx);
         self.probes.tend(cx);
         self.forget_holders();
-        self.share_early(cx);
+        self.copy_unshared(cx);
         self.lineage.expire(cx.now, cx.links.neighbours);
     }
 
@@ -406,6 +406,7 @@ impl Bulk {
         }
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
+        self.digests.fill(cx, Scope::Tombstones, listeners, draft);
         self.names.fill(listeners, draft);
         self.lineage.fill(cx.store, cx.now, cx.radio.intervals.fast_beacon, listeners, draft);
         self.fill_wants(cx, listeners, draft);

@@ -7,9 +7,11 @@
 //!   acknowledgement, digest or wait counts it.
 //! - Its place comes from a holder, and is never guessed.
 //! - It is shown once its bytes, its bases and its entry are durable, so a crash takes nothing back.
+//! - It is no tombstone. A wanted one is copied into the table, where digests count it.
 //! - It is a teammate's, and its version counts in that node's top.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use rille_log::RunNo;
 use rille_types::{NodeId, TypeId};
@@ -25,7 +27,7 @@ use crate::wire::RunName;
 const MOST_CHECKED: usize = 16;
 
 /// A record's type, key and origin.
-type ValueName = (TypeId, String, NodeId);
+pub type ValueName = (TypeId, String, NodeId);
 
 #[derive(Default)]
 pub struct Early {
@@ -47,11 +49,33 @@ impl Early {
         !self.staged.is_empty()
     }
 
-    /// The places after `last`, and then the others.
-    pub fn places_after(&self, last: Option<Place>) -> impl Iterator<Item = Place> {
-        let last = last.unwrap_or(Place { run: 0, start: 0, end: 0 });
-        let later = self.by_place.range(Place { end: last.end + 1, ..last }..);
-        later.chain(self.by_place.range(..=last)).map(|(place, _)| *place)
+    /// Whether no entry for `place` waits for a commit.
+    pub fn is_saved(&self, place: Place) -> bool {
+        !self.staged.contains(&place) && !self.committing.contains(&place)
+    }
+
+    pub fn at(&self, place: Place) -> Option<&(String, Current)> {
+        self.by_place.get(&place)
+    }
+
+    pub fn places_from(&self, run: RunNo, start: u64) -> impl Iterator<Item = Place> {
+        let later = self.by_place.range(Place { run, start, end: 0 }..).map(|(place, _)| *place);
+        later.take_while(move |place| place.run == run)
+    }
+
+    pub fn shown_after(&self, last: Option<ValueName>) -> impl Iterator<Item = (&ValueName, &Current)> {
+        self.shown.range((last.map_or(Unbounded, Excluded), Unbounded))
+    }
+
+    /// Whether any value of a type is shown.
+    pub fn has_any_of(&self, kind: TypeId) -> bool {
+        self.shown_from(kind, "").next().is_some()
+    }
+
+    /// Those from the key `first` on.
+    fn shown_from(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
+        let later = self.shown.range((kind, first.to_owned(), NodeId(0))..);
+        later.map_while(move |((of, key, origin), value)| (*of == kind).then_some((&**key, *origin, *value)))
     }
 
     pub fn count(&self) -> usize {
@@ -100,7 +124,9 @@ impl Store {
     }
 
     /// Takes a holder's word that `place` is one record. Returns whether this node has its value, or has passed it.
-    pub fn read_early(&mut self, place @ Place { run, start, end }: Place) -> bool {
+    ///
+    /// Only the node that `is_asked` takes a tombstone, since one copy serves the team.
+    pub fn read_early(&mut self, place @ Place { run, start, end }: Place, is_asked: bool) -> bool {
         let RunName { kind, origin, .. } = self[run].name;
         if end <= self[run].prefix() || start < self[run].applied || self.early.by_place.contains_key(&place)
         {
@@ -112,8 +138,13 @@ impl Store {
             return false;
         }
         // Bytes that are only staged become durable with the entry. Bases must be so already.
-        let content = self.fetch_before_turn(place).filter(|it| !self.would_delete_held(run, &it.key));
-        let Some(content) = content else { return false };
+        let Some(content) = self.fetch_before_turn(place) else { return false };
+        if deleted_key(&content.key).is_some() {
+            if is_asked && !self.has_entered(kind, &content.key, origin, content.version) {
+                self.append_to_proxy(run, &content);
+            }
+            return is_asked;
+        }
         let value = Current { version: content.version, run, start, end };
         // Only entering them puts a value of release 0.5.0 and a rival of today's in order.
         if self
@@ -175,11 +206,7 @@ impl Store {
 
     /// Those of a run.
     pub fn damaged_early(&self, no: RunNo) -> impl Iterator<Item = Place> {
-        self.early
-            .by_place
-            .keys()
-            .copied()
-            .filter(move |place| place.run == no && self.is_damaged_early(*place))
+        self.early.places_from(no, 0).filter(|place| self.is_damaged_early(*place))
     }
 
     /// Whether superseded early values take too much room. It is freed only in their turn, and the hole needs room first.
@@ -189,24 +216,17 @@ impl Store {
         superseded > self.schema.team.disk_budget.unwrap_or(self.log.room()) / 16
     }
 
-    /// The early values and tombstones from the key `first` on.
-    fn early_entries(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
-        let later = self.early.shown.range((kind, first.to_owned(), NodeId(0))..);
-        later.map_while(move |((of, key, origin), value)| (*of == kind).then_some((&**key, *origin, *value)))
-    }
-
     /// The values and tombstones of an application's key, entered or early.
     pub(super) fn all_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
         let is_of_key = move |(of, ..): &(&str, _, _)| plain_key(of) == key;
-        let early = self.early_entries(kind, key).take_while(is_of_key);
+        let early = self.early.shown_from(kind, key).take_while(is_of_key);
         self.entries(kind, key).take_while(is_of_key).chain(early).map(|(.., value)| value)
     }
 
     /// A [page](Self::page) of the table, as it will be once the early values have been entered.
     pub fn page_with_early(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
         let (mut page, mut next) = self.page(kind, first, &wanted);
-        for (stored, origin, early) in self.early_entries(kind, first) {
-            let key = plain_key(stored);
+        for (key, origin, early) in self.early.shown_from(kind, first) {
             if !wanted(key) || next.as_deref().is_some_and(|next| key >= next) {
                 break;
             }
@@ -216,9 +236,6 @@ impl Store {
             });
             let Keyed { values, tombstone, .. } = &mut page[index];
             match values.binary_search_by_key(&origin, |value| self[value.run].name.origin) {
-                _ if deleted_key(stored).is_some() => {
-                    *tombstone = [early].into_iter().chain(*tombstone).max_by_key(|it| self.rank(*it));
-                }
                 Ok(at) if values[at].version < early.version => values[at] = early,
                 Ok(_) => {}
                 Err(at) => values.insert(at, early),
@@ -232,20 +249,20 @@ impl Store {
     }
 
     pub(super) fn check_early(&self) {
-        for (place, (_, value)) in self.early.by_place.iter().take(MOST_CHECKED) {
+        for (place, (key, value)) in self.early.by_place.iter().take(MOST_CHECKED) {
             let name @ RunName { kind, origin, .. } = self[place.run].name;
             assert!(origin != self.me && self.schema.is_bulk_latest(kind), "{name:?} has an early value");
             assert!(
                 place.start >= self[place.run].applied,
                 "an early value of {name:?} has outlasted its turn"
             );
+            assert!(deleted_key(key).is_none(), "a tombstone of {name:?} is early");
             assert!(value.version <= self.versions.top(origin), "an early version is above its origin's top");
         }
         for value in self.early.shown.values().take(MOST_CHECKED) {
             let place = value.place();
-            let is_saved = !self.early.staged.contains(&place) && !self.early.committing.contains(&place);
             assert!(
-                is_saved && self.early.by_place.contains_key(&place),
+                self.early.is_saved(place) && self.early.by_place.contains_key(&place),
                 "{value:?} is shown without an entry"
             );
         }

@@ -27,6 +27,7 @@ use std::sync::Arc;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+pub use self::early::ValueName;
 pub use access::Section;
 pub use births::Survivor;
 pub use deltas::join::Place;

@@ -350,6 +350,76 @@ fn connected_nodes_agree_on_an_early_value_while_its_origin_is_away() {
     assert_eq!([2, 3].map(|node| team.get(node, LATEST, "tile")), [Some(b"new".into()), Some(b"new".into())]);
 }
 
+/// Four nodes in a line, of which only node 0 writes.
+fn slow_line(broadcast: bool) -> Script {
+    let mut team = slow_team(4, None);
+    team.team.radio.broadcast = broadcast;
+    team.cut = vec![(0, 2), (2, 0), (0, 3), (3, 0), (1, 3), (3, 1)];
+    (0..4).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "tile", b"old");
+    team.run(30);
+    team
+}
+
+#[test]
+fn neighbours_soon_agree_on_an_early_value_while_the_backlog_moves() {
+    for broadcast in [true, false] {
+        let mut team = slow_line(broadcast);
+        team.get_early(b"new");
+        team.run(SOON);
+        assert_eq!([2, 3].map(|node| team.get(node, LATEST, "tile")), *records(["new", "new"]));
+        assert_eq!(team.get(1, LATEST, "old/99"), None, "the backlog has yet to cross");
+    }
+}
+
+#[test]
+fn a_wanted_deletion_reaches_the_neighbours_of_its_asker_although_its_origin_leaves() {
+    let mut team = slow_line(true);
+    team.pile_up(0);
+    let want = team.want(1, "tile");
+    assert_eq!(team.wanted(1, want, SOON).len(), 1);
+    let call = team.nodes[0].delete(team.now, 1, LATEST, "tile", 0).unwrap();
+    team.receipts(0, call);
+    assert_eq!(team.wanted(1, want, 1), [("tile".into(), None)]);
+    team.group(&[1, 2, 3]);
+    team.run(2);
+    assert_eq!([2, 3].map(|node| team.get(node, LATEST, "tile")), [None, None]);
+}
+
+#[test]
+fn a_node_that_wakes_is_not_in_step_without_its_neighbours_early_value() {
+    let mut team = slow_team(3, None);
+    team.group(&[0, 1]);
+    team.run(30);
+    team.group(&[]);
+    team.want(1, "tile");
+    team.pile_up(0);
+    team.write(0, LATEST, "tile", &[1; 200_000]);
+    team.group(&[0, 1]);
+    while team.get(1, LATEST, "tile").is_none() {
+        team.step();
+    }
+    team.group(&[1, 2]);
+    team.restart(2);
+    let end = team.now + Duration::from_secs(30);
+    while !team.read(2, LATEST, Keys::One("other".into())).in_step {
+        assert!(team.now < end);
+        team.step();
+    }
+    assert!(team.get(2, LATEST, "tile").is_some());
+}
+
+#[test]
+fn an_origin_that_has_lost_its_disk_regains_a_value_that_its_neighbour_has_early() {
+    let mut team = slow_team(3, None);
+    team.group(&[0, 1]);
+    team.get_early(b"new");
+    // The hole stands, since node 2 may be able to fill it.
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(30);
+    assert_eq!(team.get(0, LATEST, "tile"), Some(b"new".into()));
+}
+
 #[test]
 fn the_longest_list_crosses_lossy_links_and_ends_with_its_want() {
     let mut team = slow_team(3, None);

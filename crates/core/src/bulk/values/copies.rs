@@ -52,13 +52,24 @@ impl Bulk {
         let is_under_way = (self.copies.under_way.get(&(kind, id)))
             .is_some_and(|copy| copy.version >= version && !self.has_passed(cx.store, node, *copy));
         // A held value must not leave.
-        if !is_needed || is_under_way || self.copies.bytes >= TICK_BYTES || cx.store.hold_stage().is_some() {
+        if !is_needed || is_under_way || cx.store.hold_stage().is_some() {
             return;
         }
-        if let Some(copy) = self.send_copy(cx, value, NodeSet::of(node)) {
-            self.copies.bytes += copy.end - copy.start;
+        if let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node)) {
             self.copies.under_way.insert((kind, id), copy);
         }
+    }
+
+    /// [Sends a copy](Self::send_copy), unless this tick has made enough.
+    pub(in crate::bulk) fn send_copy_within_tick(
+        &mut self,
+        cx: &mut Context,
+        value: Current,
+        nodes: NodeSet,
+    ) -> Option<Current> {
+        let copy = (self.copies.bytes < TICK_BYTES).then(|| self.send_copy(cx, value, nodes))??;
+        self.copies.bytes += copy.end - copy.start;
+        Some(copy)
     }
 
     /// Sends a copy of a value that `nodes` lack in a proxy run. Returns the copy, if it could be read and there was room.

@@ -67,10 +67,20 @@ impl DigestTeller {
         told
     }
 
-    pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+    /// Adds the digests that are due. Those of types with [`Scope::Tombstones`] go before summaries, which can fill every frame
+    /// of a meeting's first seconds: the neighbour says `in_step` until it has them.
+    pub(in crate::bulk) fn fill(
+        &mut self,
+        cx: &Context,
+        scope: Scope,
+        listeners: NodeSet,
+        draft: &mut Draft,
+    ) {
         for (&kind, told) in self.types.iter_mut().filter(|(_, told)| !(told.untold & listeners).is_empty()) {
             let (digest, asks, has_backlog) = (cx.store.digest(kind), told.asks, told.has_backlog);
-            if draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog })) {
+            if (scope == Scope::All || digest.tombstones != 0)
+                && draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog }))
+            {
                 told.untold -= listeners;
                 self.air.spend(cx.now, 1.0);
             }

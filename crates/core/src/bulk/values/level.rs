@@ -13,6 +13,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::{has_voids, latest_types};
 use crate::bulk::Context;
+use crate::bulk::wants::Wants;
 use crate::store::Store;
 use crate::wire::{Draft, Item};
 
@@ -61,9 +62,17 @@ struct LevelQuestion {
     round: u8,
     /// The runs that it had not acknowledged, and how much of each was here.
     owed: Vec<(RunNo, u64)>,
+    /// The types whose runs are not among those yet, because it must first get their early values.
+    unlisted: Vec<TypeId>,
+    asked_at: Time,
     /// The time-sensitive types to name too.
     urgent: Vec<TypeId>,
     due: bool,
+}
+
+/// The runs of a type, and how much of each is here.
+fn held_of(store: &Store, kind: TypeId) -> impl Iterator<Item = (RunNo, u64)> {
+    store.runs_of(kind).map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0)
 }
 
 impl Level {
@@ -130,9 +139,17 @@ impl Level {
         match question {
             Some(question) if question.round == round => question.due = true,
             _ => {
-                let runs = cx.store.runs().filter(|(_, run)| cx.store.schema.is_bulk_latest(run.name.kind));
-                let owed = runs.map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0).collect();
-                *question = Some(LevelQuestion { round, owed, urgent: Vec::new(), due: true });
+                let (unlisted, listed): (Vec<_>, Vec<_>) =
+                    latest_types(cx.store).into_iter().partition(|kind| cx.store.early.has_any_of(*kind));
+                let owed = listed.into_iter().flat_map(|kind| held_of(cx.store, kind)).collect();
+                *question = Some(LevelQuestion {
+                    round,
+                    owed,
+                    unlisted,
+                    asked_at: cx.now,
+                    urgent: Vec::new(),
+                    due: true,
+                });
             }
         }
     }
@@ -146,9 +163,13 @@ impl Level {
     }
 
     /// Crosses off what the askers have acknowledged. `has` says how much of a run a node's present boot has fsynced.
-    pub(super) fn cross_off(&mut self, has: impl Fn(RunNo, NodeId) -> u64) {
+    pub(super) fn cross_off(&mut self, store: &Store, wants: &Wants, has: impl Fn(RunNo, NodeId) -> u64) {
         for (node, question) in (0..).map(NodeId).zip(&mut self.questions) {
             if let Some(question) = question.as_mut().filter(|question| question.due) {
+                let since = question.asked_at;
+                let shared =
+                    question.unlisted.extract_if(.., |kind| wants.has_shared(store, node, *kind, since));
+                question.owed.extend(shared.flat_map(|kind| held_of(store, kind)));
                 question.owed.retain(|&(no, held)| has(no, node) < held);
             }
         }
@@ -192,6 +213,7 @@ impl Level {
                 continue;
             };
             let mut kinds = latest_types(cx.store);
+            kinds.retain(|kind| !question.unlisted.contains(kind));
             kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
             let kinds: Vec<u8> = kinds.iter().chain(&question.urgent).map(|kind| kind.0).collect();
             question.due = !kinds.is_empty()

@@ -35,6 +35,8 @@ const ASK_GAP: Duration = Duration::from_secs(1);
 const SILENT_GAPS: u32 = 3;
 /// How long a node stays in step beside other tombstones that no walk has explained. That usually takes a round trip or two.
 const DELETION_GRACE: Duration = Duration::from_secs(4);
+/// How long it stays out of step once that neighbour has fallen silent. On a crowded channel one that is in range can be, for 10 s.
+const PARTING_TIME: Duration = Duration::from_secs(15);
 /// The most lacking values that one step looks up, which takes about 2 ms.
 const MOST_LOOKUPS: usize = 8192;
 /// After this long without progress, a few copies are asked for even of values that have yet to come.
@@ -73,6 +75,8 @@ struct Comparison {
     walked_at: BTreeMap<NodeId, Time>,
     /// From when each node is taken to have something that this one lacks, unless a walk or a digest shows otherwise.
     unmatched: BTreeMap<NodeId, Time>,
+    /// Until when each of those counts, unless it stays a neighbour.
+    near_until: BTreeMap<NodeId, Time>,
 }
 
 struct Walk {
@@ -179,11 +183,12 @@ impl Matching {
         comparison.unmatched.remove(&node);
     }
 
-    /// Whether one of `nodes` has a skipped value that this node lacks, or may have such a deletion.
+    /// Whether one of `nodes`, or a node that has just left, has a skipped value that this node lacks, or may have such a deletion.
     pub(super) fn is_lacking(&self, now: Time, kind: TypeId, nodes: NodeSet) -> bool {
         let mut comparisons = Scope::BOTH.iter().filter_map(|scope| self.trees.get(&(kind, *scope)));
-        comparisons.any(|Comparison { walk, unmatched, .. }| {
-            unmatched.iter().any(|(node, from)| nodes.contains(*node) && *from <= now)
+        comparisons.any(|Comparison { walk, unmatched, near_until, .. }| {
+            let is_near = |node| nodes.contains(node) || near_until.get(&node) > Some(&now);
+            unmatched.iter().any(|(node, from)| is_near(*node) && *from <= now)
                 || walk.as_ref().is_some_and(|walk| !walk.lacking.is_empty())
         })
     }
@@ -274,6 +279,12 @@ impl Matching {
 impl Bulk {
     /// Goes on with every comparison.
     pub(in crate::bulk) fn compare_all(&mut self, cx: &mut Context) {
+        for ((kind, _), Comparison { unmatched, near_until, .. }) in &mut self.matching.trees {
+            let near = unmatched
+                .keys()
+                .filter(|node| (cx.links.neighbours & cx.links.takers(*kind)).contains(**node));
+            near_until.extend(near.map(|node| (*node, cx.now + PARTING_TIME)));
+        }
         let kinds = latest_types(cx.store).into_iter();
         let mut trees: Vec<_> = kinds.flat_map(|kind| Scope::BOTH.map(|scope| (kind, scope))).collect();
         // The walk that has waited longest is the first to get air.

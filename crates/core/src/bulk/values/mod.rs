@@ -17,7 +17,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use crate::bulk::{Bulk, Context};
 use crate::store::{Current, Store};
-use crate::wire::{Draft, ValueItem};
+use crate::wire::{Draft, Scope, ValueItem};
 
 /// A node has a backlog of a type if it awaits bytes for this much air. Less is an ordinary flow of writes.
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
@@ -67,16 +67,17 @@ impl Bulk {
 
     pub(super) fn fill_values(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let said = |no: RunNo, node: NodeId| self.views[no as usize].nodes[node.index()].prefix;
-        self.level.cross_off(|no, node| said(no, node).min(cx.store[no].ack(node).to));
+        self.level.cross_off(cx.store, &self.wants, |no, node| said(no, node).min(cx.store[no].ack(node).to));
         self.level.fill(cx, listeners, draft);
         self.matching.fill(cx, listeners, draft);
         self.teller.hasten(cx.now, self.matching.addressees());
-        self.digests.fill(cx, listeners, draft);
+        self.digests.fill(cx, Scope::All, listeners, draft);
     }
 
     /// Whether this node has been level in a type, and knows of no deletion or skipped value that it lacks beside a neighbour.
     pub fn is_in_step(&self, now: Time, kind: TypeId) -> bool {
-        self.level.is_level(kind) && !self.matching.is_lacking(now, kind, self.neighbours)
+        self.level.is_level(kind)
+            && !self.matching.is_lacking(now, kind, self.neighbours & self.takers[kind.index()])
     }
 
     /// Whether the present boot of `node` has said that it needs no more bytes of a value.

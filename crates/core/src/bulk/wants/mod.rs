@@ -2,16 +2,17 @@
 //!
 //! Each node's wants go round the team (`lists`). Every node looks them up among its own values (`search`), and gives those to one
 //! neighbour on the way to the asker (`send`). It then tells each value's place (`places`), so that the neighbour can read it
-//! [early](crate::store), and is a holder in its turn.
+//! [early](crate::store), and is a holder in its turn. It then passes the value on to its own neighbours (`share`).
 //!
 //! Invariants:
-//! - A want changes the order of sending, and never what is owed. None of this is saved, and without wants none of it runs.
+//! - A want changes the order of sending, and never what is owed. None of this is saved, and without wants or early values none of it runs.
 //! - No held byte is sought, and none for a node that wrote it.
 
 mod lists;
 mod places;
 mod search;
 mod send;
+mod share;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use self::lists::encode_wants;
 use self::places::Poll;
 use self::search::Lookup;
 use self::send::Turns;
+use self::share::{EarlySweep, sharers};
 use super::{Bulk, Context};
 use crate::intervals::ms;
 use crate::store::{Place, Store};
@@ -33,13 +35,11 @@ const BUSY_GAP: Duration = ms(25);
 #[derive(Default)]
 pub struct Wants {
     pub lists: Lists,
-    askers: BTreeMap<NodeId, Asker>,
+    askers: BTreeMap<Errand, Asker>,
     /// The neighbours that have said that they have a value, until their prefixes show it.
     holders: BTreeMap<Place, NodeSet>,
     /// The neighbours that wait for this node to say so.
     receipts: BTreeMap<Place, NodeSet>,
-    /// The early value that was last considered for telling unasked.
-    shared: Option<Place>,
     turns: Turns,
     /// The nodes for which an item is due.
     untold: NodeSet,
@@ -47,11 +47,26 @@ pub struct Wants {
     is_busy: bool,
 }
 
-/// What this node is doing for one teammate.
+/// For whom values are sent ahead of their turn, and why.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Errand {
+    Want(NodeId),
+    Share(NodeId),
+}
+
+impl Errand {
+    fn node(self) -> NodeId {
+        let (Self::Want(node) | Self::Share(node)) = self;
+        node
+    }
+}
+
+/// What this node is doing for one [`Errand`].
 #[derive(Default)]
 struct Asker {
     way: NextHops,
     lookup: Lookup,
+    sweep: EarlySweep,
     /// The values that have begun to cross, in their order. Each stays until it has, or a busy key would never arrive.
     sought: Vec<Sought>,
     /// When any of them last made progress.
@@ -96,7 +111,11 @@ impl Wants {
         if self.is_busy { self.tended_at + BUSY_GAP } else { Time::NEVER }
     }
 
-    /// Whether any teammate wants something.
+    fn is_idle(&self, store: &Store) -> bool {
+        self.lists.is_empty() && self.askers.is_empty() && store.early.count() == 0 && !self.is_busy
+    }
+
+    /// Whether any teammate wants something, or may lack an early value.
     pub fn has_askers(&self) -> bool {
         !self.askers.is_empty()
     }
@@ -104,16 +123,18 @@ impl Wants {
     /// Starts afresh with a new boot of `node`.
     pub(super) fn forget(&mut self, node: NodeId) {
         self.lists.forget(node);
+        self.askers.remove(&Errand::Share(node));
         self.holders.values_mut().for_each(|nodes| nodes.remove(node));
         self.askers.values_mut().for_each(|asker| asker.way.nodes.remove(node));
     }
 
     pub(super) fn check_invariants(&self, store: &Store) {
-        for (node, asker) in &self.askers {
+        for (errand, asker) in &self.askers {
+            let node = errand.node();
             assert!(asker.sought.is_sorted_by_key(|sought| sought.turn), "wanted values are out of order");
             for Sought { place, to, .. } in &asker.sought {
                 let name = store[place.run].name;
-                let is_news = ![*node, *to].contains(&name.origin) && ![*node, *to].contains(&store.me);
+                let is_news = ![node, *to].contains(&name.origin) && ![node, *to].contains(&store.me);
                 assert!(is_news && store.schema.is_bulk_latest(name.kind), "{name:?} is sought for {node:?}");
             }
         }
@@ -123,7 +144,7 @@ impl Wants {
 impl Bulk {
     /// Follows the lists, the ways and the values under way. `changes`: the keys whose values have just changed here.
     pub fn tend_wants(&mut self, cx: &Context, changes: &[(TypeId, String)]) {
-        if self.wants.lists.is_empty() || changes.is_empty() && cx.now < self.wants.tended_at + BUSY_GAP {
+        if self.wants.is_idle(cx.store) || changes.is_empty() && cx.now < self.wants.tended_at + BUSY_GAP {
             return;
         }
         self.add_views(cx);
@@ -133,26 +154,33 @@ impl Bulk {
         // An asker that has been idle has saved up no claim to the air.
         let busy = before.values().filter(|asker| asker.sought.iter().any(|sought| !sought.is_theirs));
         let least = busy.map(|asker| asker.served).min().unwrap_or(0);
-        for (node, wanted) in self.wants.lists.open().filter(|(node, _)| cx.store.teammates().contains(*node))
-        {
-            let mut asker = before.remove(&node).unwrap_or_default();
+        let lists = self.wants.lists.open().filter(|(node, _)| cx.store.teammates().contains(*node));
+        let shares =
+            (cx.links.neighbours & sharers(cx.store)).iter().map(|node| (Errand::Share(node), &[][..]));
+        for (errand, wanted) in lists.map(|(node, wanted)| (Errand::Want(node), wanted)).chain(shares) {
+            let mut asker = before.remove(&errand).unwrap_or_default();
             if asker.sought.is_empty() {
                 asker.served = least;
             }
-            self.look_up(cx, node, &mut asker, wanted, changes);
-            self.follow_sought(cx, node, &mut asker);
+            match errand {
+                Errand::Want(node) => self.look_up(cx, node, &mut asker, wanted, changes),
+                Errand::Share(node) => self.wants.is_busy |= self.sweep(cx, node, &mut asker),
+            }
+            self.follow_sought(cx, errand, &mut asker);
             self.news |= !asker.sought.is_empty() || asker.lookup.has_found();
             self.wants.is_busy |= !asker.sought.is_empty() || asker.lookup.is_under_way();
-            self.wants.askers.insert(node, asker);
+            self.wants.askers.insert(errand, asker);
         }
+        self.wants.receipts.retain(|_, nodes| !(*nodes & cx.links.neighbours).is_empty());
+        self.wants.is_busy |= !self.wants.receipts.is_empty();
         self.note_wants_due(cx);
     }
 
     fn note_wants_due(&mut self, cx: &Context) {
         let sought = self.wants.askers.values().flat_map(|asker| &asker.sought);
         let polled: NodeSet = sought.filter(|it| it.poll.is_due(cx.now)).map(|sought| sought.to).collect();
-        self.wants.untold =
-            self.wants.receipts.values().fold(polled | self.wants.lists.untold(), |all, it| all | *it);
+        let saved = self.wants.receipts.iter().filter(|(place, _)| cx.store.early.is_saved(**place));
+        self.wants.untold = saved.fold(polled | self.wants.lists.untold(), |all, (_, nodes)| all | *nodes);
     }
 
     /// The neighbours that have the value at `place`, or have passed it.

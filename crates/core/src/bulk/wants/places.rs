@@ -1,6 +1,6 @@
 //! Tells a neighbour where a wanted record lies, once all its bytes have left.
 //!
-//! The neighbour answers with the same place if it has read the record, and otherwise with a summary at once. So a lost
+//! The neighbour answers with the same place once it has saved the record, and otherwise with a summary at once. So a lost
 //! frame of a wanted value is repaired in a round trip, where other bytes wait for the next summary.
 
 use std::ops::Range;
@@ -17,8 +17,6 @@ use crate::wire::{Draft, Item, Label};
 const MOST_DOUBLINGS: u32 = 7;
 /// The tellings that come before the first doubling, because one frame in ten is lost.
 const QUICK_TRIES: u32 = 3;
-/// The places that are told unasked at each tick, which fit in a frame without bulk.
-const SHARED_PLACES: usize = 8;
 
 /// When a place is to be told.
 #[derive(Default)]
@@ -57,13 +55,13 @@ impl Wants {
     /// Plans to tell `nodes` that this node has the value at `place`, or that it is damaged here.
     pub(in crate::bulk) fn answer(&mut self, place: Place, nodes: NodeSet) {
         *self.receipts.entry(place).or_default() |= nodes;
-        self.untold |= nodes;
+        (self.is_busy, self.tended_at) = (true, Time::ZERO);
     }
 }
 
 impl Bulk {
     pub(in crate::bulk) fn fill_wants(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        if self.wants.lists.is_empty() && self.wants.untold.is_empty() {
+        if self.wants.is_idle(cx.store) {
             return;
         }
         self.wants.lists.fill(cx.now, listeners, draft);
@@ -73,11 +71,12 @@ impl Bulk {
         };
         self.wants.receipts.retain(|place, nodes| {
             if !(*nodes & listeners).is_empty()
+                && cx.store.early.is_saved(*place)
                 && push(*place, cx.store.is_damaged_early(*place).then_some(cx.store.me))
             {
                 *nodes -= listeners;
             }
-            !(*nodes & cx.links.neighbours).is_empty()
+            !nodes.is_empty()
         });
         for sought in self.wants.askers.values_mut().flat_map(|asker| &mut asker.sought) {
             if sought.poll.is_due(cx.now)
@@ -113,28 +112,14 @@ impl Bulk {
         }
         self.wants.holders.entry(place).or_default().insert(from);
         self.views[run as usize].spread.mark_done(start..end, sender);
-        let has_it = cx.store.read_early(place);
+        let has_it = cx.store.read_early(place, asked == Some(cx.store.me));
         if asked == Some(cx.store.me) && has_it {
+            self.wants.turns.given_at = cx.now;
             self.wants.answer(place, sender);
         }
         if asked == Some(cx.store.me) && (!has_it || cx.store.is_damaged_early(place)) {
             self.tell(cx, run, start..end);
             self.teller.follow_up(cx.now, run, sender, NodeSet::EMPTY);
-        }
-    }
-
-    /// Tells early places, in turn, to the neighbours that have their bytes behind a hole that stands. Reads would otherwise differ
-    /// for as long as the origin is away (P4).
-    pub(in crate::bulk) fn share_early(&mut self, cx: &Context) {
-        for place in cx.store.early.places_after(self.wants.shared).take(SHARED_PLACES) {
-            self.wants.shared = Some(place);
-            let spread = &self.views[place.run as usize].spread;
-            let behind = (cx.sharing(place.run) - self.holders_of(cx, place)).iter();
-            let ready: NodeSet =
-                behind.filter(|node| spread.lacking(place.start..place.end, *node) == 0).collect();
-            if !ready.is_empty() && self.holes.stands(cx.now, place.run) {
-                self.wants.answer(place, ready);
-            }
         }
     }
 

@@ -16,13 +16,13 @@ use crate::store::values::tombstone::tombstone_key;
 use crate::{Keys, Wanted};
 
 /// The keys that one step reads, which takes about a millisecond.
-const STEP_KEYS: usize = 2000;
+pub const STEP_KEYS: usize = 2000;
 /// The most values that are kept in line. When they run out the search starts again.
 const MOST_FOUND: usize = 2000;
 /// It also starts again after this long, and this much more for each key that it has read, which keeps it under 1% of a core.
 /// That finds the values that a neighbour has lost, or has made room for.
-const REST: Duration = Duration::from_secs(1);
-const REST_A_KEY: Duration = Duration::from_micros(100);
+pub const REST: Duration = Duration::from_secs(1);
+pub const REST_A_KEY: Duration = Duration::from_micros(100);
 /// The turn of the values that only a prefix names.
 pub const LAST_TURN: u64 = u64::MAX;
 

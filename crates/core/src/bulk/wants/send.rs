@@ -4,13 +4,13 @@
 //! tenth of this node's frames. Of the holders in range one sends to each asker, and the rest step in if it does not.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, PerNode, Time};
 
-use super::places::Poll;
 use super::search::LAST_TURN;
-use super::{Asker, Sought, Wants};
+use super::{Asker, Errand, Sought, Wants};
 use crate::bulk::send::duty::scramble;
 use crate::bulk::send::offer::{Offer, Offers};
 use crate::bulk::send::worth;
@@ -34,6 +34,10 @@ const DECLINE: f32 = 0.98;
 /// the air to whichever has just got a new one. Its share within a node falls as that between nodes does, by about the square.
 /// `journal/wants.md` has the runs.
 const OLDER_BID: f32 = 0.5;
+/// How many times a byte that is only shared counts against its neighbour's turns. Seven such neighbours take a tenth from a want.
+const SHARED_COST: f32 = 64.0;
+/// Without broadcast there are no bids. Sharing then takes that part of the air while values have come within this time.
+const ARRIVING: Duration = Duration::from_secs(1);
 
 /// How wanted bytes and others have lately shared this node's frames.
 #[derive(Default)]
@@ -45,13 +49,28 @@ pub struct Turns {
     /// The last offers, and the highest bid of any asker that had some.
     offered: Vec<Offered>,
     bid: Option<f32>,
+    /// When this node was last given a value ahead of its turn, and when the bytes that it has shared are paid for.
+    pub(super) given_at: Time,
+    shared_until: Time,
 }
 
 struct Offered {
-    asker: NodeId,
+    errand: Errand,
     offer: Offer,
     /// What it counts for in the bid for air, beside the most.
     bid: f32,
+}
+
+impl Offered {
+    /// Adds it to those for other neighbours. Offers are cut at the same places for each, so they are equal or apart.
+    fn join(self, offered: &mut Vec<Self>) {
+        let Offer { run, ref range, want, .. } = self.offer;
+        let Some(same) = offered.iter_mut().find(|it| (it.offer.run, &it.offer.range) == (run, range)) else {
+            return offered.push(self);
+        };
+        same.offer.want |= want;
+        want.iter().for_each(|node| same.offer.gains[node] = self.offer.gains[node]);
+    }
 }
 
 impl Wants {
@@ -59,12 +78,20 @@ impl Wants {
     pub(in crate::bulk) fn note_sent(&mut self, cx: &mut Context, no: RunNo, range: &Range<u64>) {
         let (turns, len) = (&mut self.turns, range.end - range.start);
         let has_them = |it: &&Offered| it.offer.run == no && it.offer.range.contains(&range.start);
-        let Some(&Offered { asker, bid, .. }) = turns.offered.iter().find(has_them) else {
+        let Some(&Offered { errand, bid, .. }) = turns.offered.iter().find(has_them) else {
             turns.ahead = turns.ahead.saturating_sub(OTHERS_EVERY * len);
             return;
         };
-        self.askers.entry(asker).and_modify(|asker| asker.served += (len as f32 / (bid * bid)) as u64);
-        (turns.ahead, turns.last) = (turns.ahead + len, Some((cx.now, cx.radio.radio, cx.class(no))));
+        let cost = if let Errand::Share(_) = errand { SHARED_COST } else { 1.0 / (bid * bid) };
+        self.askers.entry(errand).and_modify(|asker| asker.served += (len as f32 * cost) as u64);
+        turns.ahead += len;
+        match errand {
+            Errand::Want(_) => turns.last = Some((cx.now, cx.radio.radio, cx.class(no))),
+            Errand::Share(node) => {
+                let air = cx.links.rate(NodeSet::of(node)).bytes_time(len as usize);
+                turns.shared_until = cx.now + air.mul_f32(SHARED_COST);
+            }
+        }
         cx.store.pass_over(no, range.start);
     }
 
@@ -82,9 +109,9 @@ impl Wants {
 
 impl Bulk {
     /// Drops the values that need no more sending, and settles who sends the others to whom.
-    pub(super) fn follow_sought(&self, cx: &Context, node: NodeId, asker: &mut Asker) {
+    pub(super) fn follow_sought(&self, cx: &Context, errand: Errand, asker: &mut Asker) {
         asker.sought.retain_mut(|sought| {
-            let takers = self.takers(cx, node, asker.way, sought.place);
+            let takers = self.takers(cx, errand.node(), asker.way, sought.place);
             let kept = Some(sought.to).filter(|to| takers.contains(*to));
             let Some(to) = kept.or_else(|| self.best_taker(cx, takers, sought.place)) else {
                 asker.moved_at = cx.now;
@@ -103,12 +130,12 @@ impl Bulk {
         let patience = cx.radio.intervals.flight_time(cx.radio.intervals.summary_delay(Class::Key, true));
         for sought in asker.sought.iter_mut().filter(|sought| sought.is_theirs) {
             sought.is_theirs =
-                cx.now < asker.moved_at + patience && self.has_rival(cx, node, sought.place, sought.to);
+                cx.now < asker.moved_at + patience && self.has_rival(cx, errand, sought.place, sought.to);
         }
     }
 
     /// How many bytes `node` lacks of a value and its bases.
-    fn lacking_of(&self, cx: &Context, place: Place, node: NodeId) -> u64 {
+    pub(super) fn lacking_of(&self, cx: &Context, place: Place, node: NodeId) -> u64 {
         cx.store
             .chain(place)
             .map(|it| self.views[it.run as usize].spread.lacking(it.start..it.end, node))
@@ -123,13 +150,23 @@ impl Bulk {
     }
 
     /// Whether another holder goes first in sending a value to `to`, by a lot that all can work out alone.
-    fn has_rival(&self, cx: &Context, asker: NodeId, place: Place, to: NodeId) -> bool {
-        let near = cx.links.well_heard(to);
-        let rank =
-            |node: NodeId| (near.contains(node), scramble(u64::from(node.0) << 8 | u64::from(asker.0)));
-        let rivals =
-            self.holders_of(cx, place) & self.wants.lists.holders(asker) & cx.suppliers(place.run) & near;
-        rivals.iter().any(|node| rank(node) > rank(cx.store.me))
+    fn has_rival(&self, cx: &Context, errand: Errand, place: Place, to: NodeId) -> bool {
+        let (asker, near) = (errand.node(), cx.links.well_heard(to));
+        let has_errand = |node: &NodeId| match errand {
+            Errand::Want(_) => self.wants.lists.holders(asker).contains(*node),
+            Errand::Share(_) => self.prefix_of(*node, place.run) < place.end,
+        };
+        // One holder shares with all, so that a frame can repair a different loss for each.
+        let lot = if let Errand::Want(_) = errand { asker.0 } else { 0 };
+        let rank = |node: NodeId| (near.contains(node), scramble(u64::from(node.0) << 8 | u64::from(lot)));
+        let rivals = self.holders_of(cx, place) & cx.suppliers(place.run) & near;
+        rivals.iter().filter(has_errand).any(|node| rank(node) > rank(cx.store.me))
+    }
+
+    pub(super) fn begin_sending(&self, cx: &Context, errand: Errand, place: Place, to: NodeId) -> Sought {
+        let (lacking, is_theirs) = (self.lacking_of(cx, place, to), self.has_rival(cx, errand, place, to));
+        let (key, is_older, poll) = Default::default();
+        Sought { turn: LAST_TURN, key, place, to, lacking, is_theirs, is_older, poll }
     }
 
     /// Adds the offers for the asker that has had least.
@@ -141,12 +178,21 @@ impl Bulk {
         }
         let mut askers: Vec<_> = std::mem::take(&mut self.wants.askers).into_iter().collect();
         askers.sort_by_key(|(_, asker)| asker.served);
-        for (node, asker) in askers.iter_mut().filter(|(_, asker)| !(asker.way.nodes & listeners).is_empty())
+        for (errand, asker) in
+            askers.iter_mut().filter(|(_, asker)| !(asker.way.nodes & listeners).is_empty())
         {
-            let found = self.offers_for(cx, (*node, asker), listeners, &mut offers.unsurveyed);
-            self.wants.turns.bid = found.iter().map(|it| it.bid).chain(self.wants.turns.bid).reduce(f32::max);
-            if self.wants.turns.offered.is_empty() {
-                self.wants.turns.offered = found;
+            let found = self.offers_for(cx, (*errand, asker), listeners, &mut offers.unsurveyed);
+            let bids = found.iter().filter(|it| matches!(it.errand, Errand::Want(_))).map(|it| it.bid);
+            self.wants.turns.bid = bids.chain(self.wants.turns.bid).reduce(f32::max);
+            let Turns { offered, given_at, shared_until, .. } = &mut self.wants.turns;
+            let may_share =
+                cx.radio.intervals.broadcast || (*given_at + ARRIVING).min(*shared_until) <= cx.now;
+            match (offered.first().map(|first| first.errand), *errand) {
+                (None, Errand::Want(_)) => *offered = found,
+                (None | Some(Errand::Share(_)), Errand::Share(_)) if may_share => {
+                    found.into_iter().for_each(|it| it.join(offered))
+                }
+                _ => {}
             }
         }
         self.wants.askers = askers.into_iter().collect();
@@ -189,14 +235,14 @@ impl Bulk {
     fn offers_for(
         &self,
         cx: &Context,
-        (node, asker): (NodeId, &mut Asker),
+        (errand, asker): (Errand, &mut Asker),
         listeners: NodeSet,
         more: &mut u64,
     ) -> Vec<Offered> {
         let (mut offered, mut left) = (Vec::new(), OFFERED_FRAMES * cx.radio.intervals.frame_bytes);
         let mut room =
             MOST_SOUGHT.saturating_sub(asker.sought.iter().filter(|it| !it.poll.is_vain()).count());
-        let mut index = 0;
+        let (node, mut index) = (errand.node(), 0);
         loop {
             let begun = asker.sought.get(index).map(|sought| sought.turn);
             if room.min(left) > 0
@@ -205,16 +251,12 @@ impl Bulk {
                 let (turn, place) = (found.turn, found.value.place());
                 let to = self.best_taker(cx, self.takers(cx, node, asker.way, place), place);
                 if let Some(to) = to.filter(|_| asker.sought.iter().all(|sought| sought.place != place)) {
-                    let (lacking, is_theirs) =
-                        (self.lacking_of(cx, place, to), self.has_rival(cx, node, place, to));
                     let version =
                         if turn == LAST_TURN { (found.value.version, place.end) } else { asker.newest };
                     let is_older = version < asker.newest;
                     asker.newest = asker.newest.max(version);
-                    let (key, poll) = (found.into_key(), Poll::default());
-                    asker
-                        .sought
-                        .insert(index, Sought { turn, key, place, to, lacking, is_theirs, is_older, poll });
+                    let (key, begun) = (found.into_key(), self.begin_sending(cx, errand, place, to));
+                    asker.sought.insert(index, Sought { turn, key, is_older, ..begun });
                     room -= 1;
                 }
                 continue;
@@ -225,7 +267,7 @@ impl Bulk {
                 continue;
             }
             let chain: Vec<_> = cx.store.chain(sought.place).collect();
-            let unsent = chain.into_iter().rev().flat_map(|part| self.unsent(cx, part, sought.to));
+            let unsent = chain.into_iter().rev().flat_map(|part| self.unsent(cx, errand, part, sought.to));
             let unsent: Vec<_> = unsent.take(MAX_SEGMENTS).collect();
             sought.poll.set_ready(cx.now, unsent.is_empty());
             let bid = if sought.is_older { OLDER_BID } else { 1.0 };
@@ -236,7 +278,7 @@ impl Bulk {
                     *more += offer.len() as u64;
                 } else {
                     left = left.saturating_sub(offer.len());
-                    offered.push(Offered { asker: node, offer, bid });
+                    offered.push(Offered { errand, offer, bid });
                 }
             }
         }
@@ -245,7 +287,7 @@ impl Bulk {
     }
 
     /// The bytes of a place that `to` lacks, and that are not on their way to it.
-    fn unsent(&self, cx: &Context, place: Place, to: NodeId) -> impl Iterator<Item = Offer> {
+    fn unsent(&self, cx: &Context, errand: Errand, place: Place, to: NodeId) -> impl Iterator<Item = Offer> {
         let (run, view) = (place.run, &self.views[place.run as usize]);
         let flight_time =
             cx.radio.intervals.flight_time(self.summary_delay(cx, run)) + cx.links.round_trip_to(to);
@@ -263,7 +305,12 @@ impl Bulk {
             })
             .map(move |(span, end)| {
                 let range = span.start.max(place.start)..end.min(place.end);
-                let (want, have) = (NodeSet::of(to), NodeSet::EMPTY);
+                // A wanted value does not wait for a mix that its listener cannot undo.
+                let have = match errand {
+                    Errand::Want(_) => NodeSet::EMPTY,
+                    Errand::Share(_) => span.done - view.dropped.by(&range),
+                };
+                let want = NodeSet::of(to);
                 Offer {
                     run,
                     range,

@@ -99,6 +99,12 @@ impl Store {
         rivals.map(|rival| rival.version).max() > Some(version)
     }
 
+    /// Whether the table has a version of a record's key, or what supersedes it.
+    pub fn has_entered(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
+        self.is_superseded(kind, key, origin, version)
+            || self.current(kind, key, origin).is_some_and(|value| value.version == version)
+    }
+
     /// The keys from `first` on, as long as they are `wanted`.
     pub fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
         let (mut page, mut bytes) = (Vec::<Keyed>::new(), 0);

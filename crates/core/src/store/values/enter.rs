@@ -220,7 +220,7 @@ impl Store {
     }
 
     /// Appends a record to this boot's proxy run in the stream of run `of`.
-    pub(super) fn append_to_proxy(&mut self, of: RunNo, content: &Content) -> Current {
+    pub(in crate::store) fn append_to_proxy(&mut self, of: RunNo, content: &Content) -> Current {
         // Under this boot's own name, a copy of an own value would pass for a new write.
         let boot = BootId(self.boot.0.map(|byte| !byte));
         let no = self.meet(RunName { boot, ..self[of].name }, Ancestry::Proxy);
