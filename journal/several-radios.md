@@ -53,7 +53,7 @@ The fourth was the swarm's: it compared groups that only a modem joined, which w
 Findings miss their goal of 5 s. The likely cause, not traced, is that a repair on the modem waits 3.8 s for a summary and then for the other listeners'.
 
 ## Fast unicast beside broadcast
-It is not in the product, so `dock` delivers 2.9%. A prototype tried a neighbour with one bare frame behind a broadcast, and sent trains of eight frames, each answered.
+[Trains](trains.md) has the design that replaced this. Without any, `dock` delivers 2.9%. A prototype tried a neighbour with one bare frame behind a broadcast, and sent trains of eight frames, each answered.
 
 | try, on 70 s of `dock` | goodput, Mbit/s | late of 29,190 |
 | --- | --- | --- |

@@ -4,10 +4,10 @@ Ten megabytes, which take the radio 100 s, must cross by the cable. When that is
 """
 
 import os
-import subprocess
 import time
 
-from lab import FOLDER, RILLE, Node, started, verdict
+from air_lab import namespace, run
+from lab import FOLDER, RILLE, Node, verdict
 
 TEAM = """
 node = [{ name = "rover" }, { name = "lander" }]
@@ -21,19 +21,6 @@ addresses = { rover = "10.2.0.1", lander = "10.2.0.2" }
 rate_bps = "auto"
 shared = false
 """
-
-
-def run(line: str) -> None:
-    subprocess.run(line.split(), check=True, stdout=subprocess.DEVNULL)
-
-
-def namespace() -> int:
-    holder = subprocess.Popen(
-        ["unshare", "--net", "sh", "-c", "echo; exec sleep 300"], stdout=subprocess.PIPE
-    )
-    started.append(holder)
-    assert holder.stdout and holder.stdout.readline()
-    return holder.pid
 
 
 def crosses(size: int) -> float | None:

@@ -177,6 +177,8 @@ pub struct Context<'a> {
     pub links: &'a AllLinks,
     /// Those of the radio whose frame is being read or filled, and otherwise of the node's first.
     pub radio: &'a Links,
+    /// Whether that frame was for this node alone, though the radio broadcasts.
+    pub is_direct: bool,
 }
 
 impl Bulk {
@@ -433,7 +435,11 @@ impl Context<'_> {
 
     /// The neighbours that have probably heard a frame of `sender` which this node heard.
     fn overhearers(&self, sender: NodeId) -> NodeSet {
-        if self.radio.intervals.broadcast { self.radio.earshot(sender) } else { NodeSet::EMPTY }
+        if self.radio.intervals.broadcast && !self.is_direct {
+            self.radio.earshot(sender)
+        } else {
+            NodeSet::EMPTY
+        }
     }
 
     /// The neighbours that can be relied on for a run. What a retired one holds may be given up.

@@ -303,6 +303,14 @@ impl Links {
         Arrival::Fresh { first, wait: self.note_frame(now, arrived, envelope, preamble, airtime) }
     }
 
+    /// Notes a direct frame. Returns whether it is new, and of a neighbour's present boot.
+    pub fn take_direct(&mut self, Envelope { sender, boot, stamp }: Envelope) -> bool {
+        let session =
+            self.peers[sender.index()].session.as_mut().filter(|_| self.neighbours.contains(sender));
+        let fresh = session.filter(|session| session.boot == boot && session.direct_stamp < stamp);
+        fresh.map(|session| session.direct_stamp = stamp).is_some()
+    }
+
     fn open_session(&mut self, now: Time, envelope: Envelope, preamble: Preamble, echo: &Echo) {
         let same = echo.types_digest == self.schema.types_digest;
         let kinds = if same { Kinds::Same } else { Kinds::Listed(Vec::new()) };

@@ -42,6 +42,8 @@ pub struct Session {
     echoes: u8,
     /// Of its newest frame on this radio.
     pub stamp: Time,
+    /// The same for direct frames, which a radio may queue apart.
+    pub(super) direct_stamp: Time,
     count: u8,
     pub(super) lag: LagMeter,
     pub opened_at: Time,
@@ -78,6 +80,7 @@ impl Session {
             echoed_at: now,
             echoes: 0,
             stamp: envelope.stamp,
+            direct_stamp: envelope.stamp,
             count: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
             opened_at: now,

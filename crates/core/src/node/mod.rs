@@ -4,6 +4,7 @@ mod admission;
 mod bulletins;
 mod claims;
 mod commit;
+mod direct;
 mod introductions;
 mod invariants;
 mod keyring;
@@ -227,7 +228,13 @@ impl Node {
     fn bulk_on(&mut self, now: Time, radio: usize) -> (&mut Bulk, Context<'_>) {
         (
             &mut self.bulk,
-            Context { now, store: &mut self.store, links: &self.links, radio: &self.links[radio] },
+            Context {
+                now,
+                store: &mut self.store,
+                links: &self.links,
+                radio: &self.links[radio],
+                is_direct: false,
+            },
         )
     }
 

@@ -76,6 +76,10 @@ impl Node {
         items: &[Item],
         size: usize,
     ) -> Option<Sender> {
+        if let [Item::Schedule(Schedule::Direct(direct)), items @ ..] = items {
+            self.take_direct((now, arrived), radio, envelope, *direct, items, size);
+            return None;
+        }
         let (me, from) = (self.store.me, envelope.sender);
         let echo = items.iter().find_map(|item| match item {
             Item::Echo(echo) if echo.node == me => Some(echo),
@@ -202,8 +206,13 @@ impl Node {
                 self.urgent.saved(from, is_keeper, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {
-                let mut cx =
-                    Context { now, store: &mut self.store, links: &self.links, radio: &self.links[radio] };
+                let mut cx = Context {
+                    now,
+                    store: &mut self.store,
+                    links: &self.links,
+                    radio: &self.links[radio],
+                    is_direct: false,
+                };
                 self.bulk.receive(&mut cx, from, item, &mut self.counters);
             }
         }

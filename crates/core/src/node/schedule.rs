@@ -26,6 +26,8 @@ const SPARSE_PACE: Duration = ms(220);
 const SCRAP_GAP: Duration = ms(125);
 /// A bid earns the slots for its backlog within six rounds. Relayed parts cannot wait so long, and bid for this many frames.
 const SPARE_FRAMES: u64 = 64;
+/// A fast link is looked for from this backlog on, which is 13 s of 1 Mbps. Finding one takes seconds.
+const TRAIN_FRAMES: u64 = 1000;
 
 /// What waits for the outlets, beside what `urgent` and `bulk` keep.
 pub struct Outbox {
@@ -134,6 +136,10 @@ impl Node {
         {
             return None;
         }
+        self.poll_scheduler(now, radio).or_else(|| self.poll_direct(now, radio))
+    }
+
+    fn poll_scheduler(&mut self, now: Time, radio: usize) -> Option<Transmit> {
         let traffic = Traffic {
             pace: self.pace(now, radio),
             origins: self.urgent.writers(now, &self.links[radio]),
@@ -243,6 +249,11 @@ impl Node {
         let left = if is_sent { size.saturating_sub(grant.bytes as u64) } else { size };
         self.radios[radio].scheduler.medium.set_backlog(grant.outlet, if due <= now { left } else { 0 });
         self.outbox.outlets[outlet].quiet_until = due;
+        if is_sent && grant.to.is_none() && size >= frame * TRAIN_FRAMES {
+            let (scheduler, sharers) =
+                (&mut self.radios[radio].scheduler, self.links[radio].neighbours.len() + 1);
+            scheduler.trains.note_bulk(now, &scheduler.medium, offers.wanting(), sharers);
+        }
         is_sent.then_some(offers)
     }
 

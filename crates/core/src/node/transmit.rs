@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::Time;
+use rille_types::{NodeId, Time};
 
 use super::{Node, Transmit};
 use crate::bulk::Offers;
@@ -81,14 +81,11 @@ impl Node {
         self.outbox.note_frame(outlet, &filled, has_more_reports);
 
         let bytes = draft.bytes;
-        let stamp = self.radios[radio].next_stamp(now, &self.links[radio]);
-        let envelope = Envelope { sender: self.store.me, boot: self.store.boot, stamp };
-        let (frame, copy) =
-            self.radios[radio].keyring.seal(now, &self.links[radio], grant.to, envelope, draft);
+        let (frame, stamp) = self.seal(now, radio, grant.to, draft);
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
         // To the scheduler, a frame and its copy are one long frame.
-        let both = copy.as_ref().map(|copy| [&frame[..], copy].concat());
+        let both = self.frame_copy.as_ref().map(|copy| [&frame[..], &copy.frame].concat());
         let sent = Sent {
             frame: both.as_ref().unwrap_or(&frame),
             stamp,
@@ -100,8 +97,22 @@ impl Node {
         self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
-        self.frame_copy = copy.map(|frame| Transmit { radio, to: grant.to, frame, bytes });
         Transmit { radio, to: grant.to, frame, bytes }
+    }
+
+    /// Seals a frame, and keeps its copy if it needs one. Returns its stamp too.
+    pub(super) fn seal(
+        &mut self,
+        now: Time,
+        radio: usize,
+        to: Option<NodeId>,
+        draft: Draft,
+    ) -> (Vec<u8>, Time) {
+        let (bytes, stamp) = (draft.bytes, self.radios[radio].next_stamp(now, &self.links[radio]));
+        let envelope = Envelope { sender: self.store.me, boot: self.store.boot, stamp };
+        let (frame, copy) = self.radios[radio].keyring.seal(now, &self.links[radio], to, envelope, draft);
+        self.frame_copy = copy.map(|frame| Transmit { radio, to, frame, bytes });
+        (frame, stamp)
     }
 
     /// Whether a grant is for a home slot as long as a frame. The slowest radios have no other slots.

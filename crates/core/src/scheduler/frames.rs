@@ -86,7 +86,8 @@ impl Scheduler {
     /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
-        let Self { medium, access, .. } = self;
+        let Self { medium, access, trains, .. } = self;
+        trains.hear_broadcast(heard.arrived, heard.bid());
         let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
         match access {

@@ -52,6 +52,8 @@ pub struct Medium {
     pub(super) queue_frames: f64,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pub(super) pressed_until: Time,
+    /// Whether it bids for [trains](super::trains).
+    pub(super) has_fast_link: bool,
     /// Whether this node or one that it knows of has bulk to send.
     pub(super) is_busy: bool,
     is_alone: bool,
@@ -82,6 +84,7 @@ impl Medium {
             has_hidden: intervals.broadcast,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             pressed_until: Time::ZERO,
+            has_fast_link: false,
             is_busy: false,
             is_alone: true,
             has_writers: false,
@@ -112,16 +115,13 @@ impl Medium {
         self.is_busy = has_backlog || bids.values().any(|bid| bid.backlog > 0);
         bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.intervals.broadcast { self.tuning.burst } else { 0.3 };
+        let committed = self.grid.frames_committed(&self.intervals, &self.tuning);
+        let share = share::share(self.me, known, &bids, committed, &self.tuning);
         let starved = self.pacer.advance(
             now,
             &Conditions {
-                share: share::share(
-                    self.me,
-                    known,
-                    &bids,
-                    self.grid.frames_committed(&self.intervals, &self.tuning),
-                    &self.tuning,
-                ),
+                // The air that it has won is for its trains, and its broadcasts fare as the others' do.
+                share: if self.has_fast_link { share / self.tuning.rarest } else { share },
                 known: known.len(),
                 team_size: self.teammates.len() + 1,
                 has_slots: self.intervals.broadcast,
@@ -192,6 +192,7 @@ impl Medium {
         let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
+            false if self.has_fast_link => Bid { worth: Bid::FAST, backlog: Bid::MOST_BACKLOG },
             false => Bid { worth: self.worth.of(links), backlog },
         }
     }
@@ -207,11 +208,15 @@ impl Medium {
         if self.intervals.broadcast { rate.max(links.rate(links.neighbours)) } else { rate }
     }
 
-    /// What a frame takes of the channel. The radio's overhead may be far below the guess, as its latency shows.
+    /// What a frame takes of the channel.
     pub(super) fn airtime(&self, rate: Rate, bytes: usize) -> Duration {
+        self.overhead() + rate.packet_time(bytes).mul_f64(self.grid.stretch())
+    }
+
+    /// What it takes beside its bytes. That may be far below the guess, as the radio's latency shows.
+    pub(super) fn overhead(&self) -> Duration {
         let measured = self.flight.measured().map(|latency| latency.mul_f64(self.tuning.overhead));
-        let overhead = measured.map_or(FRAME_OVERHEAD, |measured| measured.min(FRAME_OVERHEAD));
-        overhead + rate.packet_time(bytes).mul_f64(self.grid.stretch())
+        measured.map_or(FRAME_OVERHEAD, |measured| measured.min(FRAME_OVERHEAD))
     }
 
     /// The largest UDP payload that takes no more than `air`.

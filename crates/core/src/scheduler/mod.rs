@@ -9,6 +9,7 @@
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
+//! | `trains` | Is unicast to one neighbour far faster than broadcast? | Its answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
 //!
@@ -35,6 +36,7 @@ mod slotted;
 mod slowdown;
 #[cfg(test)]
 mod tests;
+mod trains;
 mod tuning;
 mod unicast;
 
@@ -44,6 +46,7 @@ use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
 use self::slotted::Slotted;
+use self::trains::Trains;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
 use crate::link::Links;
@@ -53,6 +56,7 @@ const EARLY: f64 = 0.3;
 
 pub struct Scheduler {
     pub medium: Medium,
+    pub trains: Trains,
     access: Access,
     /// The next frame, as of the last poll.
     timer: Option<Timer>,
@@ -95,7 +99,12 @@ impl Scheduler {
             false if links.intervals.is_dedicated => Access::Dedicated(Box::new(Dedicated::new(now))),
             false => Access::Unicast(Box::new(Unicast::new(me, size, tuning, now))),
         };
-        Self { medium: Medium::new(size, links, tuning, me, now), access, timer: None }
+        Self {
+            medium: Medium::new(size, links, tuning, me, now),
+            trains: Trains::default(),
+            access,
+            timer: None,
+        }
     }
 
     pub fn check_invariants(&self) {
@@ -103,6 +112,7 @@ impl Scheduler {
             (&self.medium, matches!(self.access, Access::Slotted(_)));
         pacer.check_invariants();
         delay.check_invariants();
+        self.trains.check_invariants(&self.medium);
         assert!(!has_slots || outlets.len() == 1, "{} outlets", outlets.len());
         let is_sound = |timer: Timer| timer.outlet < outlets.len() && (has_slots || !timer.is_home);
         assert!(self.timer.is_none_or(is_sound), "{:?}", self.timer);
@@ -136,7 +146,7 @@ impl Scheduler {
 
     /// When to poll again if nothing else happens.
     pub fn poll_at(&self) -> Time {
-        self.timer.map_or(Time::NEVER, |timer| timer.at)
+        self.timer.map_or(Time::NEVER, |timer| timer.at).min(self.trains.poll_at())
     }
 
     /// A line for traces.

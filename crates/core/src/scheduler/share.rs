@@ -44,7 +44,7 @@ impl Worth {
     /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
     pub fn of(&self, links: &Links) -> u8 {
         let value = self.value + (links.neighbours.len().max(1) as f64).log2() * self.listener_power;
-        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::PRESSED - 1)) as u8
+        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::FAST - 1)) as u8
     }
 }
 
@@ -65,8 +65,12 @@ pub fn share(node: NodeId, nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tun
     let mut open: NodeSet = nodes.iter().filter(|&node| bids[node].backlog > 0).collect();
     let worths = open.iter().map(|node| bids[node].worth);
     let (best, mut weights) =
-        (worths.filter(|worth| *worth != Bid::PRESSED).max().unwrap_or(0), PerNode::filled(0.0));
+        (worths.filter(|worth| *worth < Bid::FAST).max().unwrap_or(0), PerNode::filled(0.0));
     open.iter().for_each(|node| weights[node] = weight(bids[node].worth, best, tuning));
+    // Beside a fast link, all other bids together fare as the poorest does beside the best.
+    let fast: NodeSet = open.iter().filter(|&node| bids[node].worth == Bid::FAST).collect();
+    let slow: f64 = (open - fast).iter().map(|node| weights[node]).sum();
+    fast.iter().for_each(|node| weights[node] = slow.max(1.0) * tuning.rarest);
     let most = |node: NodeId| {
         BACKLOG_FRAMES.get(usize::from(bids[node].backlog)).map_or(1.0, |backlog| backlog / frames)
     };

@@ -301,7 +301,8 @@ impl<'a> Item<'a> {
             | ItemKind::Receipt
             | ItemKind::Lag
             | ItemKind::Pause
-            | ItemKind::Speed => Self::Schedule(Schedule::decode(input, kind, number)?),
+            | ItemKind::Speed
+            | ItemKind::Direct => Self::Schedule(Schedule::decode(input, kind, number)?),
             ItemKind::Part => Self::Part(Part::decode(input, flags)?),
             ItemKind::Has
             | ItemKind::Answer

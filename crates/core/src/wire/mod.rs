@@ -33,7 +33,7 @@ pub use past::{FeedName, PastItem};
 pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use runs::*;
-pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, FrameReceipt, Schedule, TableEntry};
+pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Direct, DirectKind, FrameReceipt, Schedule, TableEntry};
 pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use urgent::*;
 pub use values::*;

@@ -30,11 +30,32 @@ pub enum Schedule {
         step: u8,
         wait_millis: u8,
     },
+    Direct(Direct),
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
         node: NodeId,
         millis: u8,
     },
+}
+
+/// The first item of a frame for one node on a broadcast radio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Direct {
+    pub to: NodeId,
+    pub kind: DirectKind,
+    /// Of the train that it belongs to or answers. Zero is for a scout, which is answered only if it is quick.
+    pub count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DirectKind {
+    /// More of its train follows.
+    More,
+    /// It ends its train, and is answered.
+    Last,
+    /// The answers: that frame came far faster than a broadcast can, or did not.
+    Quick,
+    Slow,
 }
 
 /// Without broadcast, names the newest frame that has come from the addressee.
@@ -93,6 +114,8 @@ pub struct Bid {
 impl Bid {
     /// The worth of a node whose time-sensitive records need more than its home slot.
     pub const PRESSED: u8 = u8::MAX;
+    /// That of one which is sending bulk over a fast link.
+    pub const FAST: u8 = u8::MAX - 1;
     pub const MOST_BACKLOG: u8 = 15;
 }
 
@@ -134,6 +157,9 @@ impl Schedule {
             Self::Speed { node, step, wait_millis } => {
                 out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
             }
+            Self::Direct(Direct { to, kind, count }) => {
+                out.extend([ItemKind::Direct.numbered(*kind as u8), to.0, *count])
+            }
             Self::Lag { node, ticks } => {
                 out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
@@ -166,6 +192,11 @@ impl Schedule {
             ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },
             ItemKind::Speed => {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
+            }
+            ItemKind::Direct => {
+                use DirectKind::{Last, More, Quick, Slow};
+                let kind = [More, Last, Quick, Slow][usize::from(flags)];
+                Self::Direct(Direct { to: take_node(input)?, kind, count: input.byte()? })
             }
             ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },
             ItemKind::Clock => {

@@ -44,6 +44,7 @@ kinds! {
     Pause = 0x4d, flags: 0;
     Hearing = 0x4e, flags: 0;
     Speed = 0x4f, flags: 0;
+    Direct = 0x50, flags: 2;
 
     // Time-sensitive records
     Has = 0x58, flags: 1;

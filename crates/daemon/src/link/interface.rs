@@ -73,7 +73,7 @@ impl Interface {
     /// Sends without waiting. During an outage there is no outcome.
     pub fn send(&mut self, route: &Route, datagram: &[u8], to: SocketAddr) -> Option<io::Result<()>> {
         let socket = self.socket.as_ref().filter(|_| self.outage.is_none())?;
-        if route.echoes() {
+        if route.echoes(to) {
             if self.echoes.len() == ECHOES_KEPT {
                 self.echoes.pop_front();
             }

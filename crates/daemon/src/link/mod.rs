@@ -53,12 +53,13 @@ impl Link {
     /// The sockets are opened by the first [`look_after`](Self::look_after).
     pub fn new(identity: &Identity, clock: Clock) -> io::Result<Self> {
         let mut radios = BTreeMap::new();
-        for (radio, transport) in identity.transports.iter().cloned().enumerate() {
+        for (listed, transport) in identity.team.radios().zip(identity.transports.iter().cloned()) {
+            let (radio, has_direct) = (listed.index, listed.figures.broadcast && !listed.is_dedicated);
             let carrier: Box<dyn Carrier> = match transport {
                 Some(Transport::Serial { device, baud }) => {
                     Box::new(SerialLink::new(radio, device, baud, clock)?)
                 }
-                Some(udp) => Box::new(RadioLink::new(Route::new(udp, identity.me, radio), clock)),
+                Some(udp) => Box::new(RadioLink::new(Route::new(udp, identity.me, radio, has_direct), clock)),
                 None => continue,
             };
             radios.insert(radio, carrier);

@@ -28,19 +28,21 @@ pub struct Route {
     pub me: NodeId,
     /// The radio's place among the team's.
     pub radio: usize,
-    /// For unicast, every node that has the radio.
+    /// Whether the node broadcasts on it, so that a frame for one node is meant to go faster than the group's do.
+    has_direct: bool,
+    /// For unicast every node that has the radio, and for direct frames those that have been heard.
     peers: BTreeMap<NodeId, Peer>,
 }
 
 impl Route {
-    pub fn new(transport: Transport, me: NodeId, radio: usize) -> Self {
+    pub fn new(transport: Transport, me: NodeId, radio: usize, has_direct: bool) -> Self {
         let peers = match &transport {
             Transport::Unicast { addresses, .. } => {
                 addresses.iter().map(|(&node, &listed)| (node, Peer::new(listed.into()))).collect()
             }
             _ => BTreeMap::new(),
         };
-        Self { transport, me, radio, peers }
+        Self { transport, me, radio, has_direct, peers }
     }
 
     /// The name of each interface. If the transport names none, there is one without a name.
@@ -61,7 +63,7 @@ impl Route {
     /// What to bind. None of these changes when the interface's address does.
     pub fn local_address(&self) -> SocketAddr {
         match &self.transport {
-            Transport::Shared { destination, .. } => (*destination).into(),
+            Transport::Shared { destination, .. } => (Ipv4Addr::UNSPECIFIED, destination.port()).into(),
             Transport::Unicast { addresses, .. } => match addresses[&self.me] {
                 mine if mine.ip().is_loopback() => mine.into(),
                 mine => (Ipv4Addr::UNSPECIFIED, mine.port()).into(),
@@ -77,9 +79,9 @@ impl Route {
         Some(*destination.ip()).filter(Ipv4Addr::is_multicast)
     }
 
-    /// Whether the host hands our own datagrams back. That lets two nodes share a host.
-    pub fn echoes(&self) -> bool {
-        matches!(self.transport, Transport::Shared { .. })
+    /// Whether the host hands our own datagrams for `to` back. That lets two nodes share a host.
+    pub fn echoes(&self, to: SocketAddr) -> bool {
+        matches!(self.transport, Transport::Shared { destination, .. } if to == destination.into())
     }
 
     pub fn accepts(&self, source: SocketAddr) -> bool {
@@ -89,6 +91,11 @@ impl Route {
     /// Notes where an authentic frame came from.
     pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
         let (Sender::Fresh(node) | Sender::Unproved(node)) = sender;
+        if let Transport::Shared { destination, .. } = self.transport
+            && self.has_direct
+        {
+            self.peers.entry(node).or_insert_with(|| Peer::new(destination.into()));
+        }
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard(now, sender, source);
         }
@@ -108,7 +115,10 @@ impl Route {
     pub fn paths(&mut self, now: Time, to: Option<NodeId>) -> Vec<Path> {
         let interfaces = self.named_interfaces().len().max(1);
         match &self.transport {
-            Transport::Shared { destination, .. } => Path::on_each(interfaces, (*destination).into()),
+            Transport::Shared { destination, .. } => match to.and_then(|to| self.peers.get_mut(&to)) {
+                Some(peer) => peer.paths(now, interfaces),
+                None => Path::on_each(interfaces, (*destination).into()),
+            },
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
@@ -136,6 +146,7 @@ mod tests {
             Transport::Unicast { interfaces, addresses: (0..).map(NodeId).zip(addresses).collect() },
             NodeId(1),
             0,
+            false,
         );
         let path = |interface, node: usize| Path { interface, address: addresses[node].into() };
         assert_eq!(route.paths(Time::ZERO, None), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);

@@ -96,6 +96,8 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
     socket.set_send_buffer_size(BUFFER_BYTES)?;
     if let (Transport::Shared { .. }, Some((_, index))) = (&route.transport, interface) {
         socket.set_reuse_address(true)?;
+        // It listens at every address for direct frames, but to no other group.
+        socket.set_multicast_all_v4(false)?;
         if let Some(group) = route.group() {
             socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(index))?;
         }
@@ -144,7 +146,7 @@ mod tests {
     async fn a_datagram_that_waited_is_given_the_time_at_which_it_came() {
         let clock = Clock::start(Skew { offset_micros: -3_600_000_000, drift_ppm: 0.0 });
         let shim = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let route = Route::new(Transport::Emulated { shim: shim.local_addr().unwrap() }, NodeId(0), 0);
+        let route = Route::new(Transport::Emulated { shim: shim.local_addr().unwrap() }, NodeId(0), 0, true);
         let mut socket = RadioSocket::open(&route, None, clock).unwrap();
         let (_, node) = shim.recv_from(&mut [0; 64]).unwrap();
         // The kernel starts to stamp datagrams some time after the first socket has asked for that.

@@ -39,6 +39,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
             );
         }
         Focus::Hops => return draw.case_with_hops(seed),
+        Focus::Docks => return draw.case_with_docks(seed),
         Focus::Large => return draw.large_case(seed),
     }
     let head = draw.head(seed);

@@ -21,6 +21,8 @@ pub enum Focus {
     Messages,
     /// A case of another focus, whose time-sensitive types go only a few hops.
     Hops,
+    /// A case of another focus, with long backlogs and links on which unicast is far faster than broadcast.
+    Docks,
     /// Teams of 33 to 128 places, with a line of relays, and faults of disks.
     Large,
     /// Each of the others in turn, with further radios.

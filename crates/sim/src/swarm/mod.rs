@@ -3,6 +3,7 @@
 mod clients;
 mod contacts;
 mod deadline;
+mod docks;
 mod draw;
 mod faults;
 mod focus;

@@ -48,7 +48,11 @@ impl Draw {
         format!("check_deadline = {}\n{}", deadline_is_possible(&large), self.with_hops(text, &plain, relays))
     }
 
-    fn apt_case(&mut self, seed: u64, is_apt: impl Fn(Focus, &str, &Scenario) -> bool) -> (String, Scenario) {
+    pub fn apt_case(
+        &mut self,
+        seed: u64,
+        is_apt: impl Fn(Focus, &str, &Scenario) -> bool,
+    ) -> (String, Scenario) {
         loop {
             let (focus, text) = self.other_case(seed);
             let plain = Scenario::parse(&text).expect("a drawn scenario is valid");

@@ -113,3 +113,46 @@ fn bytes_on_one_radio_do_not_pass_for_sent_to_the_listeners_of_another() {
         (delay(""), delay(r#"radios.dock = { nodes = ["a", "b", "c"], rate_bps = 20_000_000 }"#));
     assert!(beside < alone * 1.3, "{beside} s against {alone} s");
 }
+
+const DOCK: &str = r#"rates = [{ between = ["a", "b"], rate_bps = 50_000_000, frame_overhead_us = 150 }]"#;
+
+#[test]
+fn a_fast_link_beside_broadcast_is_used_and_makes_nothing_late_when_it_falls_or_ends() {
+    for (access, end) in
+        [("carrier-sense", ""), ("queue", ""), ("carrier-sense", r#", groups = [["b", "c"]]"#)]
+    {
+        let visits = [(2, 9), (12, 16), (19, 23)]
+            .map(|(from, to)| format!(r#"{{ at = "{from}s", {DOCK} }}, {{ at = "{to}s" {end} }}"#));
+        let body = format!(
+            r#"duration = "26s"
+            radio.access = "{access}"
+            topology = [{}]
+            load = [
+              {POSES},
+              {{ type = "warning", nodes = ["b"], every = "50ms", bytes = 40 }},
+              {{ type = "tile", nodes = ["b"], backlog = 800, bytes = 50000 }},
+            ]"#,
+            visits.join(", ")
+        );
+        let report = play(&scenario("abc", &body));
+        assert!(report.goodput_bps > 4e6, "{report}");
+    }
+}
+
+#[test]
+fn claims_and_findings_of_others_keep_a_share_beside_a_fast_link() {
+    let body = format!(
+        r#"duration = "20s"
+        radio.access = "carrier-sense"
+        topology = [{{ {DOCK} }}]
+        claims = [{{ nodes = ["c", "d"], every = "2s", tasks = 50, hold = "2s" }}]
+        load = [
+          {POSES},
+          {{ type = "finding", nodes = ["b", "d"], every = "3s", bytes = 1500, until = "14s" }},
+          {{ type = "tile", nodes = ["b", "c"], backlog = 1000, bytes = 50000 }},
+        ]"#
+    );
+    let report = play(&scenario("abcd", &body));
+    assert!(report.goodput_bps > 10e6 && longest_delay(&report, "finding") < 5.0, "{report}");
+    assert!(report.claims.granted > 10, "{report}");
+}

@@ -61,6 +61,11 @@ pub struct Offers {
 }
 
 impl Offers {
+    /// The listeners for whose sake they would be sent.
+    pub fn wanting(&self) -> NodeSet {
+        self.bytes.iter().filter(|offer| offer.leads).fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want)
+    }
+
     /// Roughly how many bytes there are to send.
     pub fn size(&self) -> u64 {
         let leaders = self.bytes.iter().filter(|offer| offer.leads);
