@@ -1,9 +1,9 @@
 //! What each node is promised, by its role.
 //!
-//! The checker does not know when a change of role takes effect on which node. So a node is held, all through the run, to
-//! what its roles have in common.
+//! A node is held, all through the run, to what its roles have in common. Only whose disk counts as a second one goes by
+//! the time of each change (`keepers`).
 
-use rille_scenario::Scenario;
+use rille_scenario::{FaultKind, Scenario, Trouble};
 use rille_types::{NodeId, NodeSet, Roles, Team};
 
 /// The nodes by what they are all through a run.
@@ -21,7 +21,7 @@ pub struct Cast {
     pub relays: NodeSet,
     /// They have applications.
     pub readers: NodeSet,
-    /// For each node, its disk budget if that is not the team's.
+    /// For each node, the least disk budget that it ever has, if that is not the team's.
     pub budgets: Vec<Option<u64>>,
 }
 
@@ -33,7 +33,14 @@ impl Cast {
 
     /// For a scenario, with its changes of role.
     pub fn of(scenario: &Scenario) -> Self {
-        let budgets = scenario.nodes.iter().map(|node| node.disk_budget).collect();
+        let least_budget = |node: NodeId| {
+            let later = scenario.faults.iter().filter_map(|fault| match fault.kind {
+                FaultKind::Trouble(Trouble::Budget(bytes)) if fault.node == node => Some(bytes),
+                _ => None,
+            });
+            later.chain(scenario.nodes[node.index()].disk_budget).min()
+        };
+        let budgets = scenario.node_ids().map(least_budget).collect();
         Self { budgets, ..Self::new(&scenario.team, |those| scenario.always(those)) }
     }
 
@@ -56,9 +63,5 @@ impl Cast {
             .saturating_sub((retiring & self.voters).len())
             / 2
             + 1
-    }
-
-    pub(crate) fn budget(&self, team: &Team, node: NodeId) -> Option<u64> {
-        self.budgets[node.index()].or(team.disk_budget)
     }
 }

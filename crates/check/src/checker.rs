@@ -109,12 +109,7 @@ impl Checker {
                     if self.is_latest(id.kind) {
                         self.latest.deletions.note_replicated(&self.facts, &entry);
                     }
-                    self.held(
-                        at,
-                        id,
-                        &entry,
-                        self.facts.setup.team.everyone() - self.facts.setup.cast.guests,
-                    );
+                    self.held(at, id, &entry, p2_replicated::counted(&self.facts, &entry, at));
                     let with_earlier = p2_replicated::vouches_for_earlier(&self.facts, &entry);
                     self.facts.history.mark_replicated(&entry, with_earlier);
                 }
@@ -179,8 +174,10 @@ impl Checker {
                 self.refusals.catching_up(&self.facts, &mut self.violations, at, (node, kind), for_floors);
             }
             Observation::ClaimCalled { call, node, request } => {
-                if let Request::Retire(dead) = request {
-                    self.facts.world.ask_to_retire(at, node, dead);
+                match &request {
+                    Request::Retire(dead) => self.facts.world.ask_to_retire(at, node, *dead),
+                    Request::Change(change) => self.facts.world.keepers.asked(at, change),
+                    _ => {}
                 }
                 self.claims.called(at, call, node, request);
             }
@@ -197,6 +194,7 @@ impl Checker {
             Observation::ClaimCutOff { call } => self.claims.cut_off(at, call),
             Observation::Node(node, change) => self.node_changed(at, node, change),
             Observation::TeamGrew(node, size) => self.facts.world.growths.push((at, node, size)),
+            Observation::Keepers(node, keepers) => self.facts.world.keepers.heard(at, node, keepers),
             Observation::Links(links) => self.facts.world.set_links(at, links),
             Observation::Frame(frame) => self.air[frame.radio].frame(&self.facts, at, &frame),
             Observation::QueueDrop(radio) => self.air[radio].queue_drop(),

@@ -31,9 +31,14 @@ impl Facts {
         (nodes & voters).len() > voters.len() / 2
     }
 
+    /// A node's own disk budget, or else the team's.
+    pub fn budget(&self, node: NodeId) -> Option<u64> {
+        self.setup.cast.budgets[node.index()].or(self.setup.team.disk_budget)
+    }
+
     /// Whether any node has a disk budget.
     pub fn has_budget(&self) -> bool {
-        self.setup.team.everyone().iter().any(|node| self.setup.cast.budget(&self.setup.team, node).is_some())
+        self.setup.team.everyone().iter().any(|node| self.budget(node).is_some())
     }
 
     /// When the shares are taken and settling begins.

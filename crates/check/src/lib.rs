@@ -12,6 +12,7 @@ mod checker;
 mod facts;
 mod figures;
 mod history;
+mod keepers;
 mod observation;
 mod promises;
 mod report;

@@ -315,6 +315,8 @@ pub enum Observation {
     /// A node has heard of newcomers, and lists this many nodes from now on. At first it lists the founders, itself, and
     /// those who join before it.
     TeamGrew(NodeId, usize),
+    /// A node has heard of a change of roles, or has forgotten one. It takes these for the voters and members from now on.
+    Keepers(NodeId, NodeSet),
     /// The links changed. For each radio, entry `n` holds the nodes that node `n`'s frames can reach, whether or not they
     /// have power. A node whose radio is cut reaches nobody, and nobody reaches it.
     Links(Vec<Vec<NodeSet>>),

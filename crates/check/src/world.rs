@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rille_types::{MAX_RADIOS, NodeId, NodeSet, Team, Time, TypeId};
 
+use crate::keepers::Keepers;
 use crate::{Cast, NodeChange};
 
 /// A node is awake this long after it gets power or is resumed.
@@ -88,6 +89,7 @@ pub struct World {
     pub added: Vec<Time>,
     /// When nodes heard of newcomers, and how many nodes each listed from then on.
     pub growths: Vec<(Time, NodeId, usize)>,
+    pub keepers: Keepers,
     motions: Vec<Motion>,
     cast: Cast,
     pub moments: Vec<Moment>,
@@ -119,6 +121,7 @@ impl World {
             retiring: NodeSet::EMPTY,
             added: vec![Time::NEVER; size],
             growths: Vec::new(),
+            keepers: Keepers::new(team),
             motions: Vec::new(),
             cast: cast.clone(),
             moments: Vec::new(),

@@ -10,7 +10,7 @@ use rille_claims::TaskView;
 use rille_core::{Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
-use rille_types::{BootId, NodeId, Team, TeamKey, TeamKeys, Time};
+use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time};
 
 use crate::air::Frame;
 use crate::application::{self, Application, Context, Versions};
@@ -72,6 +72,8 @@ pub struct Machine {
     excused: bool,
     crash_at_next_commit: bool,
     has_had_disk_fault: bool,
+    /// The voters and members, as the checker has last been told that this node knows them.
+    keepers: Option<NodeSet>,
     /// Whether a fault may have given it a first log for a second time.
     may_reuse_first_log: bool,
     /// Whether the node asserts its invariants after every step.
@@ -102,6 +104,7 @@ impl Machine {
             excused: false,
             crash_at_next_commit: false,
             has_had_disk_fault: false,
+            keepers: None,
             may_reuse_first_log: false,
             checks_invariants: true,
             tuning: Tuning::DEFAULT,
@@ -266,6 +269,10 @@ impl Machine {
                     cx.recorder.step("the start of a commit", || cx.node.poll_commit(local, wall_ms));
                 process.commit = commit.map(|commit| (now + sync, commit));
                 busy |= process.commit.is_some();
+            }
+            let keepers = cx.node.roles().keepers() & team.everyone();
+            if self.keepers.replace(keepers) != Some(keepers) {
+                cx.recorder.observe(now, Observation::Keepers(me, keepers));
             }
             // What the application does about its news is more input for the node.
             let heard = self.application.listen(&mut cx);

@@ -154,10 +154,7 @@ impl Refusals {
 
     /// A write that is still open is being refused for want of room.
     pub fn no_room(&mut self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
-        let Some(budget) = facts.setup.cast.budget(&facts.setup.team, node).filter(|_| facts.setup.is_calm)
-        else {
-            return;
-        };
+        let Some(budget) = facts.budget(node).filter(|_| facts.setup.is_calm) else { return };
         if at < self.next_count.max(self.backlog_moved + PRUNING_TIME)
             || !facts
                 .world
@@ -173,12 +170,7 @@ impl Refusals {
                 || at < entry.write.called + PRUNING_TIME * 2
                 || !entry.write.given.covers(facts.keepers(entry.origin, entry.kind))
         };
-        let held = facts.history.streams.iter().flat_map(|stream| stream.entries()).filter(may_be_held);
-        let writes = held.map(|entry| entry.write).chain(facts.history.open.values().map(|call| call.write));
-        let bytes = writes
-            .map(|write| u64::from(write.bytes) + RECORD_OVERHEAD_BYTES)
-            .try_fold(0, |sum, bytes| Some(sum + bytes).filter(|sum| *sum < budget / SPARE_BUDGET_DIVISOR));
-        if let Some(bytes) = bytes {
+        if let Some(bytes) = far_within(facts, budget, may_be_held) {
             violations.add(Promise::Service, at, node, || {
                 format!("refused a write for want of room, though it needs at most {bytes} of {budget} bytes")
             });
@@ -197,6 +189,15 @@ impl Refusals {
             });
         }
     }
+}
+
+/// The room that the open writes and those that `may_be_held` take, if that is too little to fill `budget`.
+pub(super) fn far_within(facts: &Facts, budget: u64, may_be_held: impl Fn(&Entry) -> bool) -> Option<u64> {
+    let held = facts.history.streams.iter().flat_map(|stream| stream.entries()).filter(may_be_held);
+    let writes = held.map(|entry| entry.write).chain(facts.history.open.values().map(|call| call.write));
+    writes
+        .map(|write| u64::from(write.bytes) + RECORD_OVERHEAD_BYTES)
+        .try_fold(0, |sum, bytes| Some(sum + bytes).filter(|sum| *sum < budget / SPARE_BUDGET_DIVISOR))
 }
 
 fn is_pruned_when_delivered(facts: &Facts, kind: TypeId) -> bool {

@@ -7,7 +7,12 @@ use super::p4_latest::Latest;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
-use crate::{Cast, NodeChange, Phase, Promise, RecordId};
+use crate::{NodeChange, Phase, Promise, RecordId};
+
+/// The nodes whose disks the writer of `entry` may have counted for it by `until`.
+pub fn counted(facts: &Facts, entry: &Entry, until: Time) -> NodeSet {
+    facts.world.keepers.counted(entry.origin, entry.write.called, until)
+}
 
 /// A wait ended in "replicated".
 pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry) {
@@ -16,7 +21,7 @@ pub fn replicated(facts: &Facts, violations: &mut Violations, at: Time, entry: &
         "its type is never sent"
     } else if informed.is_empty() {
         "no other node has been in range since"
-    } else if facts.setup.cast.guests.covers(informed) {
+    } else if (informed & counted(facts, entry, at)).is_empty() {
         "only relays and observers have been in range since"
     } else {
         return;
@@ -127,16 +132,22 @@ fn is_replicated(facts: &Facts, entry: &Entry) -> bool {
 
 /// Whether a copy must still exist, whatever became of the origin's.
 pub fn survives(facts: &Facts, entry: &Entry) -> bool {
-    // A keeper that becomes a guest is no longer waited for, as if its disk were lost.
-    let Cast { keepers, guests, .. } = facts.setup.cast;
-    let lost = facts.world.lost_disks(entry.write.called) | (facts.setup.team.everyone() - keepers - guests);
-    let lost = lost - (guests - NodeSet::of(entry.origin));
+    let (world, origin) = (&facts.world, NodeSet::of(entry.origin));
+    let losses = || world.losses.iter().filter(|loss| loss.at >= entry.write.called);
+    let left_origin = losses().find(|loss| loss.node == entry.origin).map_or(Time::NEVER, |loss| loss.at);
+    let awaited = facts.setup.cast.keepers | counted(facts, entry, left_origin);
+    let intact = awaited - world.keepers.demoted - world.lost_disks(entry.write.called);
     let holders = match entry.write.phase {
         Phase::History => facts.audience(entry.origin, entry.kind),
         Phase::Backlog | Phase::Run => entry.write.given,
     };
-    let held_by_a_peer = !((holders & keepers) - lost - NodeSet::of(entry.origin)).is_empty();
-    held_by_a_peer || lost.len() <= 1 && is_replicated(facts, entry)
+    if !((holders & intact) - origin).is_empty() {
+        return true;
+    }
+    // A keeper that becomes a guest is no longer waited for, as if its disk were lost.
+    let of_keepers = losses().filter(|loss| (world.keepers.possible(loss.at) | origin).contains(loss.node));
+    let lost = of_keepers.map(|loss| loss.node).collect::<NodeSet>() | (world.keepers.demoted - origin);
+    (lost & (counted(facts, entry, Time::NEVER) | origin)).len() <= 1 && is_replicated(facts, entry)
 }
 
 /// Given that somebody never got `entry`, whether it was replicated and then lost with its origin's disk.

@@ -348,7 +348,7 @@ impl Step<'_> {
     fn may_be_pruned(&self, entry: &Entry) -> bool {
         // The subscriptions that started at the beginning show whether anything is pruned too early.
         let is_late = self.start != Start::Beginning;
-        if is_late && self.facts.has_budget() {
+        if is_late && self.facts.budget(self.node).is_some() {
             return true;
         }
         let progress = progress(self.facts, self.readers, entry, is_late);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, Time, Urgency};
 
+use super::needless::far_within;
 use crate::Promise;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -55,12 +56,18 @@ impl Starvation {
         let bits = f64::from(class.largest_bytes) * (8 * facts.team_size() * copies) as f64;
         let limit =
             LEAST_WAIT + Duration::from_secs_f64(bits / (LEAST_SHARE * setup.team.radio.rate_bps as f64));
-        if at < since + limit || !setup.is_calm || facts.has_budget() || !world.losses.is_empty() {
+        if at < since + limit || !setup.is_calm || !world.losses.is_empty() {
             return;
         }
         let since = since.max(teammates_since(facts, at, entry.origin.min(node), entry.origin.max(node)));
         let spans = world.spans(at, |moment| moment.places[entry.origin.index()].neighbours.contains(node));
-        if let Some(&(from, until)) = spans.iter().find(|&&(from, until)| from.max(since) + limit <= until) {
+        let has_room = |until| {
+            let was_written = |entry: &Entry| entry.write.called <= until;
+            facts.budget(node).is_none_or(|budget| far_within(facts, budget, was_written).is_some())
+        };
+        if let Some(&(from, until)) = spans.iter().find(|&&(from, until)| from.max(since) + limit <= until)
+            && has_room(from.max(since) + limit)
+        {
             violations.add(Promise::Service, until, node, || {
                 let (record, from) = (facts.describe(entry), seconds(from.max(since)));
                 format!(

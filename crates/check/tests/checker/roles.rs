@@ -1,4 +1,8 @@
-use rille_check::{Cast, Observation, Outcome, Promise, Request, Setup};
+use std::time::Duration;
+
+use rille_check::{Cast, Observation, Outcome, Phase, Promise, Request, Setup};
+use rille_claims::Change;
+use rille_types::NodeSet;
 use rille_types::Role::{self, Member, Observer, Relay, Voter};
 
 use crate::story::*;
@@ -58,5 +62,59 @@ fn an_observer_gets_a_gap_only_for_what_the_others_may_have_pruned() {
         story.gap(&record, B);
         story.deliver(&record, &[A, C][readers..]);
         judge(story, (role, may_prune, readers) == (Observer, true, 2), Promise::P3, "needless gap");
+    }
+}
+
+/// `c` asks to give `b` this role.
+fn change_role(story: &mut Story, role: Role) {
+    let call = story.ask(C, Request::Change(Change { roles: vec![(B, role)], ..Change::default() }));
+    story.answer(call, Outcome::Done);
+}
+
+/// `a` is told that a record is replicated, and loses its disk. Nobody ever gets the record.
+fn lose_replicated(story: &mut Story) {
+    let record = story.at(10.0).write(A, FINDING);
+    story.at(11.0).observe(Observation::Replicated(record.id));
+    story.at(12.0).wipe(A);
+}
+
+#[test]
+fn a_demotion_excuses_a_loss_only_until_the_writer_has_heard_of_it() {
+    for has_heard in [false, true] {
+        let mut story = Story::with(Setup { applications_may_lag: true, ..setup() });
+        change_role(story.at(1.0), Observer);
+        if has_heard {
+            story.at(2.0).observe(Observation::Keepers(A, [A, C].into_iter().collect()));
+        }
+        lose_replicated(&mut story);
+        judge(story, !has_heard, Promise::P2, "never got");
+    }
+}
+
+#[test]
+fn a_promotion_excuses_no_loss_and_nor_does_a_disk_that_was_lost_before_it() {
+    for is_wiped_after in [false, true] {
+        let mut story = beside(Observer, Setup { applications_may_lag: true, ..setup() });
+        story.link(&[(A, B), (A, C)]);
+        lose_replicated(&mut story);
+        story.at(13.0).wipe(B);
+        change_role(story.at(15.0), Member);
+        story.observe(Observation::Keepers(A, NodeSet::all(3)));
+        if is_wiped_after {
+            story.at(16.0).wipe(B);
+        }
+        judge(story, is_wiped_after, Promise::P2, "never got");
+    }
+}
+
+#[test]
+fn only_a_budget_that_the_receiver_may_have_filled_excuses_a_long_wait() {
+    for (node, bytes, is_right) in [(C, 2000, true), (C, 100, false), (B, 2000, false), (A, 2000, false)] {
+        let mut setup = Setup { settle: Duration::ZERO, ..setup() };
+        setup.cast.budgets[node.index()] = Some(4000);
+        let mut story = Story::with(setup);
+        let finding = story.at(1.0).write_sized(A, FINDING, bytes, Phase::Run);
+        story.at(50.0).deliver(&finding, &[C]);
+        judge(story, is_right, Promise::Service, "nothing of its urgency moved");
     }
 }

@@ -21,7 +21,7 @@ impl Draw {
             let is_calm = matches!(focus, Focus::Contacts | Focus::Room);
             self.duration -= if is_calm { QUIET } else { 0.0 };
             if let Some(case) = (0..TRIES).find_map(|_| self.try_roles(&text, &plain, is_calm)) {
-                return case;
+                return self.own_budgets(case, focus);
             }
         }
     }
@@ -63,6 +63,25 @@ impl Draw {
         faults_to_survive(&scenario)
             .filter(|_| scenario.always(Roles::voters) != plain.team.everyone())
             .map(with_faults)
+    }
+
+    /// In half of the cases, leaves the relays with far less room than the others.
+    fn own_budgets(&mut self, case: String, focus: Focus) -> String {
+        let scenario = Scenario::parse(&case).expect("a drawn scenario is valid");
+        let relays = scenario.always(|roles| NodeSet::ANYBODY - roles.readers());
+        let changes =
+            scenario.faults.iter().filter(|it| matches!(it.kind, FaultKind::Trouble(Trouble::Budget(_))));
+        let changing: NodeSet = changes.map(|fault| fault.node).collect();
+        let (nodes, budget) = match scenario.team.disk_budget {
+            _ if relays.is_empty() || self.chance(0.5) => return case,
+            Some(_) => (scenario.team.everyone() - relays - changing, "64 MiB"),
+            // A relay needs room for all current values.
+            None => (relays, focus.pick("256 MiB", "4 MiB")),
+        };
+        nodes
+            .iter()
+            .map(|node| format!("\nname = {}\n", name(node.index())))
+            .fold(case, |case, line| case.replace(&line, &format!("{line}disk_budget = \"{budget}\"\n")))
     }
 
     /// No promise limits these.
