@@ -57,4 +57,8 @@ log that may lack a boot makes all of them wait, since the others may have only 
 
 A file for each vote, which `cp` would not remove, would tell the two apart. It costs a sync of the directory for each vote, and was not built.
 
-**What is left.** A killed node's directory that is moved back, and then gets `chown -R`, has its own stamp. It needs `rille restored`, as it did in a container before. A team with nodes that do not vote still waits, since a change of roles begins no boot.
+**What is left.** A killed node's directory that is moved back, and then gets `chown -R`, has its own stamp. It needs `rille restored`, as it did in a container before.
+
+**Teams with roles** waited all the same at first, since a change of roles begins no boot. Now a node makes its stamp anew ahead of the commit in which it knows of a chosen roster. A majority must have closed the old roster before
+anybody enters the new one, so a majority with original stamps has one that knows. That costs two syncs on each node for each change. To reopen the log instead would have put every voter through recovery in the middle of the change.
+`chown-in-team-with-roles` plays both sides.

@@ -50,12 +50,42 @@ It skips what its first neighbours hold, as if they had pruned it. A skip tells 
 *declined*, and passes on only as much of the skip as all keepers have acknowledged. To skip only that much in the first place was
 rejected: one absent robot would bring the whole history back.
 
+That skip was a void, which is for good. So an observer that was the only way between two robots stopped their streams. **It was replaced:** the
+observer is now a *carrier* of what it has declined. Its readers get a gap there, and it counts those bytes as delivered while every recipient in reach has them.
+Otherwise it fetches them, passes them on and lets them go, as a relay does. Three special cases went from the holes and inquiries.
+
+| option | why not |
+| --- | --- |
+| Take a void back | A new kind of entry in the log, and subscribers would differ on what is a gap. |
+| One floor for each run | Built first. It hid the records that an observer held from an earlier start. |
+| Fetch only where it is on the shortest way from a holder | Saves air beside a lagging robot, but is one more rule that can be wrong. Not built. |
+
 ## A full relay
 It keeps what it holds for absent keepers, and passes newer bytes through the rest of its room. With 4 MiB relays and an absent
 member the team delivered 44.8%, as it did with unlimited ones. A 10 MB file crossed two such relays in 38 s at 20 Mbps, on real processes.
 
-Distances end at 15, and an absent node counts up to that. Where a teammate is 11 hops away or more, a relay cannot tell absent from
-distant, and treats nobody as absent.
+Distances ended at 15, and an absent node counted up to that. Where a teammate was 11 hops away or more, a relay could not tell absent from
+distant, and at first treated nobody as absent. **That went:** the [moving horizon](large-teams.md) of large teams now serves every team, and a node
+uses their wider report while one of its distances exceeds four bits. A full relay then passes about 20 kB/s to a node 16 hops away, which is its window for each round trip.
+
+## A relay that visits just after a recipient has left
+A link counts for 20 s after its last frame, and distances then count up for 20 s more. Meanwhile only the neighbours on the dead way got the bytes.
+To carry as soon as the node's own link is down misses a recipient two hops away. To watch for rising distances misses the first 20 s. Neither was built.
+A way is now *doubted* if its recipient lacks bytes and acknowledges nothing within 2 s for each hop. All neighbours then carry, at a tenth of a recipient's worth.
+
+## Many changes of role
+Each roster costs a snapshot from every node, about 3 s with 27 nodes. A node now puts all its waiting calls for roles into one roster, as far as the
+result is safe. Calls on different nodes still take turns.
+
+## Far acknowledgements
+Five nodes in a changing line, with restarts and 20% loss, and then calm: in 63 of 660 runs the last wait took 26 to 42 s.
+
+| cause | remedy |
+| --- | --- |
+| A lost probe for a far node was repeated after 30 s. | After 4, 8, 16 and 30 s. |
+| A wait asked only its neighbours for a lost acknowledgement. Further away it came with the tour, at one figure in 2 s. | The question goes on, to nodes that are nearer. A wait for any keeper asks the nearest in the same way. |
+
+With both, 4 of 561 runs took 24 to 30 s and none longer. The likely rest is that a dead link counts as a way for 20 s.
 
 ## The checker
 Builds that were broken on purpose, on 200 seeds of `--focus roles`:

@@ -32,7 +32,7 @@ pub enum DiskState {
     Upgraded,
     /// It has been emptied, damaged or restored since the last boot.
     Behind,
-    /// The same, but it lacks nothing from before its node's last boot. The host begins a new boot before a newcomer can run.
+    /// The same, but it lacks nothing from before its node's last boot. Nor does it lack a roster that its node has known to be chosen.
     OfLastBoot,
     /// It has been set up for a node that has never run, and this is its first boot.
     New,

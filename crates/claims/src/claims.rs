@@ -232,6 +232,11 @@ impl Claims {
         self.successor().map_or(self.roster.size, |next| next.size)
     }
 
+    /// The number of this node's roster, or of a next one that has been chosen.
+    pub fn newest_roster(&self) -> u32 {
+        self.successor().map_or(self.roster.number, |next| next.number)
+    }
+
     /// The nodes that are waited for, under this roster or under a next one that has been chosen.
     pub fn keepers(&self) -> NodeSet {
         self.successor().iter().fold(self.roster.roles.keepers(), |nodes, next| nodes | next.roles.keepers())

@@ -4,7 +4,7 @@
 //!
 //! A majority that has lost its disks may have lost a growth with them, and the newcomers may hold tasks. Nothing at hand
 //! need show that, so it waits for a later roster or for an operator's word. It need not if each disk is from its node's last boot, as
-//! after `chown -R`: the node that has added a newcomer has begun a boot since, and would still know.
+//! after `chown -R`: such a disk knows each roster that its node has closed, and a change takes a majority that has.
 //!
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
@@ -184,10 +184,7 @@ impl Claims {
     /// Whether this node and the repliers that have lost their disks too are a majority, which may have lost a growth.
     pub(crate) fn has_lost_majority(&self) -> bool {
         let (lost, roster) = (self.peers.lost_repliers(), &self.roster);
-        // A node that does not vote here can have changed the team, or become a voter, without any voter's new boot.
-        let has_others = !(roster.voters() | self.retired).covers(NodeSet::all(roster.size));
-        let may_lack_roster = has_others
-            || self.past.may_lack_boots()
+        let may_lack_roster = self.past.may_lack_boots()
             || self.peers.heads().any(|(node, head)| lost.contains(node) && head.may_lack_boots);
         self.role() == Role::Voter
             && self.past.is_lost()

@@ -60,6 +60,16 @@ pub struct Change {
     pub disk_faults: Option<usize>,
 }
 
+impl Change {
+    /// This and `other` in one, if that only gives roles to further nodes. Otherwise this alone.
+    pub(crate) fn with_roles_of(&self, other: &Self) -> Self {
+        let is_further = |(node, _): &(NodeId, Role)| self.roles.iter().all(|(named, _)| named != node);
+        let fits = other.add.is_empty() && other.disk_faults.is_none() && other.roles.iter().all(is_further);
+        let roles = self.roles.iter().chain(other.roles.iter().filter(|_| fits)).copied().collect();
+        Self { roles, ..self.clone() }
+    }
+}
+
 impl Roster {
     pub(crate) fn first(config: &Config) -> Self {
         let (size, retired) = (config.founders, NodeSet::EMPTY);

@@ -79,8 +79,9 @@ impl Claims {
     }
 
     /// Answers the changes that need no round, and gives the roster for the first of the others that is safe to make.
+    /// It also has the roles of as many later ones as it safely can, since each roster costs a snapshot from every node.
     fn review_changes(&mut self) -> Option<Roster> {
-        let mut asked = None;
+        let (mut asked, mut joint) = (None, None::<Change>);
         for mut call in std::mem::take(&mut self.calls.changes) {
             match self.roster.changed(&self.config, self.retired, &call.change) {
                 Ok(next) if !self.roster.differs_from(&next) && self.confirm_adding(&call) => {
@@ -89,11 +90,15 @@ impl Claims {
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
                 Err(cause) => self.calls.answer(call.call, Outcome::Impossible(cause)),
                 Ok(next) if !self.roster.differs_from(&next) => self.calls.answer(call.call, Outcome::Done),
-                Ok(next) => {
+                Ok(_) => {
                     call.is_due = true;
-                    let running = self.running(call.barrier) & next.voters();
-                    if running.len() >= self.roster.needed_for(&next, &self.config) {
-                        asked.get_or_insert(next);
+                    let change =
+                        joint.as_ref().map_or(call.change.clone(), |first| first.with_roles_of(&call.change));
+                    if let Ok(next) = self.roster.changed(&self.config, self.retired, &change)
+                        && (self.running(call.barrier) & next.voters()).len()
+                            >= self.roster.needed_for(&next, &self.config)
+                    {
+                        (asked, joint) = (Some(next), Some(change));
                     }
                     self.calls.changes.push(call);
                 }

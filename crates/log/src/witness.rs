@@ -158,6 +158,20 @@ impl Log {
         Ok(Witness { file, changed })
     }
 
+    /// Gives this boot's stamp another birth, so that no backup from before can bring it along. Returns that. If the disk
+    /// fails, the boot goes on without a stamp.
+    ///
+    /// # Panics
+    /// As [`renew_witness`](Self::renew_witness) does.
+    pub fn renew_stamp(&mut self) -> Option<u64> {
+        let (disk, writer) = (&*self.disk, self.writer.as_mut().expect("the log is writable, and idle"));
+        let file = writer.stamp.take()?.file;
+        // One that is gone already was removed as a sign.
+        writer.stamp = disk.remove(&file).ok().and_then(|()| Stamp::new(disk, file));
+        disk.sync_names().ok()?;
+        disk.times(&writer.stamp.as_ref()?.file).ok()?.born
+    }
+
     /// Syncs the sealed segments, which whoever has put them back may not have done.
     pub fn sync_segments(&self) -> io::Result<()> {
         let sync = |file: String| match self.disk.open(&file) {

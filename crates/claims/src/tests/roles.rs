@@ -63,6 +63,21 @@ fn a_relay_keeps_no_tasks_and_restarts_in_silence() {
 }
 
 #[test]
+fn calls_that_give_roles_at_once_share_a_roster_as_far_as_that_is_safe() {
+    let world = &mut settled(&[[Voter; 3], [Member; 3], [Member; 3]].concat());
+    (3..9).for_each(|node| world.ask(A, give(NodeId(node), Observer)));
+    world.settle(world.team());
+    let roster = world.claims(A).roster().clone();
+    assert!(roster.number <= 2 && roster.roles.guests().len() == 6, "{roster:?}");
+    // Three voters can add only two at a time.
+    (3..9).for_each(|node| world.ask(A, give(NodeId(node), Voter)));
+    world.settle(world.team());
+    assert_eq!(world.claims(A).roster().voters(), world.team());
+    assert!((2..=3).contains(&(world.claims(A).roster().number - roster.number)));
+    assert_eq!(world.claims(A).pending(), []);
+}
+
+#[test]
 fn a_relay_that_becomes_a_voter_knows_the_earlier_grants() {
     let world = &mut settled(&[Voter, Voter, Relay, Member]);
     call_within(world, group([A, B, C]), A, claim());

@@ -35,6 +35,7 @@ use self::recovery::probes::Probes;
 use self::recovery::queries::Queries;
 use self::recovery::standing::Standings;
 use self::recovery::transit::TransitNews;
+use self::recovery::ways::WayWatch;
 use self::send::fairness::Fairness;
 use self::send::large::LargeFrames;
 pub use self::send::offer::Offers;
@@ -91,6 +92,7 @@ pub struct Bulk {
     holes: Holes,
     inquiries: Inquiries,
     present: Option<Present>,
+    ways: WayWatch,
     transit: TransitNews,
     mix_cache: MixCache,
     reports: Vec<DropReport>,
@@ -204,6 +206,7 @@ impl Bulk {
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
             present: None,
+            ways: WayWatch::default(),
             transit: TransitNews::default(),
             mix_cache: MixCache::default(),
             reports: Vec::new(),

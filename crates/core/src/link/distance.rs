@@ -1,7 +1,7 @@
 //! How many hops away each teammate is, by distance vector. A faint link counts for the tries that it takes.
 //!
 //! A link counts until it has been silent for a while, so that the ways outlast an outage. Distances to a node that has
-//! gone count up to a *horizon*, which takes about 20 s at 1 Mbps. In a large team the horizon moves out as far as there are nodes
+//! gone count up to a *horizon*, which takes about 20 s at 1 Mbps. The horizon moves out as far as there are nodes
 //! all along the way, like the gap in a push-relabel search. So a long line is covered, and a compact team counts no longer.
 
 use rille_types::{NodeId, NodeSet, Time};
@@ -37,14 +37,9 @@ impl Links {
         (hops < FAR).then(|| others.iter().filter(is_nearer).collect())
     }
 
-    /// Those of `nodes` to which no way is known, and whether the team reaches so far that there may be one all the same.
-    pub fn out_of_reach(&self, now: Time, nodes: NodeSet) -> (NodeSet, bool) {
-        let hops = (nodes - self.neighbours).iter().map(|node| (node, self.hops_to(now, node)));
-        let (unknown, known): (Vec<_>, Vec<_>) = hops.partition(|(_, hops)| *hops == FAR);
-        (
-            unknown.into_iter().map(|(node, _)| node).collect(),
-            known.iter().any(|(_, hops)| *hops >= self.horizon - FAINT_HOPS),
-        )
+    /// Those of `nodes` to which no way is known.
+    pub fn out_of_reach(&self, now: Time, nodes: NodeSet) -> NodeSet {
+        (nodes - self.neighbours).iter().filter(|node| self.hops_to(now, *node) == FAR).collect()
     }
 
     pub fn hops_to(&self, now: Time, target: NodeId) -> u8 {
@@ -55,9 +50,7 @@ impl Links {
     pub(super) fn survey_distances(&mut self, now: Time) -> Vec<u8> {
         let (team, linked) = (self.schema.team.everyone(), self.linked(now));
         let hops: Vec<_> = team.iter().map(|node| self.hops_through(linked, node)).collect();
-        if self.schema.is_large() {
-            self.horizon = horizon(hops.clone());
-        }
+        self.horizon = horizon(hops.clone());
         hops.into_iter().map(|hops| self.within_horizon(hops)).collect()
     }
 

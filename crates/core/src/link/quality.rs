@@ -161,13 +161,14 @@ impl AllLinks {
         let shares = pack(team.iter().map(|node| {
             (links.delivery(node, me) * STEPS).round().max(links.heard.contains(node).into()) as u8
         }));
-        let fits = match links.schema.is_large() {
-            true => links.push_surroundings(audience & links.neighbours, &shares, &hops, draft),
-            false => {
-                let hops = pack(hops.iter().map(|hops| LEAST_HORIZON.min(*hops)));
-                draft.push(&Item::Hearing { shares: &shares, hops: &hops })
-            }
-        };
+        let fits =
+            match links.schema.is_large() || hops.iter().any(|hops| (LEAST_HORIZON..FAR).contains(hops)) {
+                true => links.push_surroundings(audience & links.neighbours, &shares, &hops, draft),
+                false => {
+                    let hops = pack(hops.iter().map(|hops| LEAST_HORIZON.min(*hops)));
+                    draft.push(&Item::Hearing { shares: &shares, hops: &hops })
+                }
+            };
         if fits {
             audience
                 .iter()

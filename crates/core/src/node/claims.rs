@@ -35,6 +35,8 @@ pub struct ClaimsHost {
     is_outgrown: bool,
     /// The tasks that watchers take for this node's.
     held: BTreeMap<String, TaskView>,
+    /// The newest roster that was known when the log's stamp was made.
+    stamped: u32,
 }
 
 impl ClaimsHost {
@@ -74,6 +76,7 @@ impl ClaimsHost {
         cursors::save(store, cursors::CLAIMS, &[kind], &token);
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
         Self {
+            stamped: machine.newest_roster(),
             machine,
             inbox,
             pieces: Pieces::default(),
@@ -224,6 +227,14 @@ impl Node {
         self.store.set_least_budget_of_others(budgets.min());
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
+    }
+
+    /// Renews the stamp ahead of the commit that tells of a new roster, so that no backup can forget that unnoticed.
+    pub(super) fn stamp_roster(&mut self) {
+        let newest = self.claims.machine.newest_roster();
+        if std::mem::replace(&mut self.claims.stamped, newest) != newest {
+            self.store.renew_stamp();
+        }
     }
 
     fn show_task(&mut self, now: Time, task: TaskView) {

@@ -84,6 +84,7 @@ impl Node {
             return None;
         }
         self.note_subscribed();
+        self.stamp_roster();
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now, &self.links));
         writes.iter().for_each(|write| write.note_urgent(now, &mut self.store, &mut self.urgent));
         self.commits.due = self.writer.has_backlog().then_some(now);

@@ -29,13 +29,21 @@ pub(super) fn is_restored(log: &Log) -> bool {
 }
 
 impl Store {
-    /// Whether the log, if it is a backup at all, is a whole one from its node's last boot.
+    /// Whether the log, if it is a backup at all, is a whole one from its node's last boot, and knows that boot's last roster.
     pub fn is_of_last_boot(&self) -> bool {
         match self.log.get(&[table::WITNESS]).map(table::decode_extended) {
             Some((RestoreNote::Witness(witness), born @ Some(_))) => {
                 !self.log.opened_damaged() && self.log.stamp_birth(&witness) == born
             }
             _ => false,
+        }
+    }
+
+    /// Has every backup so far count as one from an earlier boot. No commit may be running.
+    pub fn renew_stamp(&mut self) {
+        if let Some(note) = table::load::<RestoreNote>(&self.log, &[table::WITNESS]) {
+            let born = self.log.renew_stamp();
+            table::save(&mut self.log, &[table::WITNESS], &(note, born));
         }
     }
 

@@ -15,8 +15,6 @@ pub struct Cast {
     sure_guests: NodeSet,
     /// The teammates to which no way is known. A team without guests has no use for this, and leaves it empty.
     out_of_reach: NodeSet,
-    /// Whether some of those may only be further away than distances can tell.
-    is_far_flung: bool,
 }
 
 impl Store {
@@ -38,8 +36,8 @@ impl Store {
         }
     }
 
-    pub fn set_out_of_reach(&mut self, nodes: NodeSet, is_far_flung: bool) {
-        (self.cast.out_of_reach, self.cast.is_far_flung) = (nodes, is_far_flung);
+    pub fn set_out_of_reach(&mut self, nodes: NodeSet) {
+        self.cast.out_of_reach = nodes;
     }
 
     pub fn has_guests(&self) -> bool {
@@ -71,8 +69,8 @@ impl Store {
     }
 
     /// The teammates that nothing can be passed on to at present.
-    pub(super) fn cut_off(&self) -> NodeSet {
-        if self.cast.is_far_flung { NodeSet::EMPTY } else { self.cast.out_of_reach }
+    pub(super) fn out_of_reach(&self) -> NodeSet {
+        self.cast.out_of_reach
     }
 
     /// Panics if a guest counts as a keeper, or if this node vouches for bytes that it has let go.

@@ -77,6 +77,8 @@ pub enum Item<'a> {
         ack: Ack,
         /// How often that has been seen to fall, in a run with carriers.
         setbacks: u64,
+        /// A wait needs more. A neighbour that knows no more, and is nearer to `node`, is to ask on.
+        asks: bool,
     },
     /// Four bits for each node: how many fifteenths of its frames the sender gets, and how many hops away it is.
     Hearing {
@@ -216,10 +218,10 @@ impl<'a> Item<'a> {
                 out.put_varint((*alias).into());
             }
             Self::Boots(boots) => boots.encode(out),
-            Self::Hearsay { run, node, ack, setbacks } => {
+            Self::Hearsay { run, node, ack, setbacks, asks } => {
                 let (is_writer, has_start) = (ack.to == u64::MAX, ack.from > 0);
                 out.push(ItemKind::Hearsay.tag(&[is_writer, has_start, ack.is_rooted, *setbacks > 0]));
-                out.push(node.0);
+                out.push(node.0 | u8::from(*asks) << 7);
                 run.encode(out, said);
                 let numbers = [(!is_writer, ack.to), (has_start, ack.from), (*setbacks > 0, *setbacks)];
                 numbers
@@ -358,16 +360,20 @@ impl<'a> Item<'a> {
                 end: take_offset(input)?,
                 signed: take_nodes(input)?,
             },
-            ItemKind::Hearsay => Self::Hearsay {
-                node: take_node(input)?,
-                run: Label::decode(input, said)?,
-                ack: {
-                    let to = if flags[0] { u64::MAX } else { take_offset(input)? };
-                    let from = if flags[1] { take_offset(input).filter(|from| *from <= to)? } else { 0 };
-                    Ack { from, to, is_rooted: flags[2] }
-                },
-                setbacks: if flags[3] { take_offset(input)? } else { 0 },
-            },
+            ItemKind::Hearsay => {
+                let first = input.byte()?;
+                Self::Hearsay {
+                    node: NodeId::at(first & 0x7f)?,
+                    asks: first > 0x7f,
+                    run: Label::decode(input, said)?,
+                    ack: {
+                        let to = if flags[0] { u64::MAX } else { take_offset(input)? };
+                        let from = if flags[1] { take_offset(input).filter(|from| *from <= to)? } else { 0 };
+                        Ack { from, to, is_rooted: flags[2] }
+                    },
+                    setbacks: if flags[3] { take_offset(input)? } else { 0 },
+                }
+            }
             ItemKind::Lack => Self::Lack {
                 run: Label::decode(input, said)?,
                 range: take_range(input, 0)?,

@@ -26,14 +26,6 @@ fn team_of(roles: &[Role], disk_budget: Option<u64>) -> Script {
     team
 }
 
-/// Has each node hear only the one before it and the one after it.
-fn line_up(team: &mut Script) {
-    let size = team.nodes.len();
-    team.cut =
-        (0..size).flat_map(|a| (0..size).map(move |b| (a, b))).filter(|(a, b)| a.abs_diff(*b) > 1).collect();
-    team.run(10);
-}
-
 fn give_budget(team: &mut Script, node: usize) {
     team.team.disk_budget = BUDGET;
     team.restart(node);
@@ -105,7 +97,7 @@ fn absent_guests_hold_up_no_pruning_and_an_observer_is_told_of_the_gap() {
     write_much(&mut team);
     team.write(0, ALL, "", b"the last");
     team.group(&[0, 1, 2, 3]);
-    line_up(&mut team);
+    team.line_up();
     team.run(60);
     let history = team.history(3, ALL);
     assert_eq!((&history[0], history.last().unwrap()), (&None, &Some(b"the last".into())));
@@ -117,7 +109,7 @@ fn a_full_relay_goes_on_forwarding_and_keeps_what_it_holds_for_an_absent_node() 
     let mut team = team_of(&[Voter, Relay, Member, Member], None);
     give_budget(&mut team, 1);
     team.group(&[0, 1, 2]);
-    line_up(&mut team);
+    team.line_up();
     write_much(&mut team);
     team.run(60);
     assert_eq!(count_records(&mut team, 2), 200);
@@ -132,10 +124,42 @@ fn a_full_relay_goes_on_forwarding_and_keeps_what_it_holds_for_an_absent_node() 
 }
 
 #[test]
+fn a_full_relay_tells_an_absent_node_from_one_that_is_16_hops_away() {
+    let mut team = team_of(&[&[Voter, Relay][..], &[Member; 17]].concat(), None);
+    give_budget(&mut team, 1);
+    team.group(&Vec::from_iter(0..18));
+    team.line_up();
+    team.write_all(0, ALL, &[("", &[1; 50_000][..]); 50]).unwrap();
+    let has_arrived = |_| {
+        team.run(10);
+        count_records(&mut team, 17) == 50
+    };
+    assert!((0..15).any(has_arrived));
+}
+
+#[test]
+fn a_relay_takes_along_a_record_for_a_node_that_has_only_just_left() {
+    for was_beside in [0, 1] {
+        let mut team = team_of(&[Voter, Voter, Member, Relay], None);
+        team.cut = [(1 - was_beside, 2), (1, 3)].into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        team.group(&[0, 1, 2]);
+        team.run(60);
+        team.group(&[0, 1]);
+        team.write(0, ALL, "", b"record");
+        team.run(5);
+        team.group(&[0, 1, 3]);
+        team.run(3);
+        team.group(&[2, 3]);
+        team.run(5);
+        assert_eq!(team.history(2, ALL), records(["record"]));
+    }
+}
+
+#[test]
 fn a_record_may_be_too_large_for_a_relay_but_not_for_a_member() {
     let mut team = team_of(&[Voter, Relay, Member], None);
     give_budget(&mut team, 1);
-    line_up(&mut team);
+    team.line_up();
     team.write(0, ALL, "", &vec![1; 6 << 20]);
     team.run(60);
     assert_eq!(count_records(&mut team, 2), 1);
@@ -196,6 +220,59 @@ fn an_observer_that_starts_at_the_present_leads_no_member_into_its_gap() {
     team.group(&[0, 2]);
     team.run(5);
     assert_eq!(team.history(2, ALL), records(["old", "new"]));
+}
+
+#[test]
+fn observers_that_start_at_the_present_carry_the_past_for_a_node_behind_them() {
+    for (is_away, is_wiped) in [(false, false), (true, false), (true, true)] {
+        let mut team = team_of(&[Voter, Observer, Relay, Observer, Member], None);
+        team.group(if is_wiped { &[0, 4] } else { &[0] });
+        let old = vec![1; 1 << 20];
+        let receipt = team.write(0, ALL, "", &old);
+        team.run(60);
+        for observer in [1, 3] {
+            team.restart(observer);
+            team.nodes[observer].start_at_present().unwrap();
+        }
+        team.restart(0);
+        team.group(&[0, 1, 3]);
+        team.run(if is_away { 60 } else { 3 });
+        team.restart(1);
+        if is_wiped {
+            team.replace_disk(4, SimDisk::new(9));
+        }
+        team.group(&[0, 1, 2, 3, 4]);
+        team.line_up();
+        team.write(0, ALL, "", b"new");
+        let wait = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+        team.run(20);
+        assert!(team.history(4, ALL) == [Some(old), Some(b"new".into())]);
+        for observer in [1, 3] {
+            for mut events in [team.history(observer, ALL), team.export(observer, ALL)] {
+                events.dedup_by(|a, b| a.is_none() && b.is_none());
+                assert!(events == [None, Some(b"new".into())], "n{observer} has {} events", events.len());
+            }
+        }
+        assert!(!team.notices[0].contains(&Notice::Replicated(wait)));
+    }
+}
+
+#[test]
+fn an_observer_that_starts_at_the_present_keeps_its_past_and_fetches_nothing_for_an_absent_node() {
+    let mut team = team_of(&[Voter, Observer, Member], None);
+    team.write(0, ALL, "", b"held");
+    team.run(3);
+    team.group(&[0]);
+    team.write(0, ALL, "", &vec![1; 1 << 20]);
+    (0..2).for_each(|node| team.restart(node));
+    team.nodes[1].start_at_present().unwrap();
+    team.group(&[0, 1]);
+    team.run(30);
+    assert!(team.nodes[1].counters().bulk_useful < 50_000);
+    team.damage_first(1, b"held");
+    team.history(1, ALL);
+    team.run(10);
+    assert_eq!(team.history(1, ALL)[..2], [Some(b"held".into()), None]);
 }
 
 #[test]
@@ -275,7 +352,7 @@ fn a_relays_lost_disk_starts_an_epoch_only_once_the_node_may_write() {
 #[test]
 fn a_wait_for_a_value_from_before_a_restart_ends_behind_a_relay() {
     let mut team = team_of(&[Voter, Relay, Voter], None);
-    line_up(&mut team);
+    team.line_up();
     let receipts = ["one", "two"].map(|key| team.write(0, LATEST, key, b"value"));
     team.run(3);
     team.restart(0);

@@ -196,6 +196,16 @@ impl Script {
         self.in_range = (0..self.nodes.len()).map(|node| nodes.contains(&node)).collect();
     }
 
+    /// Has each node hear only the one before it and the one after it.
+    pub fn line_up(&mut self) {
+        let size = self.nodes.len();
+        self.cut = (0..size)
+            .flat_map(|a| (0..size).map(move |b| (a, b)))
+            .filter(|(a, b)| a.abs_diff(*b) > 1)
+            .collect();
+        self.run(10);
+    }
+
     /// Each node sends what is due, and makes one commit.
     pub fn step(&mut self) {
         self.now += STEP;

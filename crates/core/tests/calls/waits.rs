@@ -357,6 +357,25 @@ fn a_relay_whose_answer_was_lost_sends_it_along_the_way_of_the_next_question() {
     team.run(3);
     assert_eq!(team.notices[0], []);
     team.cut = line(&[0, 1, 2, 3]);
-    team.run(70);
+    team.run(15);
     assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+}
+
+#[test]
+fn a_wait_fetches_an_acknowledgement_that_has_got_stuck_three_hops_away() {
+    let mut team = Script::new(5, None);
+    team.line_up();
+    for (node, kind) in (0..5).flat_map(|node| [(node, ALL), (node, LATEST)]) {
+        team.write(node, kind, "key", b"makes the tour of all figures long");
+    }
+    team.run(10);
+    for _ in 0..3 {
+        team.cut.push((3, 2));
+        let receipt = team.write(0, ALL, "", b"record");
+        team.run(2);
+        team.cut.pop();
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(4)).unwrap();
+        team.run(10);
+        assert_eq!(std::mem::take(&mut team.notices[0]), [Notice::Replicated(call)]);
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, Role, Time};
+use rille_types::{Role, Time};
 
 use crate::bulk::{Bulk, Context};
 use crate::wire::{Ancestry, RunName};
@@ -143,9 +143,7 @@ impl Bulk {
                 && !cx.store.held(no).overlapping(0..skipped.start).any(is_to_carry)
         };
         let skipped = cx.store.skipped_as_pruned(no).into_iter().take_while(is_next);
-        // Nobody may have pruned what this node has declined, and a keeper must not follow it there.
-        let most = if cx.store.has_declined(no) { cx.store.acked_by_all(no) } else { u64::MAX };
-        skipped.map(|skipped| skipped.end.min(most)).fold(cx.store[no].pruned, u64::max)
+        skipped.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)
     }
 
     pub(super) fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
@@ -161,10 +159,7 @@ impl Bulk {
     fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
         let origin = cx.store[no].name.origin;
         let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
-        let has_declined = |node: NodeId| {
-            cx.store.roles().of(node) == Role::Observer && offset < cx.store[no].ack(node).from
-        };
-        holders.iter().all(has_declined) && (origin == cx.store.me || cx.store.retired.contains(origin))
+        holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
 }
 

@@ -93,10 +93,9 @@ fn have_all_signed(cx: &Context, no: RunNo, terms: Terms, signed: NodeSet) -> bo
     (signed | terms.excused | absent).covers(cx.store.schema.team.everyone())
 }
 
-/// The first byte of a hole that this node does not lack. What it has declined may have been lost since.
+/// The first byte of a hole that this node does not lack.
 fn first_filled(store: &Store, no: RunNo, hole: Range<u64>) -> Option<u64> {
-    let filled = if store.has_declined(no) { store.held(no) } else { &store[no].done };
-    filled.overlapping(hole).next().map(|bytes| bytes.start)
+    store[no].done.overlapping(hole).next().map(|bytes| bytes.start)
 }
 
 impl Bulk {

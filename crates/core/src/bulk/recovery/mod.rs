@@ -8,3 +8,4 @@ pub(super) mod probes;
 pub(super) mod queries;
 pub(super) mod standing;
 pub(super) mod transit;
+pub(super) mod ways;

@@ -7,6 +7,7 @@
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 
+use crate::bulk::recovery::ways;
 use crate::bulk::{Bulk, Context};
 
 /// What the carriers towards one node count for together, while they hold nothing. A hop short of the last gives nothing yet.
@@ -56,8 +57,10 @@ impl Bulk {
         if store.has_carriers(no) {
             routes.takers &= routes.owed;
         }
-        let lacks = |node: &NodeId| store[no].ack(*node).to < store[no].top();
-        for target in store.targets(no).iter().filter(lacks) {
+        for target in ways::lacking(store, no).iter() {
+            if self.ways.doubted.contains(target) {
+                routes.takers = direct;
+            }
             match cx.links.nearer_for(cx.now, store[no].name.kind, target).map(|nearer| nearer & carriers) {
                 None => routes.takers = direct,
                 Some(nodes) if nodes.is_empty() => {}

@@ -44,11 +44,11 @@ impl Bulk {
                     }
                 }
             }
-            &Item::Hearsay { ref run, node, ack, setbacks }
+            &Item::Hearsay { ref run, node, ack, setbacks, asks }
                 if node.index() < cx.store.schema.team.nodes.len() =>
             {
                 for stretch in self.resolve(cx, from, run, if ack.to < u64::MAX { ack.to } else { 0 }) {
-                    self.take_hearsay(cx, from, &stretch, node, ack, setbacks);
+                    self.take_hearsay(cx, from, &stretch, node, (ack, setbacks), asks);
                 }
             }
             &Item::Transit { round, proposer, ref run, end, signed } => {

@@ -3,7 +3,8 @@
 //! Pruning, carriers and waits for a distant node depend on this. It rides in frames that leave anyway. Each change is
 //! told to every teammate that does not hear its node, whenever that teammate is next in range, in a small share of the
 //! air. A teammate reports hearing a node for a while after that has left, so it is told the node's last changes again when
-//! it ceases to. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure.
+//! it ceases to. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure. A wait
+//! tells its figure as a question, which goes on towards the node that it is about.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
 //! lost its disk. There a neighbour that sees one fall counts a *setback*, which voids that keeper's figures for the whole
@@ -46,8 +47,8 @@ pub struct RelayedAcks {
     /// The changes that were due to listeners while those reported hearing their node, and until when that may prove stale.
     overheard: BTreeMap<Pair, (NodeSet, Time)>,
     stale_time: Duration,
-    /// Each with the nodes that have told it with too few setbacks, or that may know more for a wait.
-    disputed: BTreeMap<Pair, NodeSet>,
+    /// Each with the nodes that have told it with too few setbacks, or that may know more, and whether a wait asks for that.
+    disputed: BTreeMap<Pair, (NodeSet, bool)>,
     /// For each outlet.
     rounds: Vec<OutletProgress>,
     air: Bucket,
@@ -173,6 +174,7 @@ impl Bulk {
 
     fn note_acked(&mut self, cx: &mut Context, no: RunNo, node: NodeId, ack: Ack) {
         if cx.store.set_ack(no, node, ack) {
+            self.ways.note_progress(node);
             self.hearsay.plan((no, node), cx.store.teammates());
             if cx.store[no].name.origin == cx.store.me {
                 self.hearsay.note_own(no);
@@ -191,14 +193,14 @@ impl Bulk {
         from: NodeId,
         stretch: &Stretch,
         node: NodeId,
-        theirs: Ack,
-        setbacks: u64,
+        (theirs, setbacks): (Ack, u64),
+        asks: bool,
     ) {
         let (no, ours) = (stretch.no, cx.store.setbacks(stretch.no, node));
         if !cx.store.followed(no).contains(node) {
             return;
         } else if setbacks < ours {
-            return self.hearsay.disputed.entry((no, node)).or_default().insert(from);
+            return self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
         }
         let has_fallen = setbacks > ours && cx.store.has_carriers(no);
         if has_fallen {
@@ -228,25 +230,29 @@ impl Bulk {
             && says_something(cx.store, (no, node))
         {
             self.hearsay.plan((no, node), NodeSet::of(from));
+        } else if asks && is_nearer(cx, node, from) {
+            self.seek_ack(cx.now, no, node);
         } else if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| goes_on_alike) {
             untold.iter_mut().for_each(|nodes| nodes.remove(from));
         }
     }
 
-    /// Plans to tell the neighbours how little `node` is known to have of a run, so that one that knows more says so.
-    pub fn seek_hearsay(&mut self, no: RunNo, node: NodeId) {
-        self.hearsay.disputed.insert((no, node), self.neighbours);
+    /// Asks `node` what it has of a run. If it is no neighbour, tells those how little is known, so that one that knows more says so.
+    pub fn seek_ack(&mut self, now: Time, no: RunNo, node: NodeId) {
+        match self.neighbours.contains(node) {
+            true => self.seek_word(now, no, node),
+            false => _ = self.hearsay.disputed.insert((no, node), (self.neighbours, true)),
+        }
     }
 
     /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.
     pub(in crate::bulk) fn tend_carried(&mut self, cx: &mut Context) {
+        self.watch_ways(cx);
+        let is_meeting = self.is_finding_present(cx.now);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
-            if cx.store.is_carried(no) {
+            if !is_meeting {
                 cx.store.follow_keepers(no);
-            } else {
-                // It may have been a relay until now.
-                cx.store.forget_delivered(no);
             }
             match cx.store[no].prefix().cmp(&prefix) {
                 Ordering::Less => self.introduce(cx, no),
@@ -280,6 +286,10 @@ impl Bulk {
             for pair in self.slow_round(cx, outlet, listeners, &unaware) {
                 self.tell_hearsay(cx, pair, listeners, draft);
             }
+            self.hearsay.disputed.retain(|_, (nodes, _)| {
+                *nodes &= cx.links.neighbours - listeners;
+                !nodes.is_empty()
+            });
         }
         // Claim messages follow in the same frame, and a call waits for them.
         let is_free =
@@ -333,12 +343,8 @@ impl Bulk {
         };
         pairs.extend((0..count.min(256)).map(next_pair).find(is_news));
         pairs.extend(
-            disputed.iter().filter(|(_, nodes)| !(**nodes & listeners).is_empty()).map(|(pair, _)| *pair),
+            disputed.iter().filter(|(_, (nodes, _))| !(*nodes & listeners).is_empty()).map(|(pair, _)| *pair),
         );
-        disputed.retain(|_, nodes| {
-            *nodes &= cx.links.neighbours - listeners;
-            !nodes.is_empty()
-        });
         pairs
     }
 
@@ -352,8 +358,14 @@ impl Bulk {
     ) -> bool {
         let ack = Ack { is_rooted: cx.store.is_rooted_at(no, node), ..cx.store[no].ack(node) };
         let setbacks = cx.store.setbacks(no, node);
-        let fits =
-            self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay { run, node, ack, setbacks });
+        let asks = self.hearsay.disputed.get(&(no, node)).is_some_and(|(_, asks)| *asks);
+        let fits = self.names.push(cx.store, no, listeners, draft, |run| Item::Hearsay {
+            run,
+            node,
+            ack,
+            setbacks,
+            asks,
+        });
         if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| fits) {
             // A listener that has fallen silent may have left, or loses many frames. The last telling waits for it.
             let present = present(cx, listeners);
@@ -364,6 +376,12 @@ impl Bulk {
         }
         fits
     }
+}
+
+/// Whether this node is beside `target`, or nearer to it than `neighbour` is.
+fn is_nearer(cx: &Context, target: NodeId, neighbour: NodeId) -> bool {
+    cx.links.neighbours.contains(target)
+        || cx.links.hops_to(cx.now, target) < cx.links.hops_from(neighbour, target)
 }
 
 /// The runs of the stream that has this one.

@@ -341,10 +341,9 @@ impl Node {
             let is_lacking =
                 |&&(no, end): &&(RunNo, u64)| acknowledged(&self.store, no, NodeSet::of(node)) < end;
             let Some(&(no, end)) = self.waits.places.get(call).filter(is_lacking) else { continue };
-            if self.links.neighbours.contains(node) {
-                self.bulk.seek_word(now, no, node);
-            } else if !self.store.is_current(no) || end <= self.store[no].unsent_from(end) {
-                self.bulk.seek_hearsay(no, node);
+            let is_sent = !self.store.is_current(no) || end <= self.store[no].unsent_from(end);
+            if is_sent || self.links.neighbours.contains(node) {
+                self.bulk.seek_ack(now, no, node);
             }
         }
     }
@@ -365,9 +364,11 @@ impl Node {
             let Some((&(.., call), _)) = self.waits.receipts.range(beyond).next() else { continue };
             self.waits.unacknowledged.1.insert(call);
             let keepers = self.store.keepers(no) & stayed;
-            let asked = keepers.iter().nth(self.waits.searches % keepers.len().max(1));
+            let far = (self.store.keepers(no) - self.links.neighbours).iter();
+            let asked = (keepers.iter().nth(self.waits.searches % keepers.len().max(1)))
+                .or_else(|| far.min_by_key(|node| self.links.hops_to(now, *node)));
             if let Some(node) = asked.filter(|_| before.contains(&call)) {
-                self.bulk.seek_word(now, no, node);
+                self.bulk.seek_ack(now, no, node);
             }
         }
     }

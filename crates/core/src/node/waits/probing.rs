@@ -14,8 +14,9 @@ use crate::{CallId, Notice, Receipt};
 /// The time between two probes for one wait doubles from the first to the second of these.
 const FIRST_GAP: Duration = Duration::from_millis(500);
 const LONGEST_GAP: Duration = Duration::from_secs(8);
-/// A probe for a node out of range reaches the whole team, and is kept until it meets that node.
-const FAR_GAP: Duration = Duration::from_secs(30);
+/// A probe for a node out of range reaches the whole team, and is kept until it meets that node. Its gaps are so many times longer.
+const FAR_FACTOR: u32 = 8;
+const LONGEST_FAR_GAP: Duration = Duration::from_secs(30);
 /// A tick sends one probe for each so many bits a second of the radio, which with its answer takes 2% of the air.
 const RATE_BPS: u64 = 50_000;
 const MOST_AT_ONCE: u64 = 32;
@@ -71,7 +72,11 @@ impl Node {
                 false => near,
             };
             let Some(question) = self.waits.questions.get_mut(&call) else { continue };
-            let gap = if neighbours.covers(nodes) { question.gap } else { FAR_GAP };
+            let gap = if neighbours.covers(nodes) {
+                question.gap
+            } else {
+                LONGEST_FAR_GAP.min(question.gap * FAR_FACTOR)
+            };
             (question.due, question.gap) = (Some(now + gap), LONGEST_GAP.min(question.gap * 2));
             let subject = question.subject.clone();
             let (bulk, cx) = self.bulk(now);

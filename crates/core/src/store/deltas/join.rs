@@ -126,7 +126,7 @@ impl Store {
 
     /// Fails if that record is an unpruned delta that cannot be read for want of its base.
     pub(in crate::store) fn find_base(&mut self, no: RunNo, end: u64) -> Result<(), NoBase> {
-        let is_lossless = |no: RunNo| self.log.voids(no).is_empty();
+        let is_lossless = |no: RunNo| self.last_void(no, u64::MAX).is_none();
         if end <= self[no].pruned
             || is_lossless(no) && self[no].parent.is_none_or(|(parent, _)| is_lossless(parent))
         {
@@ -143,7 +143,7 @@ impl Store {
     /// Whether the record that is `stored` at `place` is a delta whose base starts in a void.
     pub(in crate::store) fn is_built_on_void(&self, place: Place, stored: &Content) -> bool {
         let base = stored.payload.as_delta().and_then(|delta| self.back_from(place, delta.distance));
-        base.is_some_and(|(run, start)| self.log.voids(run).contains(&start))
+        base.is_some_and(|(run, start)| self.last_void(run, start + 1).is_some_and(|void| start < void.end))
     }
 
     /// The run and position that lie `distance` bytes before a record in its boot.

@@ -14,7 +14,7 @@ impl Store {
             return None;
         }
         // An origin that has all of its run is no reason to drop any.
-        let in_reach = self.targets(no) - self.cut_off();
+        let in_reach = self.targets(no) - self.out_of_reach();
         let place_of = |nodes| Some(self.acked_by(no, nodes)).filter(|acked| *acked < u64::MAX);
         let slowest = place_of(in_reach)?;
         let keepers = place_of(in_reach & self.keepers(no)).unwrap_or(slowest);
@@ -35,6 +35,6 @@ impl Store {
     pub(super) fn is_dead_end(&self, no: RunNo) -> bool {
         self.has_guests()
             && self.is_carried(no)
-            && self.acked_by(no, self.targets(no) - self.cut_off()) == u64::MAX
+            && self.acked_by(no, self.targets(no) - self.out_of_reach()) == u64::MAX
     }
 }

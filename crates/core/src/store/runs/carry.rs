@@ -2,7 +2,7 @@
 //!
 //! An `all` type is owed to its recipients and to each run's origin, of which the voters and members are its *keepers*. Any
 //! other node is a *carrier*, as a relay is for every such type. It holds bytes only until the keepers and the observers in
-//! reach have acknowledged them, and shows none to its applications.
+//! reach have acknowledged them, and shows none to its applications. An observer is one for what it has [declined](Store::decline).
 //!
 //! Invariants:
 //! - A carrier counts what it has let go as done, so that it asks for none of it. That is never saved, and ends when a
@@ -18,8 +18,8 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Role, TypeId};
 
-use crate::store::{Store, table};
-use crate::wire::RunName;
+use crate::store::{Run, Store, table};
+use crate::wire::{GivenUp, RunName};
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
@@ -57,7 +57,7 @@ impl Store {
     /// The teammates for whose sake carriers take a run.
     pub fn targets(&self, no: RunNo) -> NodeSet {
         let nodes = self.owed_to(no) | NodeSet::of(self[no].name.origin);
-        (nodes & self.teammates()) - (self.roles().guests() & self.cut_off())
+        (nodes & self.teammates()) - (self.roles().guests() & self.out_of_reach())
     }
 
     /// Whether this node is only a carrier of a run.
@@ -188,19 +188,59 @@ impl Store {
         self.log.discard(no, 0..self[no].delivered);
     }
 
-    /// Counts what a carrier has let go as missing again.
-    pub fn forget_delivered(&mut self, no: RunNo) {
-        if std::mem::take(&mut self.runs.get_mut(no).delivered) > 0 {
-            self.recount(no);
-        }
+    /// Makes a gap of the `missing` bytes, which this node then needs only for others.
+    pub fn decline(&mut self, no: RunNo, missing: Range<u64>) {
+        let run = self.runs.get_mut(no);
+        run.declined.extend(run.done.gaps(&missing));
+        run.delivered = missing.end;
+        let declined: Vec<_> = run.declined.iter().cloned().collect();
+        table::save(&mut self.log, &declined_key(no), &declined);
+        self.note_skipped(no, self[no].declined_end());
+        self.learn_given_up(no, &GivenUp::default());
+        self.stage(no, missing);
     }
 
-    /// Lets go of what the keepers of a carried run have, and needs again what they have lost.
+    pub(super) fn load_declined(&self, no: RunNo, run: &mut Run) {
+        run.declined = table::load::<Vec<_>>(&self.log, &declined_key(no)).into_iter().flatten().collect();
+        run.delivered = run.declined_end();
+    }
+
+    /// The end of what is declined of a run, or the first byte before that which this node needs for itself.
+    fn needless_end(&self, no: RunNo) -> u64 {
+        let run = &self[no];
+        let here = [self.held(no), self.voids(no), &run.declined];
+        let next = |end: &u64| here.iter().find_map(|ranges| Some(ranges.get(end)?.end));
+        std::iter::successors(Some(run.pruned), next).fold(0, u64::max).min(run.declined_end())
+    }
+
+    /// Counts what a carrier has let go as missing again.
+    pub fn forget_delivered(&mut self, no: RunNo) {
+        self.set_delivered(no, 0);
+    }
+
+    /// Of the bytes that this node only carries, lets go of what the keepers have, and needs again what they have lost.
     pub fn follow_keepers(&mut self, no: RunNo) {
-        let by_all =
-            self.presumed_by_all(no).unwrap_or(self.acked_by(no, self.targets(no))).min(self[no].end);
-        self.let_go(no, 0..by_all);
-        let delivered = self.pass_on(no).unwrap_or(by_all).max(by_all);
+        let delivered = if self.is_carried(no) {
+            let by_all =
+                self.presumed_by_all(no).unwrap_or(self.acked_by(no, self.targets(no))).min(self[no].end);
+            self.let_go(no, 0..by_all);
+            self.pass_on(no).unwrap_or(0).max(by_all)
+        } else if self[no].declined.is_empty() {
+            // It may have been a relay until now.
+            0
+        } else {
+            let by_all = self.acked_by(no, self.targets(no) - self.out_of_reach()).min(self.needless_end(no));
+            self[no]
+                .declined
+                .clone()
+                .into_iter()
+                .for_each(|bytes| self.let_go(no, bytes.start..bytes.end.min(by_all)));
+            by_all
+        };
+        self.set_delivered(no, delivered);
+    }
+
+    fn set_delivered(&mut self, no: RunNo, delivered: u64) {
         let before = std::mem::replace(&mut self.runs.get_mut(no).delivered, delivered);
         if delivered > before {
             self.runs.get_mut(no).done.insert(0..delivered);
@@ -225,6 +265,10 @@ fn kept_key(no: RunNo) -> Vec<u8> {
 
 fn presumed_key(no: RunNo) -> Vec<u8> {
     [kept_key(no), vec![0]].concat()
+}
+
+fn declined_key(no: RunNo) -> Vec<u8> {
+    [kept_key(no), vec![2]].concat()
 }
 
 fn disputed_key(no: RunNo) -> Vec<u8> {

@@ -73,15 +73,6 @@ impl Store {
         })
     }
 
-    /// Whether this node has ever skipped bytes of a run by its own choice.
-    pub fn has_declined(&self, no: RunNo) -> bool {
-        self.log.get(&declined_key(no)).is_some()
-    }
-
-    pub fn note_declined(&mut self, no: RunNo) {
-        self.log.put(&declined_key(no), &[]);
-    }
-
     /// The voids of a run that stand for records which this node has skipped as pruned. Another node may hold those.
     pub fn skipped_as_pruned(&self, no: RunNo) -> RangeSet<u64> {
         let voids = self.log.voids(no);
@@ -154,7 +145,7 @@ impl Store {
 
     /// Whether the record that ends at `end` is known to have bytes before `offset`.
     fn lies_across(&mut self, no: RunNo, offset: u64, end: u64) -> bool {
-        match self.log.voids(no).overlapping(0..end).next_back() {
+        match self.last_void(no, end) {
             Some(void) if void.end >= offset => void.end == offset && self.is_whole(no, end) == Some(false),
             _ => self
                 .boundary_before(no, end - 1)
@@ -177,8 +168,4 @@ impl Store {
 
 fn key(no: RunNo) -> Vec<u8> {
     table::key(table::GIVEN_UP, &no.to_be_bytes())
-}
-
-fn declined_key(no: RunNo) -> Vec<u8> {
-    [key(no), vec![2]].concat()
 }

@@ -93,6 +93,7 @@ impl Store {
         let mut run = Run::new(name, stored.ancestry, self.schema.team.nodes.len());
         (run.later_boots, run.pruned) = (later_boots, stored.pruned);
         self.load_acks(no, &mut run);
+        self.load_declined(no, &mut run);
         run
     }
 

@@ -90,7 +90,7 @@ impl Store {
 
     /// Whether no part of the durable record that ends at `end` is void. `None` if damage hides that.
     pub fn is_whole(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        let Some(void) = self.log.voids(no).overlapping(0..end).next_back().cloned() else {
+        let Some(void) = self.last_void(no, end) else {
             return Some(true);
         };
         if void.end >= end || void.end < self[no].dropped() {

@@ -36,6 +36,8 @@ pub struct Run {
     pub pruned: u64,
     /// On a [carrier](crate::store::Store::is_carried): the bytes before this are not to be sent here, as their recipients have them.
     pub delivered: u64,
+    /// What an observer has skipped to start at the present. It only carries these bytes.
+    pub declined: RangeSet<u64>,
     /// The records before this have been entered in the table of current values.
     pub applied: u64,
     /// By node.
@@ -75,6 +77,7 @@ impl Run {
             rooted: false,
             pruned: 0,
             delivered: 0,
+            declined: RangeSet::new(),
             applied: 0,
             acks: (0..team_size).map(ack).collect(),
             skipped: 0,
@@ -101,6 +104,10 @@ impl Run {
     /// No byte before this is needed, whether or not it is still held.
     pub fn dropped(&self) -> u64 {
         self.pruned.max(self.delivered)
+    }
+
+    pub fn declined_end(&self) -> u64 {
+        self.declined.last().map_or(0, |bytes| bytes.end)
     }
 
     /// The first byte that is not settled.

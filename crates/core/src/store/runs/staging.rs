@@ -114,14 +114,23 @@ impl Store {
         let run = &self[no];
         if offset < run.pruned {
             return Some(run.pruned);
+        } else if let Some(declined) = run.declined.get(&offset) {
+            return Some(declined.end);
         }
         Some(self.log.voids(no).get(&offset)?.end.min(run.settled.get(&offset)?.end))
+    }
+
+    /// The last void that starts before `end`. To a reader, what is declined is one.
+    pub(in crate::store) fn last_void(&self, no: RunNo, end: u64) -> Option<Range<u64>> {
+        let last = |ranges: &rangemap::RangeSet<u64>| ranges.overlapping(0..end).next_back().cloned();
+        [self.log.voids(no), &self[no].declined].into_iter().filter_map(last).max_by_key(|bytes| bytes.end)
     }
 
     /// The end of the durable bytes that are held from `offset` on.
     pub(in crate::store) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
         let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
-        ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
+        let end = ends.map_or(offset, |(held, settled)| held.end.min(settled.end));
+        self[no].declined.overlapping(offset..end).next().map_or(end, |declined| declined.start.max(offset))
     }
 
     pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {

@@ -1,6 +1,6 @@
-"""An observer that starts with `--from-now` between two voters stops a bulk `all` stream, new records too.
+"""An observer starts with `--from-now`, and is the only way between two voters.
 
-It declines a record that it would have to pass on. `--control` starts it without the option. Needs the Python client.
+Expected: it passes on the record that it declines. `--control` starts it without the option. Needs the Python client.
 """
 
 import subprocess

@@ -1,6 +1,6 @@
-"""For about 20 s after a voter has left, a relay is given no bulk `all` record for it, so a brief visit carries none.
+"""A relay leaves a writer ten seconds after a voter has, and meets that voter.
 
-The distances to that voter are still counting up. `--control` has a member in the relay's place. Needs the Python client.
+Expected: it brings the writer's record. `--control` has a member in the relay's place. Needs the Python client.
 """
 
 import time
