@@ -102,6 +102,18 @@ Seeds 100001 to 105000 found [a false receipt](bugs/waits/pruned-gap-counts-as-r
 over 20 s. Of seeds 200001 to 205000 on commit 58e78aac, 10 were late and none had another violation. 40,000 random runs of the claims
 alone passed, with 79,831 changes of role and 347,903 wipes.
 
+### Two rules that were too lax
+A [reader](test-corrections.md#laxer) found them.
+
+| rule | was | is | a broken build that it now catches |
+| --- | --- | --- | --- |
+| What survives | A node that was a keeper for part of a run counted as a lost disk all through it. | Only a demotion counts, for writes from before their writer heard of it. The simulator tells when that was. A promoted node's copy is owed on. | After a change of roles, an inquiry waits for nobody: 3 of 3 runs with a damaged writer, whose only other holder was promoted and is away. None of the swarm's first 30 small cases with a change reaches that. |
+| Starvation | Any budget turned it off. | Only the receiver's, and only once all records so far take a quarter of it. | Beside any budget, a node takes no bulk for a minute: caught where the writer has one. |
+
+The first is still laxer than the promise in one way: a node that is demoted and then promoted again stays excused. The swarm never does that.
+The swarm had never drawn a node's own budget. Half of its cases with relays now leave those far less room than the others.
+Seeds 1 to 1,500 then showed no fault of the product. One was late, and in one the checker had not known that a budget was lowered.
+
 ## What roles alone gain
 A line of 31 nodes, four simulated minutes, with all relays present:
 

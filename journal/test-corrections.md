@@ -307,8 +307,8 @@ Over 40 seeds the old checker objects to 15 and the new one to none. Without the
 
 | commit | what | verdict |
 | --- | --- | --- |
-| aa54f6b1* | `survives` counts each node that is a keeper for only part of a run as a lost disk, all through it, and after a promotion too. | Broader than the promise. With one such node and one real fault, "replicated" alone no longer makes a record owed. A record that a lasting keeper's application got still is. It should go by the time of the change. |
-| aa54f6b1* | One node's own budget, even a relay's, turns off the starvation rule for the whole team, and excuses late subscribers' gaps. | Broader than needed. No earlier scenario has such a budget. |
+| aa54f6b1* | `survives` counts each node that is a keeper for only part of a run as a lost disk, all through it, and after a promotion too. | Broader than the promise. With one such node and one real fault, "replicated" alone no longer makes a record owed. A record that a lasting keeper's application got still is. It [now goes](roles.md#two-rules-that-were-too-lax) by the time of the change. |
+| aa54f6b1* | One node's own budget, even a relay's, turns off the starvation rule for the whole team, and excuses late subscribers' gaps. | Broader than needed. No earlier scenario has such a budget. Now only the receiver's counts. |
 | aa54f6b1, b1142e46* | A wait may end in `expired` if its writer knew of no other keeper. | Right, since nobody could be owed the record. It also reaches teams of voters, but only if all other founders or recipients are retired or unknown. |
 | 82b72baa | `bridge-pause-loses-messages --long` lets the bridge lose the first 22 s of a pause although the plain subscriber keeps them. | The old rule failed on the plain one's luck. `--long --udp` compares the two message by message. Over shared memory nothing does so any more. |
 
