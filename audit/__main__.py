@@ -38,6 +38,9 @@ def parse() -> argparse.Namespace:
         "--nodes", type=int, default=team.MIN_NODES, choices=range(team.MIN_NODES, 29), metavar="N"
     )
     run.add_argument("--seed", type=int, default=1, help="draws the faults")
+    run.add_argument(
+        "--mixed", action="store_true", help="add relays, an observer, a radio, wants, commands and files"
+    )
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")
     init = commands.add_parser("init", help="make a team for separate machines")
     init.add_argument("dir", type=Path)
@@ -82,7 +85,10 @@ def parse() -> argparse.Namespace:
         each.add_argument("--bytes-a-second", type=int, default=2000, help="of images, from each node")
     for each in (run, check):
         each.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.mixed and arguments.deadline:
+        parser.error("--deadline cannot tell who was a neighbour in a --mixed team")
+    return arguments
 
 
 async def run(arguments: argparse.Namespace) -> int:
@@ -98,6 +104,7 @@ async def run(arguments: argparse.Namespace) -> int:
             not arguments.unicast,
             arguments.budget * _MIB,
             arguments.bytes_a_second,
+            arguments.mixed,
         )
     )
     task = asyncio.current_task()

@@ -41,14 +41,15 @@ class Settings:
     broadcast: bool
     budget: int
     bytes_a_second: int
+    is_mixed: bool
 
 
 class _Rover:
-    """A node and its application."""
+    """A node and, unless it is a relay, its application."""
 
-    def __init__(self, settings: Settings, index: int) -> None:
+    def __init__(self, settings: Settings, index: int, name: str) -> None:
         self.index = index
-        self.name = team.name(index)
+        self.name = name
         records, self.directory = settings.directory / "records", settings.directory / "team" / self.name
         self.recorder = Recorder(records / f"{self.name}-faults.jsonl", self.name)
         self.machine = Machine(settings.binary, self.directory, self.recorder)
@@ -58,7 +59,8 @@ class _Rover:
         self.application: subprocess.Popen[bytes] | None = None
 
     def start_application(self) -> None:
-        self.application = subprocess.Popen(self._command, cwd=Path(__file__).parents[1])
+        if self.name not in team.RELAYS:
+            self.application = subprocess.Popen(self._command, cwd=Path(__file__).parents[1])
 
     def kill_application(self) -> None:
         if self.application:
@@ -84,14 +86,18 @@ class Conductor:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._random = random.Random(settings.seed)
-        self._places = settings.nodes + settings.laps + 1
-        self._radio = radio.Radio(self._places, settings.rate)
+        guests = team.GUESTS * settings.is_mixed
+        self._names = guests + [team.name(index) for index in range(settings.nodes + settings.laps + 1)]
+        rates = [settings.rate, *[team.SECOND_RATE] * settings.is_mixed]
+        self._radios = [radio.Radio(len(self._names), rate) for rate in rates]
         self._links = asyncio.Lock()
         members, directory = [""] * settings.nodes, settings.directory / "team"
-        transport = team.emulated(self._radio.port, settings.broadcast)
-        team.create(settings.binary, directory, members, transport, settings.rate, settings.budget)
-        self._rovers = [_Rover(settings, index) for index in range(settings.nodes)]
-        self._living = list(self._rovers)
+        port, *further = (each.port for each in self._radios)
+        transport = team.emulated(port, settings.broadcast)
+        team.create(settings.binary, directory, members, transport, settings.rate, settings.budget, *further)
+        self._founders = len(guests) + settings.nodes
+        self._rovers = [_Rover(settings, *each) for each in enumerate(self._names[: self._founders])]
+        self._guests, self._living = self._rovers[: len(guests)], self._rovers[len(guests) :]
         self._are_clocks_right = True
 
     async def play(self) -> None:
@@ -115,6 +121,7 @@ class Conductor:
                 await self._settle()
                 self._are_clocks_right = False
                 faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
+                faults += [self._trouble_guests()] if self._guests else []
                 async with asyncio.timeout(PATIENCE), asyncio.TaskGroup() as group:
                     for fault in faults:
                         group.create_task(self._soon(fault))
@@ -154,12 +161,12 @@ class Conductor:
         async with asyncio.timeout(PATIENCE):
             # The applications note their nodes' links only once a second.
             while now() < since + CONNECTED_SECONDS + 2:
-                if not all([await rover.is_with(self._living) for rover in self._living]):
+                if not all([await rover.is_with(self._living + self._guests) for rover in self._living]):
                     since = now()
                 await asyncio.sleep(0.25)
 
     async def _play_event(self, event: str) -> None:
-        founders = [rover for rover in self._living if rover.index < self._settings.nodes]
+        founders = [rover for rover in self._living if rover.index < self._founders]
         victim, other = self._random.sample(founders, 2)
         if event == "join":
             await self._add_a_rover(other)
@@ -202,6 +209,25 @@ class Conductor:
             await asyncio.gather(
                 *(action(each, fault) for each in (self._living if fault == "blackout" else victims))
             )
+
+    async def _trouble_guests(self) -> None:
+        """Some rovers are left with only the guests or the second radio, and guests fail meanwhile."""
+        observer, *relays = self._guests
+        side = {rover.index for rover in self._random.sample(self._living, self._random.randint(1, 3))}
+        fault = self._random.choice(["detour", "second radio only"])
+        first, radios = (len(self._guests), self._radios) if fault == "detour" else (0, self._radios[:1])
+        others = set(range(first, len(self._names))) - side
+        links = [*itertools.product(side, others), *itertools.product(others, side)]
+        async with self._set_links(radios, links, radio.DOWN):
+            await self._wait(1, 3)
+            await asyncio.gather(
+                self._kill(observer, self._random.choice(["kill", "kill both", "terminate"])),
+                self._kill(
+                    self._random.choice(relays), "kill a relay", self._random.choice(["keep", "wipe"])
+                ),
+            )
+            await self._wait(1, 3)
+        observer.recorder.note("fault", fault=fault)
 
     async def _kill(self, rover: _Rover, fault: str, disk: str = "keep") -> None:
         node, application = fault != "kill application", fault in ("kill both", "kill application")
@@ -248,27 +274,39 @@ class Conductor:
     @contextlib.asynccontextmanager
     async def _split(self, fault: str, side: list[_Rover]) -> AsyncIterator[None]:
         """One way, the side hears nobody else. A newcomer's links are cut before it has started."""
-        others = set(range(self._places)) - {rover.index for rover in side}
+        others = set(range(len(self._names))) - {rover.index for rover in side}
         links = list(itertools.product(others, [rover.index for rover in side]))
         if fault != "one way":
             links += [(listener, sender) for sender, listener in links]
-        async with self._links:
+        async with self._set_links(self._radios, links, radio.HELD if fault == "hold" else radio.DOWN):
             since = now()
-            for link in links:
-                self._radio.set_link(*link, radio.HELD if fault == "hold" else radio.DOWN)
             try:
                 yield
             finally:
                 for sender, listener in links:
                     if listener < len(self._rovers):
-                        self._rovers[listener].recorder.note("silence", sender=team.name(sender), since=since)
-                    self._radio.set_link(sender, listener, radio.UP)
+                        self._rovers[listener].recorder.note(
+                            "silence", sender=self._names[sender], since=since
+                        )
         side[0].recorder.note("fault", fault=fault)
 
+    @contextlib.asynccontextmanager
+    async def _set_links(
+        self, radios: list[radio.Radio], links: list[tuple[int, int]], state: int
+    ) -> AsyncIterator[None]:
+        async with self._links:
+            for each, link in itertools.product(radios, links):
+                each.set_link(*link, state)
+            try:
+                yield
+            finally:
+                for each, link in itertools.product(radios, links):
+                    each.set_link(*link, radio.UP)
+
     async def _add_a_rover(self, host: _Rover) -> None:
-        name = team.name(len(self._rovers))
+        name = self._names[len(self._rovers)]
         await people.add(self._settings.binary, host.directory, host.recorder, name)
-        rover = _Rover(self._settings, len(self._rovers))
+        rover = _Rover(self._settings, len(self._rovers), name)
         self._rovers.append(rover)
         await rover.machine.start("join")
         rover.start_application()

@@ -63,6 +63,8 @@ class History:
     """Events in order of time. Each call holds its `answer`, and each answer what it `answers`."""
 
     def __init__(self, events: Iterable[Event], clock_error: float = 0.002) -> None:
+        # No promise depends on a relay's disk.
+        events = (each for each in events if each["what"] != "disk" or each["node"] not in team.RELAYS)
         self.events = sorted(events, key=lambda event: event["t"])
         self.clock_error = clock_error
         """How far the clocks of two hosts may differ."""
@@ -91,6 +93,9 @@ class History:
         """For each node, the first call that may have retired it."""
         self._retired = {call["dead"] for call in unrefused if "answer" in call}
         self.survivors = [node for node in self.nodes if node not in self.retirements]
+        self.is_mixed = team.OBSERVER in self.last_source
+        self.readers = self.survivors + [team.OBSERVER] * self.is_mixed
+        """The nodes that must be level in the end."""
         self.writes: dict[str, Write] = {}
         self._gather_writes()
 
@@ -136,7 +141,8 @@ class History:
         for newcomer, call in self.additions.items():
             knowing = [status for status in self.all["status"] if newcomer in status["owed"]]
             remade = [(each["node"], each["t"]) for each in self.all["disk"] if each["action"] == "remade"]
-            for node, since in [*((node, call["t"]) for node in self.members(call["t"])), *remade]:
+            present = [*self.members(call["t"]), team.OBSERVER]
+            for node, since in [*((node, call["t"]) for node in present), *remade]:
                 knew = (status["t"] for status in knowing if status["node"] == node and status["t"] > since)
                 spans.append((node, since, min(knew, default=math.inf)))
         return spans

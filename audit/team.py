@@ -26,6 +26,12 @@ ADDRESSED = ["all.addressed.key", "latest.addressed.key"]
 RECIPIENTS = ["rover-0", "rover-1"]
 KINDS = [*PLAIN, FLOOD, NOTE, *ADDRESSED]
 
+OBSERVER, RELAYS = "laptop", ["relay-0", "relay-1"]
+GUESTS = [OBSERVER, *RELAYS]
+"""A *mixed* team has these in its first places, a second radio, and the next two types."""
+COMMAND, FILE = "all.command.time-sensitive", "all.file.key"
+SECOND_RATE = 250_000
+
 
 def policy(kind: str) -> str:
     return kind.partition(".")[0]
@@ -67,6 +73,8 @@ class Team:
 
     me: str
     founders: list[str]
+    """Without the guests."""
+    is_mixed: bool
     budget: int
     rate: int
     broadcast: bool
@@ -76,7 +84,8 @@ class Team:
         file = tomllib.loads((directory / "team.toml").read_text())
         return Team(
             me=(directory / "node.name").read_text().strip(),
-            founders=[node["name"] for node in file["node"]],
+            founders=[node["name"] for node in file["node"] if node["name"] not in GUESTS],
+            is_mixed="radios" in file,
             budget=file["disk_budget"],
             rate=file["radio"]["rate_bps"],
             broadcast=file["radio"].get("broadcast", False),
@@ -88,17 +97,39 @@ def emulated(port: int, broadcast: bool) -> str:
     return f'broadcast = {str(broadcast).lower()}\n[transport]\nkind = "emulated"\nshim = "127.0.0.1:{port}"'
 
 
-def create(binary: Path, directory: Path, members: list[str], transport: str, rate: int, budget: int) -> None:
-    """Makes the team with `rille init`. `members` holds the rest of each node's table."""
+def create(
+    binary: Path,
+    directory: Path,
+    members: list[str],
+    transport: str,
+    rate: int,
+    budget: int,
+    second_port: int = 0,
+) -> None:
+    """Makes the team with `rille init`. `members` holds the rest of each node's table.
+
+    With the port of a second radio, the team is mixed.
+    """
     lines = ['name = "audit"', f"disk_faults = {DISK_FAULTS}", f"disk_budget = {budget}"]
     lines += ["[radio]", f"rate_bps = {rate}", transport]
+    if second_port:
+        lines += ["[radios.uhf]", 'kind = "emulated"', f'shim = "127.0.0.1:{second_port}"', "mtu = 250"]
+        lines += [f"rate_bps = {SECOND_RATE}", f"types = {[COMMAND, 'all.mission-critical', NOTE]}"]
+        for guest in GUESTS:
+            lines += [
+                "[[node]]",
+                f'name = "{guest}"',
+                f'role = "{"relay" if guest in RELAYS else "observer"}"',
+            ]
     for index, member in enumerate(members):
         lines += ["[[node]]", f'name = "{name(index)}"', member]
-    for kind in KINDS:
+    for kind in KINDS + [COMMAND, FILE] * bool(second_port):
         lines += ["[[type]]", f'name = "{kind}"', f'policy = "{policy(kind)}"']
         lines += [f'urgency = "{kind.rpartition(".")[2]}"', f"priority = {int(kind != FLOOD)}"]
         if kind in ADDRESSED:
             lines.append(f"to = {RECIPIENTS}")
+        if kind == FILE:
+            lines += ["files = true", f"to = {[*RECIPIENTS, OBSERVER]}"]
         if is_urgent(kind):
             lines.append(f'expiry = "{EXPIRY:.0f}s"')
             lines += [f"max_bytes = {URGENT_MAX_BYTES}", f"max_rate = {max_rate(kind)}"]

@@ -1,7 +1,7 @@
 """One module for each group of promises. `promises.md` says what each check covers."""
 
 from ..history import Finding, History
-from . import claims, deletions, disks, latest, order, service, timing
+from . import claims, deletions, disks, features, latest, order, service, timing
 
 
 def check(history: History, *, deadline: bool) -> list[Finding]:
@@ -14,6 +14,7 @@ def check(history: History, *, deadline: bool) -> list[Finding]:
         deletions.check,
         timing.check_expiry,
         claims.check,
+        features.check,
     ]
     if deadline:
         checks.append(timing.check_deadline)

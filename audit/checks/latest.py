@@ -17,7 +17,7 @@ _WALL_CLOCK_ERROR = 1.0
 
 def check(history: History) -> Iterator[Finding]:
     observers: dict[str, _Observer] = {}
-    observers.update({node: _Observer(history, node, observers) for node in history.nodes})
+    observers.update({node: _Observer(history, node, observers) for node in [*history.nodes, team.OBSERVER]})
     for event in history.events:
         if event["node"] in observers:
             yield from observers[event["node"]].take(event)
@@ -131,6 +131,8 @@ class _Observer:
         )
         if not (
             team.is_value(kind)
+            # The peer may have been a relay, of which the record shows nothing.
+            and not history.is_mixed
             and self._booted < call["t"]
             and (answer.get("in_step") or (self._knows_of_fault and is_first_boot))
             and not any(history.lost_disk(peer, self._booted, answer["t"]) for peer in peers)
@@ -286,7 +288,7 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
         if write.kind == kind and write.saved
     }
     first = None
-    for node in history.survivors:
+    for node in history.readers:
         if node not in pictures:
             yield Finding("P4", f"{node} has not answered a scan of {kind}", pending=True)
             continue

@@ -25,7 +25,7 @@ def check(history: History) -> Iterator[Finding]:
             yield from _repeats_of_cursor(history, who, log)
         events = _kept_by_cursor(history, log) if name == "cursor" else _kept_by_token(log)
         kinds = team.URGENT if name.endswith("urgent") else team.BULK
-        must_finish = node in history.survivors and history.last_source[node] == source
+        must_finish = node in history.readers and history.last_source[node] == source
         if name.startswith("now"):
             yield from _only_news(history, who, log[0], events)
             yield from _Subscriber(history, who, node, events, False, log[0]["t"]).check(team.KINDS, True)
@@ -194,6 +194,13 @@ class _Subscriber:
             if gap and (node in history.retirements or self._is_past_refilling(write, gap["t"])):
                 continue
             if gap and by_token and history.may_have_pruned(node, write, gap["t"]):
+                continue
+            # Nobody keeps a record for an observer, and it waits for nobody who still has one.
+            if (
+                gap
+                and node == team.OBSERVER
+                and any(history.may_have_pruned(peer, write, gap["t"]) for peer in history.nodes)
+            ):
                 continue
             if gap and history.was_unguarded(node, write.called, gap["t"]):
                 continue

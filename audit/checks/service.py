@@ -126,7 +126,10 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             is_unicast = not history.all["start"][0].get("broadcast", True)
             may_lack_air = any(kind == team.FLOOD or is_unicast for kind, _ in urgent)
             return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if may_lack_air else [])}
-        case "delete":
+        case "command":
+            is_vain = history.is_retired(call["to"], answered(call))
+            return {None, "DiskFull", "OverRate", _UNKNOWN, *(["Invalid"] if is_vain else [])}
+        case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
@@ -160,8 +163,10 @@ def _may_have_forgotten_peer(history: History, call: Event) -> bool:
 def _may_say_retired(history: History, call: Event) -> bool:
     if not history.is_retired(call["node"], answered(call)):
         return False
+    if call["what"] == "read":
+        return bool(call.get("fetches"))
     if call["what"] != "wait":
-        return call["what"] in ("write", "delete", "task", "mine", "revoke", "retire")
+        return call["what"] in ("write", "delete", "task", "mine", "revoke", "retire", "command", "send")
     write = history.writes[call["name"]]
     return _is_bulk_all(write) and any(
         (each.kind, each.origin) == (write.kind, write.origin)
@@ -304,7 +309,7 @@ def _unanswered(history: History) -> defaultdict[tuple[str, str], list[Write]]:
 
 def _given_up(history: History, write: Write, t: float) -> bool:
     """A retired node is not asked about holes, so a bulk record that only it has can be given up."""
-    others = write.handed_to.keys() - {write.origin}
+    others = write.handed_to.keys() - {write.origin, team.OBSERVER}
     holders = {node for node in others if not history.may_have_forgotten_gap(node, write)}
     return (
         # Giving it up takes longer than the clocks differ, so the retirement must clearly come first.

@@ -2,11 +2,14 @@
 
 import asyncio
 
-from . import claims, reads, subscribers, writes
+from .. import team
+from . import claims, features, reads, subscribers, writes
 from .application import Application
 
 
 async def play(application: Application) -> None:
     """Loads the node until the load is to end, and then keeps reading until it is cancelled."""
-    parts = [writes.play, reads.play, subscribers.play, claims.play]
+    parts = [reads.play, subscribers.play]
+    parts += [writes.play, claims.play] * (application.team.me != team.OBSERVER)
+    parts += [features.play] * application.team.is_mixed
     await asyncio.gather(application.keep_state(), *(part(application) for part in parts))

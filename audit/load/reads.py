@@ -24,10 +24,15 @@ async def _get(application: Application) -> None:
         floors, each_origin = random.random() < 0.5, random.random() < 0.7
         client = application.client if floors else bare
         bare.forget_floors(kind)
-        call = recorder.call("read", kind=kind, key=key, floors=floors, each_origin=each_origin)
+        may_fetch = application.team.is_mixed and team.is_value(kind) and random.random() < 0.2
+        call = recorder.call(
+            "read", kind=kind, key=key, floors=floors, each_origin=each_origin, fetches=may_fetch
+        )
         try:
             if each_origin:
                 records, in_step = await client.get_each_origin(kind, key)
+            elif may_fetch and (fetched := await _fetch(client, kind, key)):
+                records, in_step = [fetched], False
             else:
                 winner, in_step = await client.get(kind, key)
                 records = [winner] if winner else []
@@ -38,6 +43,13 @@ async def _get(application: Application) -> None:
             recorder.fail(call, error)
         await application.idle(0.05)
     await _scan(application, bare)
+
+
+async def _fetch(client: rille.AsyncClient, kind: str, key: str) -> rille.Record | None:
+    try:
+        return await client.fetch(kind, key, timeout=0.3)
+    except TimeoutError:
+        return None
 
 
 async def _scan(application: Application, bare: rille.AsyncClient) -> None:
@@ -62,7 +74,10 @@ async def _scan(application: Application, bare: rille.AsyncClient) -> None:
 async def _status(application: Application) -> None:
     while True:
         status = await application.client.status()
-        application.nodes = [status.node, *(peer.node for peer in status.peers)]
+        application.nodes = [
+            status.node,
+            *(peer.node for peer in status.peers if peer.node not in team.GUESTS),
+        ]
         application.recorder.note(
             "status",
             up=[peer.node for peer in status.peers if peer.link == peer.LINK_UP],
