@@ -57,7 +57,7 @@ Default swarm seed 72000168 had `in_step` true after 16 s beside a deletion: 8 n
 
 | cause | now |
 | --- | --- |
-| Digests came last in a frame, and a meeting's summaries filled every frame for 15 s. | A digest with tombstones goes before them. |
+| Digests came last in a frame, and a meeting's summaries filled every frame for 15 s. | A digest with tombstones goes before them, once they have crowded it out. Always putting it first changed frames that had room for both, and default seed 12 then had a record 25 ms late. |
 | A node knew that it lacked the deletion, and forgot that when its neighbour was silent for 7 s. | It stays out of step for 15 s after the link has gone. |
 | The two had exchanged at most three frames in those 16 s. | No answer can allow for a node that has not been heard. That is a stall of meeting. |
 

@@ -60,7 +60,7 @@ pub use self::wants::encode_wants;
 use crate::intervals::{Class, Intervals};
 use crate::link::{AllLinks, Links};
 use crate::store::Store;
-use crate::wire::{Draft, Scope};
+use crate::wire::Draft;
 
 /// A run is a steady flow once it has grown for this long without such a pause.
 const STEADY: Duration = Duration::from_secs(2);
@@ -411,7 +411,7 @@ impl Bulk {
         }
         self.add_views(cx);
         self.standings.fill(cx, listeners, draft);
-        self.digests.fill(cx, Scope::Tombstones, listeners, draft);
+        self.digests.fill(cx, true, listeners, draft);
         self.names.fill(listeners, draft);
         self.lineage.fill(cx.store, cx.now, cx.radio.intervals.fast_beacon, listeners, draft);
         self.fill_wants(cx, listeners, draft);

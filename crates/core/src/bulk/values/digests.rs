@@ -45,6 +45,8 @@ struct Told {
     /// The nodes whose next frame is to carry it, and whether it asks for theirs.
     untold: NodeSet,
     asks: bool,
+    /// Those of them whose last frame had no room for it.
+    crowded_out: NodeSet,
 }
 
 impl DigestTeller {
@@ -67,23 +69,24 @@ impl DigestTeller {
         told
     }
 
-    /// Adds the digests that are due. Those of types with [`Scope::Tombstones`] go before summaries, which can fill every frame
-    /// of a meeting's first seconds: the neighbour says `in_step` until it has them.
+    /// Adds the digests that are due. One with tombstones goes `before_summaries` once those have crowded it out, as they can from
+    /// every frame of a meeting's first seconds. The neighbour says `in_step` until it has it.
     pub(in crate::bulk) fn fill(
         &mut self,
         cx: &Context,
-        scope: Scope,
+        before_summaries: bool,
         listeners: NodeSet,
         draft: &mut Draft,
     ) {
         for (&kind, told) in self.types.iter_mut().filter(|(_, told)| !(told.untold & listeners).is_empty()) {
             let (digest, asks, has_backlog) = (cx.store.digest(kind), told.asks, told.has_backlog);
-            if (scope == Scope::All || digest.tombstones != 0)
-                && draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog }))
-            {
+            if before_summaries && (digest.tombstones == 0 || (told.crowded_out & listeners).is_empty()) {
+                continue;
+            } else if draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog })) {
                 told.untold -= listeners;
                 self.air.spend(cx.now, 1.0);
             }
+            told.crowded_out = (told.crowded_out | listeners) & told.untold;
         }
     }
 }

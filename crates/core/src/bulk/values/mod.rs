@@ -17,7 +17,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use crate::bulk::{Bulk, Context};
 use crate::store::{Current, Store};
-use crate::wire::{Draft, Scope, ValueItem};
+use crate::wire::{Draft, ValueItem};
 
 /// A node has a backlog of a type if it awaits bytes for this much air. Less is an ordinary flow of writes.
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
@@ -71,7 +71,7 @@ impl Bulk {
         self.level.fill(cx, listeners, draft);
         self.matching.fill(cx, listeners, draft);
         self.teller.hasten(cx.now, self.matching.addressees());
-        self.digests.fill(cx, Scope::All, listeners, draft);
+        self.digests.fill(cx, false, listeners, draft);
     }
 
     /// Whether this node has been level in a type, and knows of no deletion or skipped value that it lacks beside a neighbour.
