@@ -82,6 +82,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
 | [bridge-on-librcl](bridge-on-librcl.md) | The same. | The robot's own `librcl`, loaded at run time. |
 | [bridge-last-losses](bridge-last-losses.md) | Why did a restart or a pause of the bridge lose messages? | A new run waits for the subscribers of the last. After a long pause it joins anew. |
+| [bridge-joins-anew](bridge-joins-anew.md) | Why were messages lost after a lease ran out? | Both ROS nodes listen for 20 s. A program that is half found makes the bridge join anew. |
 
 ## Testing
 

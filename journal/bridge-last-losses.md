@@ -58,7 +58,7 @@ number 0, which it sends 70 ms after finding the process again. In the capture t
 | Make a new endpoint, so that discovery speaks again | It cured 0 of 3 deaf plain subscribers. |
 | An endless lease | A killed bridge would block each `KEEP_ALL` publisher for good. Not tried. |
 | Replace the ROS node | It would lose up to 3 s more in all the cases in which the old one still works. Not tried. |
-| **Make a new node, and let the old one listen for 4 s more** | Chosen. The outbox already leaves out what comes twice. |
+| **Make a new node, and let the old one listen for 4 s more** | Chosen, and later [lengthened](bridge-joins-anew.md). The outbox already leaves out what comes twice. |
 
 `--long --udp` drops that request. The old bridge and the plain subscriber then stay deaf, on Jazzy and on Kilted, and the new bridge goes on within 2.5 s in 6 of 6 runs.
 The new node also waits for its subscribers, as after a restart. Cyclone DDS is left out, since without sequence numbers the bridge could not tell what comes twice.

@@ -33,3 +33,6 @@ still lose if another host has two publishers of the topic, and its clock steps 
 A transient-local publisher's overtaken message still gets its place, and the newest is written again after it.
 
 **Test.** `bridge-repaired-older-message-wins` failed 9 of 9 runs before, in 23 of 54 rounds, on Jazzy and Kilted. It now fails in none of 54. The tests in `outbox.rs` and `clock.rs` have the clocks' cases.
+
+The first script reads the key 1.5 s after the pause. If a busy host stretches the pause beyond a second, it can still see "old" before ROS has delivered "new".
+With pauses of 1.2 s that happened in 62 of 1,200 rounds, and each of those then ended on "new".
