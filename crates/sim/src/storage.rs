@@ -149,8 +149,8 @@ impl Storage {
 
     /// Whether other files fill the disk, or its budget has been lowered to about what its own take, or less.
     pub fn is_cramped(&self, now: Time, budget: Option<u64>) -> bool {
-        let little = (self.disk.used() / 3).max(budget.map_or(LITTLE_ROOM, |budget| budget / 16));
-        let has_room = self.full_spells > 0 && self.disk.free_space().is_ok_and(|free| free > little);
+        let little = || (self.disk.used() / 3).max(budget.map_or(LITTLE_ROOM, |budget| budget / 16));
+        let has_room = self.full_spells > 0 && self.disk.free_space().is_ok_and(|free| free > little());
         now < self.seems_full_until && !has_room
             || budget.is_some_and(|budget| budget < self.most_bytes && self.disk.used() > budget / 4 * 3)
     }

@@ -62,6 +62,9 @@ impl Links {
         (self.heard | self.layout.beyond).iter().any(|node| {
             let Some(Session { expected_by, .. }) = self.peer(node).session else { return false };
             let mut others = self.neighbours.iter().map(|other| self.session(other));
+            if now <= expected_by {
+                return false;
+            }
             let losses = ODD_SILENCE_CHANCE.log(self.losses.risk(node).max(ODD_SILENCE_CHANCE));
             losses <= MOST_ODD_LOSSES
                 && now > expected_by + round.mul_f64((losses - 1.0).max(ODD_SILENCE_ROUNDS))

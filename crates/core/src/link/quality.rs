@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
+use smallvec::SmallVec;
 
 use super::distance::{FAR, LEAST_HORIZON};
 use super::surroundings::ToldDistances;
@@ -27,7 +28,7 @@ const RELAY_LOSS: f64 = 0.4;
 #[derive(Clone, Default)]
 pub struct QualityReports {
     /// From its last: four bits for how well it hears each node, and the highest of those.
-    shares: Vec<u8>,
+    shares: SmallVec<[u8; 16]>,
     best_share: u8,
     /// How far it has said that each node is.
     hops: Vec<Option<u8>>,
@@ -104,7 +105,7 @@ impl Links {
             reports.hops[node.index()] = Some(hops);
         }
         reports.best_share = shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(0, u8::max);
-        reports.shares = shares;
+        reports.shares = SmallVec::from_slice(&shares);
         let steps = |node: &NodeId| f64::from(unpack(&reports.shares, node.index()).unwrap_or(0));
         reports.rated = self.schema.team.everyone().iter().filter(|node| steps(node) > 0.0).collect();
         reports.good = reports.rated.iter().filter(|node| steps(node) / STEPS >= GOOD_DELIVERY).collect();

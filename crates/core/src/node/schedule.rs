@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
+use smallvec::SmallVec;
 
 use super::radio::STAMP_LEAD;
 use super::{Node, Transmit};
@@ -148,7 +149,8 @@ impl Node {
         self.links[radio].writers = traffic.origins;
         let outlets = self.radios[radio].scheduler.medium.audiences().count();
         loop {
-            let demands: Vec<_> = (0..outlets).map(|outlet| self.demand(now, radio, outlet)).collect();
+            let demands: SmallVec<[_; 1]> =
+                (0..outlets).map(|outlet| self.demand(now, radio, outlet)).collect();
             let grant = self.radios[radio].scheduler.poll(now, &self.links[radio], &demands, &traffic)?;
             let offers = self.offers_for(now, radio, &grant);
             if grant.reason != Reason::Bulk || offers.is_some() {

@@ -61,6 +61,7 @@ pub struct Feed {
     were_oldest: ([u64; 2], Time),
     /// The parts that have arrived or are dead.
     done: RangeSet<u64>,
+    bounds: FeedBounds,
     /// For each key of a `latest` type, its highest version and the first part of that.
     newest: BTreeMap<String, (u64, u64)>,
     sweeper: Sweeper<String>,
@@ -86,6 +87,14 @@ pub struct Feed {
     pub waiting: BTreeMap<u64, (RecordId, Option<EarlierBoots>)>,
     /// The first parts of relayed values that may be shown only on their origin's word.
     pub unshown: Vec<u64>,
+}
+
+/// What every frame asks of every feed. It follows from the parts, which are seldom in the processor's cache.
+#[derive(Debug, Default, PartialEq)]
+struct FeedBounds {
+    oldest: u64,
+    frontier: u64,
+    top: u64,
 }
 
 /// A version, by its first part, and when the first and the last of its parts were relayed.
@@ -169,6 +178,7 @@ impl Feed {
             recent_time: def.limits.map_or(NEAR_TIME, |limits| NEAR_TIME.min(limits.expiry + DEADLINE)),
             were_oldest: ([u64::MAX; 2], Time::ZERO),
             done: RangeSet::new(),
+            bounds: FeedBounds::default(),
             newest: BTreeMap::new(),
             sweeper: Sweeper::default(),
             bases: Bases::default(),
@@ -189,6 +199,7 @@ impl Feed {
     /// Looks at the newest parts, where nearly all changes are.
     pub fn check_invariants(&self) {
         assert!(self.hops.is_none_or(|hops| self.hops_left < hops), "a part has gained hops on its way");
+        assert_eq!(self.bounds, self.find_bounds());
         let Some(last) = self.parts.back() else { return };
         assert!(
             self.parts.iter().nth_back(1).is_none_or(|before| before.seq < last.seq),
@@ -229,11 +240,23 @@ impl Feed {
 
     /// One more than the newest part.
     pub fn top(&self) -> u64 {
-        self.done.last().map_or(0, |range| range.end)
+        self.bounds.top
     }
 
     pub fn frontier(&self) -> u64 {
-        self.done.get(&0).map_or(0, |range| range.end)
+        self.bounds.frontier
+    }
+
+    fn find_bounds(&self) -> FeedBounds {
+        let [frontier, top] =
+            [self.done.get(&0), self.done.last()].map(|done| done.map_or(0, |done| done.end));
+        FeedBounds { oldest: self.parts.front().map_or(top, |part| part.seq), frontier, top }
+    }
+
+    /// Notes that what this node has of it has changed.
+    fn note_change(&mut self) {
+        self.bounds = self.find_bounds();
+        self.told.change();
     }
 
     pub fn islands(&self) -> impl Iterator<Item = &Range<u64>> {
@@ -242,8 +265,7 @@ impl Feed {
 
     /// The oldest part that is here, or that was so lately that a listener may still hold it.
     pub fn oldest_recent(&self) -> u64 {
-        let oldest = self.parts.front().map_or(self.top(), |part| part.seq);
-        self.were_oldest.0.into_iter().fold(oldest, u64::min)
+        self.were_oldest.0.into_iter().fold(self.bounds.oldest, u64::min)
     }
 
     /// Whether a part has arrived or is dead.
@@ -254,7 +276,7 @@ impl Feed {
     /// The index of the first part from `seq` on.
     pub fn position(&self, seq: u64) -> usize {
         match self.parts.back() {
-            Some(last) if last.seq >= seq => {
+            Some(last) if seq < self.top() && last.seq >= seq => {
                 // The newest parts seldom have a hole among them.
                 let guess = (self.parts.len() as u64 - 1).saturating_sub(last.seq - seq) as usize;
                 if self.parts[guess].seq == seq {
@@ -274,10 +296,10 @@ impl Feed {
 
     pub fn insert(&mut self, part: Held) {
         self.done.insert(part.seq..part.seq + 1);
-        self.told.change();
         self.opened = self.opened.min(part.arrived);
         (self.youngest, self.updated) = (self.youngest.max(part.born), part.arrived);
         self.parts.insert(self.position(part.seq), part);
+        self.note_change();
     }
 
     /// Takes what another copy of a part shows of its age.
@@ -301,7 +323,7 @@ impl Feed {
         }
         if self.done.get(&dead.start).is_none_or(|done| done.end < dead.end) {
             self.done.insert(dead);
-            self.told.change();
+            self.note_change();
         }
     }
 
@@ -439,7 +461,7 @@ impl Feed {
 
     fn forget(&mut self, parts: Range<usize>) {
         self.parts.drain(parts).for_each(|part| self.done.remove(part.seq..part.seq + 1));
-        self.told.change();
+        self.note_change();
     }
 
     /// Drops the parts that have expired by anybody's clock, or were superseded a while ago.
@@ -453,6 +475,7 @@ impl Feed {
             now < part.expires + part.doubt
                 && (!part.superseded || now < part.arrived + DEADLINE || is_begun(&self.relayed, part))
         });
+        self.bounds = self.find_bounds();
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
         self.unshown.retain(|first| *first >= oldest);
@@ -550,6 +573,6 @@ impl Feed {
 }
 
 fn is_begun(relayed: &BTreeMap<(u64, NodeId), Relay>, part: &Held) -> bool {
-    let mut versions = relayed.range((part.line, NodeId(0))..=(part.line, NodeId(u8::MAX)));
-    part.count > 1 && versions.any(|(_, relay)| relay.first == part.first())
+    let versions = (part.line, NodeId(0))..=(part.line, NodeId(u8::MAX));
+    part.count > 1 && relayed.range(versions).any(|(_, relay)| relay.first == part.first())
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, PerNode, Time};
+use smallvec::SmallVec;
 
 use super::holdings::acknowledge;
 use super::lateness::Sign;
@@ -169,7 +170,7 @@ impl Urgent {
                 }
                 _ => None,
             });
-            let told: Vec<_> = told.collect();
+            let told: SmallVec<[_; 2]> = told.collect();
             for feed in feeds.iter_mut().filter(|feed| feed.is_current || feed.is_active()) {
                 let mut of_origin = told.iter().filter_map(|holdings| {
                     let place = holdings.binary_search_by_key(&feed.origin, |holding| holding.origin);

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, PerNode, Policy, Time, TypeId};
 
 use super::Urgent;
 use super::feed::Feed;
@@ -25,15 +25,17 @@ pub struct UrgentLevel {
     pub posted: usize,
     /// For each type, until when a value lives that was acknowledged and may not be shown.
     withheld: BTreeMap<TypeId, Time>,
-    questions: BTreeMap<NodeId, UrgentQuestion>,
+    questions: PerNode<Option<UrgentQuestion>>,
 }
 
+#[derive(Clone)]
 struct UrgentQuestion {
     boot: BootId,
     at: Time,
-    owed: BTreeMap<TypeId, OwedPage>,
+    owed: Vec<(TypeId, OwedPage)>,
 }
 
+#[derive(Clone)]
 struct OwedPage {
     values: Vec<OwedValue>,
     /// The first key of the next page.
@@ -41,6 +43,7 @@ struct OwedPage {
 }
 
 /// A value that was here at a question.
+#[derive(Clone)]
 struct OwedValue {
     key: String,
     origin: NodeId,
@@ -80,12 +83,12 @@ impl Urgent {
         let session = links.session(from);
         let is_same =
             |question: &UrgentQuestion| question.boot == session.boot && question.at >= session.heard_since;
-        if self.level.questions.get(&from).is_some_and(is_same) {
+        if self.level.questions[from].as_ref().is_some_and(is_same) {
             return;
         }
         let owed = self.schema.urgent_latest().map(|kind| (kind, self.owed_page(now, kind, "")));
         let question = UrgentQuestion { boot: session.boot, at: now, owed: owed.collect() };
-        self.level.questions.insert(from, question);
+        self.level.questions[from] = Some(question);
     }
 
     fn owed_page(&self, now: Time, kind: TypeId, first: &str) -> OwedPage {
@@ -104,10 +107,10 @@ impl Urgent {
     /// The types of which a node has all that was here at its question.
     pub fn level_types(&mut self, now: Time, links: &Links, node: NodeId) -> Vec<TypeId> {
         let is_current = |question: &UrgentQuestion| question.boot == links.session(node).boot;
-        let Some(mut question) = self.level.questions.remove(&node).filter(is_current) else {
+        let Some(mut question) = self.level.questions[node].take().filter(is_current) else {
             return Vec::new();
         };
-        for (&kind, owed) in &mut question.owed {
+        for &mut (kind, ref mut owed) in &mut question.owed {
             while owed.values.pop_if(|owed| self.has_reached(now, links, node, kind, owed)).is_some() {}
             if let Some(next) = owed.next.take_if(|_| owed.values.is_empty()) {
                 *owed = self.owed_page(now, kind, &next);
@@ -115,7 +118,7 @@ impl Urgent {
         }
         let kinds =
             question.owed.iter().filter(|(_, owed)| owed.values.is_empty()).map(|(kind, _)| *kind).collect();
-        self.level.questions.insert(node, question);
+        self.level.questions[node] = Some(question);
         kinds
     }
 

@@ -177,11 +177,7 @@ impl Urgent {
                     });
                 }
             }
-            for node in audience.iter().filter(|node| links.may_be_near(now, *node)) {
-                if own.acks[node.index()].frontier < own.top() {
-                    self.pick_repeats(now, links, feed, node, pick);
-                }
-            }
+            self.pick_repeats(now, links, feed, audience, pick);
         }
         self.pick_for_returners(now, links, pick);
     }

@@ -4,7 +4,9 @@
 //! the radio's name. The nonce is the boot and the stamp. Boots are random and a boot's stamps on one radio only rise,
 //! so no nonce is used twice with one key, whatever happens to the disk.
 
-use rille_types::{BootId, FIRST_RADIO, NodeId, TeamKey, Time};
+use std::cell::OnceCell;
+
+use rille_types::{BootId, FIRST_RADIO, NodeId, NodeSet, TeamKey, Time};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
 use ring::digest::{SHA256, digest};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
@@ -54,6 +56,8 @@ pub struct Sealer {
     pub key_id: u32,
     /// Empty for the first radio.
     radio: String,
+    /// For each place, once it has been needed.
+    keys: Vec<OnceCell<Box<LessSafeKey>>>,
 }
 
 impl Sealer {
@@ -61,15 +65,17 @@ impl Sealer {
         let radio = if radio == FIRST_RADIO { "" } else { radio }.to_owned();
         let hash = digest(&SHA256, &key.0);
         let key_id = u32::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash is longer"));
-        Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), key_id, radio }
+        let keys = NodeSet::ANYBODY.iter().map(|_| OnceCell::new()).collect();
+        Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), key_id, radio, keys }
     }
 
     /// The key is "less safe" only in that its user chooses the nonces.
-    fn key_of(&self, sender: NodeId) -> LessSafeKey {
+    fn key_of(&self, sender: NodeId) -> &LessSafeKey {
         let info: [&[u8]; 2] = [&[sender.0], self.radio.as_bytes()];
-        LessSafeKey::new(
-            self.secret.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long").into(),
-        )
+        self.keys[sender.index()].get_or_init(|| {
+            let key = self.secret.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long");
+            Box::new(LessSafeKey::new(key.into()))
+        })
     }
 
     pub fn seal(&self, envelope: Envelope, draft: Draft) -> Vec<u8> {
@@ -118,8 +124,6 @@ pub(super) fn take_subtick(input: &mut Take) -> Option<u8> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-
-    use rille_types::NodeSet;
 
     use super::*;
     use crate::wire::Preamble;

@@ -133,9 +133,11 @@ impl Spread {
         // The spans on either side may merge with the changed ones, so all go into one block.
         let first = self.block_of(range.start.saturating_sub(1));
         let joined = self.0[first + 1..].iter().take_while(|block| block.start <= range.end).count();
-        let later: Vec<_> = self.0.drain(first + 1..first + 1 + joined).collect();
+        if joined > 0 {
+            let later: Vec<_> = self.0.drain(first + 1..first + 1 + joined).collect();
+            later.into_iter().for_each(|later| self.0[first].spans.extend(later.spans));
+        }
         let block = &mut self.0[first];
-        later.into_iter().for_each(|later| block.spans.extend(later.spans));
         block.update(range, change);
         if block.spans.len() > BLOCK_SPANS {
             let spans = std::mem::take(&mut block.spans);

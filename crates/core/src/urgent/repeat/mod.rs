@@ -10,9 +10,11 @@
 mod timing;
 mod tries;
 
+use std::cell::LazyCell;
 use std::iter::repeat;
 
 use rille_types::{NodeId, NodeSet, Time};
+use smallvec::SmallVec;
 
 use super::budget::{Budget, Channel};
 use super::feed::{Feed, Held};
@@ -72,53 +74,58 @@ struct Need<'a> {
 }
 
 impl Urgent {
-    /// Finds the parts of one of this node's feeds that `node` should be sent again.
+    /// Finds the parts of one of this node's feeds that those in `audience` should be sent again.
     pub(super) fn pick_repeats(
         &self,
         now: Time,
         links: &Links,
         feed_index: usize,
-        node: NodeId,
+        audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
         let (feed, channel) = (&self.feeds[feed_index], self.budgets[links.radio].channel);
-        let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
-        // The way round a faint link may be longer than a type's hops allow.
-        let is_bypassed = feed.hops.is_none() && links.is_bypassed(now, node);
-        if is_bypassed || session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
-            return;
-        }
-        let is_neighbour = links.neighbours.contains(node);
-        let since = session.map_or(links.peer(node).called_at, |session| session.since);
-        let is_prompt =
-            is_neighbour && session.is_some_and(|session| !session.is_overdue(now - channel.round));
-        let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
-        let mut need = Need {
-            now,
-            intervals: &links.intervals,
-            links,
-            budget: &self.budgets[links.radio],
-            channel,
-            feed,
-            feed_index,
-            node,
-            since,
-            is_neighbour,
-            is_prompt,
-            risk: links.losses.risk(node),
-            unheard: (now - self.mutual_at[links.slot(node)].max(since)).div_duration_f64(pace).floor(),
-            helpers: links.neighbours & links.good_senders(node),
-            is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
-            sharers: match is_prompt && now >= since + DEADLINE {
-                true => 1 + self.questions[links.radio].askers_since(now - channel.round * 2),
-                false => self.writers(now, links) as u32,
-            },
-            doubtful_bytes: 0,
-            is_backlog: false,
-        };
-        match feed.is_latest {
-            true => need.pick_values(pick),
-            false => feed.starts(now, node).for_each(|start| need.pick_stream(start, pick)),
+        let askers = LazyCell::new(|| self.questions[links.radio].askers_since(now - channel.round * 2));
+        let writers = LazyCell::new(|| self.writers(now, links) as u32);
+        let is_behind = |node: &NodeId| feed.acks[node.index()].frontier < feed.top();
+        for node in audience.iter().filter(is_behind).filter(|node| links.may_be_near(now, *node)) {
+            let session = links.peer(node).session.as_ref().filter(|_| !links.is_calling(now, node));
+            // The way round a faint link may be longer than a type's hops allow.
+            let is_bypassed = feed.hops.is_none() && links.is_bypassed(now, node);
+            if is_bypassed || session.is_some_and(|session| !session.kinds.shares(feed.kind)) {
+                continue;
+            }
+            let is_neighbour = links.neighbours.contains(node);
+            let since = session.map_or(links.peer(node).called_at, |session| session.since);
+            let is_prompt =
+                is_neighbour && session.is_some_and(|session| !session.is_overdue(now - channel.round));
+            let pace = session.map_or(channel.round, |session| session.expected_by - session.heard_at);
+            let mut need = Need {
+                now,
+                intervals: &links.intervals,
+                links,
+                budget: &self.budgets[links.radio],
+                channel,
+                feed,
+                feed_index,
+                node,
+                since,
+                is_neighbour,
+                is_prompt,
+                risk: links.losses.risk(node),
+                unheard: (now - self.mutual_at[links.slot(node)].max(since)).div_duration_f64(pace).floor(),
+                helpers: links.neighbours & links.good_senders(node),
+                is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
+                sharers: match is_prompt && now >= since + DEADLINE {
+                    true => 1 + *askers,
+                    false => *writers,
+                },
+                doubtful_bytes: 0,
+                is_backlog: false,
+            };
+            match feed.is_latest {
+                true => need.pick_values(pick),
+                false => feed.starts(now, node).for_each(|start| need.pick_stream(start, pick)),
+            }
         }
     }
 }
@@ -187,13 +194,13 @@ impl Need<'_> {
     fn pick_values(&mut self, pick: &mut impl FnMut(Pick)) {
         let Self { now, feed, node, .. } = *self;
         let young = feed.lacking(node).rev().take_while(|(_, part)| part.is_young(now)).take(WINDOW);
-        let young: Vec<_> = young.collect();
+        let young: SmallVec<[_; 8]> = young.collect();
         self.doubtful_bytes = young
             .iter()
             .filter(|(_, part)| part.is_live(now) && !self.is_denied(part))
             .map(|(_, part)| part.bytes.len())
             .sum();
-        let mut lags = Vec::<(u64, Lag)>::new();
+        let mut lags = SmallVec::<[(u64, Lag); 2]>::new();
         let records = young.chunk_by(|(_, a), (_, b)| a.seq - a.index == b.seq - b.index).rev();
         for (&(index, part), lacking) in records.flat_map(|parts| parts.iter().rev().zip(repeat(parts.len())))
         {

@@ -1,6 +1,6 @@
 //! Counts the tries that a part needs beyond those that come free.
 
-use rille_types::{NodeId, Time};
+use rille_types::Time;
 
 use super::{Lag, Need};
 use crate::urgent::budget::Channel;
@@ -77,9 +77,9 @@ impl Need<'_> {
         let doubts = (race.misses - 1.0).max(0.0);
         let risk = self.risk.max(doubts / (doubts + TRUSTED_TRIES));
         let nines = if self.channel.is_idle { NINES * 2.0 } else { NINES };
-        let missing = |help: f64, least: f64| {
-            ((-nines / risk.log10() - free - help).max(least) - self.unheard).ceil().max(0.0)
-        };
+        let needed = -nines / risk.log10();
+        let missing =
+            |help: f64, least: f64| ((needed - free - help).max(least) - self.unheard).ceil().max(0.0);
 
         let help = self.help(race.lag, ride);
         let likely = missing(help, 0.0);
@@ -94,13 +94,16 @@ impl Need<'_> {
     /// The tries that helpers add, if they have the part and the latency leaves time for a denial and its answer.
     fn help(&self, lag: Lag, ride: Ride) -> f64 {
         let Channel { round, latency, .. } = self.channel;
-        let has_it = |helper: &NodeId| self.now < lag.aired + round || !self.feed.is_needed(lag.seq, *helper);
+        let helpers = match self.now < lag.aired + round {
+            true => self.helpers.len(),
+            false => self.helpers.iter().filter(|helper| !self.feed.is_needed(lag.seq, *helper)).count(),
+        };
         let each = match ride {
             Ride::Any if self.is_faint => FAINT_HELP,
             Ride::Any => 1.0,
             Ride::Home | Ride::None => LARGE_HELP,
         };
         let in_time = (1.0 - latency.div_duration_f64(DEADLINE)).max(0.0);
-        self.helpers.iter().filter(has_it).count() as f64 * each * in_time
+        helpers as f64 * each * in_time
     }
 }
