@@ -13,7 +13,7 @@ use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time};
 
 use crate::air::Frame;
-use crate::application::{self, Application, Context, Versions};
+use crate::application::{self, Application, Calls, Context, Versions};
 use crate::clock::Clock;
 use crate::recorder::{Cause, Effect, Path, Recorder};
 use crate::setup::Prepared;
@@ -242,7 +242,7 @@ impl Machine {
         let (me, team, may_be_full) = (self.me, &*self.team, self.storage.may_be_full(now));
         let recorder = &mut self.recorder;
         let mut cx = Context {
-            node: &mut process.node,
+            node: Calls::to(&mut process.node),
             me,
             team,
             now,
@@ -275,12 +275,12 @@ impl Machine {
                 cx.recorder.observe(now, Observation::Keepers(me, keepers));
             }
             // What the application does about its news is more input for the node.
-            let heard = self.application.listen(&mut cx);
+            cx.node.take_input();
+            busy |= self.application.listen(&mut cx);
             application_due = self.application.poll_at();
-            if !heard {
+            if !cx.node.take_input() {
                 break;
             }
-            busy = true;
         }
         if (has_committed || process.commit.is_none())
             && let Some(newcomers) = process.node.outgrown_by()
@@ -344,7 +344,7 @@ impl Machine {
     fn adopt(&mut self, mut node: Node, now: Time) {
         node.tune(self.clock.monotonic(now), self.tuning);
         self.application.connect(&mut Context {
-            node: &mut node,
+            node: Calls::to(&mut node),
             me: self.me,
             team: &self.team,
             now,

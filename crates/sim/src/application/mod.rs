@@ -1,6 +1,7 @@
 //! The program that runs beside each node. It uses the node's public calls only, and tells the checker all that
 //! it sends and gets.
 
+mod calls;
 mod joiner;
 mod memory;
 mod mirror;
@@ -21,6 +22,7 @@ use rille_core::{Batch, CallId, Keys, Node, Notice, Read, Receipt, Refusal, Toke
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
 use rille_types::{NodeId, Policy, Team, Time, TypeId};
 
+pub use self::calls::Calls;
 use self::joiner::Joiner;
 use self::memory::Memory;
 use self::mirror::Mirror;
@@ -37,7 +39,7 @@ const WAIT_DIVISOR: u32 = 8;
 
 /// A running node at one instant, as its application sees it.
 pub struct Context<'a> {
-    pub node: &'a mut Node,
+    pub node: Calls<'a>,
     pub me: NodeId,
     pub team: &'a Team,
     /// The true time, which is for the plan and the checker, never for the node.
