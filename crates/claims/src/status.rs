@@ -62,6 +62,11 @@ impl Claims {
         waits.into_iter().map(pending).collect()
     }
 
+    /// Whether its [obstacle](Self::obstacle) is a lost majority, which it can be only before the node has recovered.
+    pub fn awaits_lost_majority(&self) -> bool {
+        !self.recovered && self.obstacle() == Some(Obstacle::LostMajority)
+    }
+
     /// What keeps this node from voting or from answering its calls. It takes no longer as tasks and calls grow.
     pub fn obstacle(&self) -> Option<Obstacle> {
         let ((repliers, recovered), replies_needed) =

@@ -11,7 +11,7 @@ const INLINE_PLACES: usize = 32;
 ///
 /// Every node starts with the same value. Beyond a small team's places, the table takes room only up to the highest
 /// that has been changed.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PerNode<T> {
     first: [T; INLINE_PLACES],
     rest: Vec<T>,

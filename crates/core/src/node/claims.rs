@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, DiskState, Fingerprint, Newcomer, Obstacle, Outcome, Output, Pending, Request, Roster,
-    TaskState, TaskView,
+    Claims, Config, DiskState, Fingerprint, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState,
+    TaskView,
 };
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
@@ -291,7 +291,7 @@ impl Node {
 
     /// Whether claims wait for that because most voters have lost their disks, and may have forgotten added nodes.
     pub fn has_lost_majority(&self) -> bool {
-        self.claims.machine.obstacle() == Some(Obstacle::LostMajority)
+        self.claims.machine.awaits_lost_majority()
     }
 
     /// The voters, as far as this node knows.

@@ -9,7 +9,7 @@ use super::gauge::Gauge;
 use super::latency::Latency;
 use super::outlet::Outlet;
 use super::pacer::{Conditions, Pacer};
-use super::share::{self, Worth};
+use super::share::{self, OwnShare, Worth};
 use super::slotted::grid::Grid;
 use super::slowdown::Slowdown;
 use super::unicast::Awaited;
@@ -42,6 +42,7 @@ pub struct Medium {
     /// The node whose bulk was last heard.
     pub(super) bulk_sender: NodeId,
     worth: Worth,
+    own_share: OwnShare,
     /// The slots' present grid. A radio without slots counts in the rounds of its first.
     pub(super) grid: Grid,
     /// Whether frames must end with their slots.
@@ -79,6 +80,7 @@ impl Medium {
             gauges: vec![Gauge::new(intervals.first_rate); size],
             bulk_sender: me,
             worth: Worth::new(intervals.broadcast, &tuning),
+            own_share: OwnShare::default(),
             grid: Grid::new(intervals, size, 0, &tuning),
             is_guarded: intervals.broadcast,
             has_hidden: intervals.broadcast,
@@ -116,7 +118,7 @@ impl Medium {
         bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.intervals.broadcast { self.tuning.burst } else { 0.3 };
         let committed = self.grid.frames_committed(&self.intervals, &self.tuning);
-        let share = share::share(self.me, known, &bids, committed, &self.tuning);
+        let share = self.own_share.among(self.me, known, bids, committed, &self.tuning);
         let starved = self.pacer.advance(
             now,
             &Conditions {

@@ -54,14 +54,11 @@ pub fn backlog(frames: u64) -> u8 {
         + u8::from(frames >= ENDLESS_FRAMES)
 }
 
-/// The share of the air that the bid of `node` earns among those of `nodes`, which include it.
+/// The share of the air that each bid earns among those of `nodes`.
 ///
 /// Shares follow worth, but none is more than its backlog fills of the `frames` that pass until bids are next counted.
 /// A relay that sends as fast as it is fed would otherwise hold slots that it has nothing for.
-pub fn share(node: NodeId, nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tuning: &Tuning) -> f64 {
-    if bids[node].backlog == 0 {
-        return 0.0;
-    }
+pub fn shares(nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tuning: &Tuning) -> PerNode<f64> {
     let mut open: NodeSet = nodes.iter().filter(|&node| bids[node].backlog > 0).collect();
     let worths = open.iter().map(|node| bids[node].worth);
     let (best, mut weights) =
@@ -74,15 +71,39 @@ pub fn share(node: NodeId, nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tun
     let most = |node: NodeId| {
         BACKLOG_FRAMES.get(usize::from(bids[node].backlog)).map_or(1.0, |backlog| backlog / frames)
     };
-    let mut air = 1.0;
-    loop {
+    let (mut air, mut shares) = (1.0, PerNode::filled(0.0));
+    while !open.is_empty() {
         let unit = air / open.iter().map(|node| weights[node]).sum::<f64>();
         let filled: NodeSet = open.iter().filter(|&node| most(node) < weights[node] * unit).collect();
-        if filled.is_empty() || filled.contains(node) {
-            return most(node).min(weights[node] * unit);
-        }
+        let served = if filled.is_empty() { open } else { filled };
+        served.iter().for_each(|node| shares[node] = most(node).min(weights[node] * unit));
         air -= filled.iter().map(most).sum::<f64>();
-        open -= filled;
+        open -= served;
+    }
+    shares
+}
+
+/// This node's share. Every poll asks for it, and few find other bids than the last.
+#[derive(Default)]
+pub struct OwnShare {
+    inputs: (PerNode<Bid>, f64),
+    share: f64,
+}
+
+impl OwnShare {
+    /// Those that are not among `nodes` have no bids.
+    pub fn among(
+        &mut self,
+        me: NodeId,
+        nodes: NodeSet,
+        bids: PerNode<Bid>,
+        frames: f64,
+        tuning: &Tuning,
+    ) -> f64 {
+        if (&bids, frames) != (&self.inputs.0, self.inputs.1) {
+            *self = Self { share: shares(nodes, &bids, frames, tuning)[me], inputs: (bids, frames) };
+        }
+        self.share
     }
 }
 

@@ -151,9 +151,9 @@ impl Spread {
 }
 
 impl Block {
-    /// Counting reads all the spans at once, where a binary search would wait for memory at each step.
+    /// A scan reads many spans at once, where a binary search would wait for memory at each step.
     fn index_of(&self, offset: u64) -> usize {
-        self.spans.iter().filter(|span| span.start <= offset).count() - 1
+        self.spans.iter().rposition(|span| span.start <= offset).expect("the block holds the offset")
     }
 
     /// Has a span start at `offset`, and returns its index.

@@ -4,7 +4,7 @@
 //! favours the better bids, and in that order a node wins if no rival has. Tables that differ a little give different
 //! winners in only a few cells.
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{NodeId, NodeSet, PerNode};
 
 use super::grid::Grid;
 use super::table::Entry;
@@ -49,9 +49,15 @@ impl Election {
         frames: f64,
         tuning: &Tuning,
     ) -> Self {
-        let (nodes, bids) = (NodeSet::all(bids.len()), &bids.iter().copied().collect());
-        let due =
-            |node: NodeId| share::share(node, rivals[node.index()], bids, frames, tuning) * grid.cells as f64;
+        let (nodes, bids) = (NodeSet::all(bids.len()), PerNode::from_iter(bids.iter().copied()));
+        // Many nodes have the same rivals.
+        let (mut among, mut shares) = (NodeSet::EMPTY, PerNode::filled(0.0));
+        let due = |node: NodeId| {
+            if bids[node].backlog > 0 && std::mem::replace(&mut among, rivals[node.index()]) != among {
+                shares = share::shares(among, &bids, frames, tuning);
+            }
+            shares[node] * grid.cells as f64
+        };
         Self { dues: nodes.iter().map(due).collect(), circles, rivals }
     }
 
