@@ -34,9 +34,13 @@ Sweeping posts in turn like keys was not built. Their memory counts against writ
 `Feed::dead_around` was counted at first, and broke the limit in one swarm seed of 78, with 34,581 units in 0.4 ms. It passes only the parts that
 have died since the last sweep, so it grows with the rate, and is no longer counted.
 
+## Held values
+
+Copying them into a new epoch listed the whole table for each 2,048 copies: 0.12 s with 50,000. It now goes round the table, 4,096 entries in a step, with a commit between steps.
+The hold ends after a lap that finds nothing. Reading the held runs would have skipped teammates' entries, but misses the values behind a damaged place. Copies are in the order of their versions only within a step.
+
 ## What still grows
 
 - Dating survivors after a power cut publishes all of them in one step: 0.11 to 0.19 s.
-- Copying held values into a new epoch lists all of them for each 2,048 that it copies: 0.12 s, falling to nothing.
 - A feed's parts lie in one array. Its sweep takes about 0.4 ms, and a frame that fills a hole in its middle took up to 18 ms. A type's 64 MiB bound both.
 - The calls of applications are not checked. Status, the list of tasks and the start of a subscription pass over all that they are about.

@@ -280,6 +280,7 @@ impl Node {
             || self.store.ceiling.is_low()
             || self.store.values.wants_commit()
             || self.store.early.wants_commit()
+            || self.store.is_amid_lap()
         {
             self.commits.within(now, Duration::ZERO);
         }

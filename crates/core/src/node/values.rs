@@ -17,7 +17,6 @@ use crate::{Floor, OpenError};
 
 /// The most of the held values that is copied at a time, so that poses do not wait for it.
 const COPY_BYTES: u64 = 1 << 20;
-const COPY_BATCHES: usize = 2048;
 
 impl Node {
     /// Marks a disk, if it is empty, as that of a node that has been added to a running team. Blocks on the disk.
@@ -80,7 +79,7 @@ impl Node {
                 self.store.drop_passed_early(no);
             }
         }
-        if runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {
+        if self.store.is_amid_lap() || runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {
             self.copy_held_values(now);
         }
     }
@@ -91,10 +90,10 @@ impl Node {
         if batches.is_empty() {
             return;
         }
-        let (room, mut bytes, mut count) = (self.room_above(self.store.room_kept_from_copies()), 0, 0);
+        let (room, mut bytes) = (self.room_above(self.store.room_kept_from_copies()), 0);
         for batch in batches {
             let size: u64 = batch.iter().map(|(value, _)| value.end - value.start).sum();
-            if bytes >= COPY_BYTES || count == COPY_BATCHES {
+            if bytes >= COPY_BYTES {
                 break;
             } else if room <= bytes + size {
                 continue;
@@ -107,7 +106,7 @@ impl Node {
                 let before = self.store[no].end;
                 self.write_copies(now, kind, &copies);
                 // A copy may be coded less well than its original.
-                (bytes, count) = (bytes + size.max(self.store[no].end - before), count + 1);
+                bytes += size.max(self.store[no].end - before);
             }
         }
     }

@@ -48,3 +48,15 @@ fn a_writer_returns_after_it_has_replaced_many_values() {
         ]"#,
     );
 }
+
+#[test]
+fn a_node_meets_its_team_with_many_values_on_a_new_disk() {
+    play_line(
+        r#"duration = "55s"
+        load = [{ type = "cell", nodes = ["a"], every = "1ms", arrivals = "periodic", bytes = 16, versions = 1, from = "6s", until = "42s" }]
+        fault = [
+          { at = "3s", node = "a", kind = "cut", for = "40s" },
+          { at = "4s", node = "a", kind = "wipe", for = "1s" },
+        ]"#,
+    );
+}

@@ -10,6 +10,7 @@
 //!   that key, are entered in the table only after the hold.
 //! - A hold counts as ended only once that is durable.
 
+mod copying;
 mod fresh;
 
 use std::collections::BTreeMap;
@@ -18,11 +19,10 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use super::coarse::refined;
+use self::copying::CopyLap;
 use super::tombstone::{deleted_key, tombstone_key};
-use super::versions::moved_to_epoch;
 use crate::MAX_VERSION;
-use crate::store::table::{self, Current};
+use crate::store::table;
 use crate::store::{Store, StoreEvent};
 use crate::wire::{Answer, Greeting, RunName, Standing};
 
@@ -67,6 +67,8 @@ pub struct Hold {
     /// The epoch that this boot has started for it, on a greeting.
     #[serde(skip)]
     epoch: Option<u64>,
+    #[serde(skip)]
+    lap: Option<CopyLap>,
 }
 
 /// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.
@@ -77,7 +79,15 @@ pub fn mark_newcomer(log: &mut Log) {
 
 impl Hold {
     fn new(stage: Stage, top: u64) -> Self {
-        Self { stage, top, first_boot: None, from: BTreeMap::new(), answered: NodeSet::EMPTY, epoch: None }
+        Self {
+            stage,
+            top,
+            first_boot: None,
+            from: BTreeMap::new(),
+            answered: NodeSet::EMPTY,
+            epoch: None,
+            lap: None,
+        }
     }
 
     pub(in crate::store) fn load(log: &Log) -> Option<Self> {
@@ -139,7 +149,7 @@ impl Store {
     }
 
     fn set_stage(&mut self, stage: Stage) {
-        self.hold.iter_mut().for_each(|hold| hold.stage = stage);
+        self.hold.iter_mut().for_each(|hold| (hold.stage, hold.lap) = (stage, None));
         self.save_hold();
         self.events.insert(StoreEvent::HoldMoved);
     }
@@ -316,48 +326,6 @@ impl Store {
         };
         self.set_stage(Stage::Copying(start));
         true
-    }
-
-    /// The held values that are ready to be written again, each with its new version. One that has followed a held
-    /// deletion comes in a batch with that. Ends the hold once none is left.
-    pub fn values_to_copy(&mut self) -> Vec<Vec<(Current, u64)>> {
-        let Some(Stage::Copying(start)) = self.hold_stage() else { return Vec::new() };
-        let start = refined(start);
-        let is_due = |value: &Current| {
-            value.version < start && value.start >= self.held_from(value.run) && self.is_intact(*value)
-        };
-        let (mut ready, mut is_done) = (Vec::new(), !self.versions.has_pending_below(start));
-        for kind in self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)) {
-            is_done &= !self.has_unentered_held(kind);
-            for (key, value) in self.values_of(kind, self.me) {
-                if !is_due(&value) {
-                    continue;
-                }
-                let later = deleted_key(key).and_then(|key| Some((key, self.current(kind, key, self.me)?)));
-                if let Some((key, later)) = later {
-                    // Alone, a copy of a tombstone would delete a later write that has yet to be copied.
-                    is_done &= later.version < start;
-                    if later.version >= start && !self.versions.is_deletion_pending(kind, key) {
-                        ready.push(vec![(value, moved_to_epoch(value.version, start).min(later.version))]);
-                    }
-                } else {
-                    is_done = false;
-                    if !self.versions.is_pending(kind, key) {
-                        let version = moved_to_epoch(value.version, start);
-                        let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(is_due);
-                        let deletion =
-                            tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));
-                        ready.push(deletion.into_iter().chain([(value, version)]).collect::<Vec<_>>());
-                    }
-                }
-            }
-        }
-        if is_done {
-            self.shelve_left_out_writes(start);
-            self.set_stage(Stage::Ending);
-        }
-        ready.sort_unstable_by_key(|batch| batch.last().map(|(_, version)| *version));
-        ready
     }
 
     /// Keeps the held writes of the types that the team file lacks for a later hold.
