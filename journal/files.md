@@ -72,10 +72,22 @@ includes giving it to the node and fetching it. These are from before the second
 | 100 MB at 20 Mbps | 17.84 | 17.19 | 2 MB |
 | 1 GB at 100 Mbps, ten kills at each end | | 56.2 | 13 MB |
 
+## Passing a large file beyond the origin
+
+The window opens on any teammate's acknowledgement, so the queue builds at a relay, or for a sleeper. Over three hops 19 bytes took 59 s behind 2 MB.
+
+| option | verdict |
+| --- | --- |
+| Pace by the slowest recipient | Reasoned. A sleeper would stop everybody, and nothing could be carried. |
+| Chunks as `latest` values, which a recipient wants | Reasoned. Every node keeps values, relays too, and each chunk would leave a tombstone for good. |
+| Small files inside their manifests | Reasoned. Notes go to every node on every radio, and stay. It helps only files of a few kB. |
+| A stream for each class of size | Chosen. They are hidden types, so the core is unchanged, and already lets a type with few bytes pass one with many. A file's size fixes its lane, so nothing is saved. |
+
+In `small-file-waits-behind-relay` a recipient returns two hops behind 12 MB, at 8 Mbps. One run each, at a load of about 90: 19 bytes took 11.7 s, after all of the large file, and now 0.5 s, after 4% of it.
+The price is three more types for each one with files. A file still waits for one of its class, which below 64 MiB can be 32 times as large.
+
 ## Left open
 
-- **A small file passes a large one only at the origin.** The window opens on any teammate's acknowledgement, so the queue builds at a relay, or for a sleeper. Over three hops
-  19 bytes took 59 s behind 2 MB. Pacing by the farthest recipient would slow the near ones, and its acknowledgements take longer than the window. Not built.
 - The simulator does not play files, since they lie in the daemon. So no swarm draws them, and a kill is the only power cut that they have met.
 - The window follows the team's one `rate_bps`. With a rate for each link it must follow the best link.
 - A start forgets the window, so each boot out of range queues two more seconds.

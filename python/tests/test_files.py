@@ -127,7 +127,7 @@ def test_a_file_survives_kills_at_both_ends(team: list[Node], inbox: Path) -> No
         fetch(node, source, inbox)
     eventually(lambda: states(team[0]) == [Transfer.STATE_DELIVERED])
     # The chunks leave the log too.
-    eventually(lambda: isinstance(team[0].client.subscribe("file").next(), rille.Gap))
+    eventually(lambda: isinstance(team[0].client.subscribe("file<64M").next(), rille.Gap))
 
 
 @pytest.mark.parametrize("lost", [["files"], ["log"], ["files", "log"]])

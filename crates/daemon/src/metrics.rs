@@ -190,8 +190,9 @@ impl Page<'_> {
         let sent =
             self.counter("type_sent_bytes_total", "One copy of each of them as it is sent", &["type"])?;
         for (def, bytes) in self.identity.team.types.iter().zip(types) {
-            written.with_label_values(&[&def.name]).inc_by(bytes.written);
-            sent.with_label_values(&[&def.name]).inc_by(bytes.sent);
+            let name = self.identity.team.declared_name(def);
+            written.with_label_values(&[name]).inc_by(bytes.written);
+            sent.with_label_values(&[name]).inc_by(bytes.sent);
         }
         Ok(())
     }

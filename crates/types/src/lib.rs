@@ -1,5 +1,6 @@
 //! The vocabulary that every part of Rille shares: identities, time, the team and its files.
 
+mod file_lanes;
 mod ids;
 mod newcomers;
 mod node_dir;
@@ -19,6 +20,7 @@ mod transport;
 mod type_table;
 mod version;
 
+pub use file_lanes::file_lane;
 pub use ids::{BootId, MAX_NODES, NodeId, TypeId};
 pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;

@@ -87,7 +87,7 @@ impl Team {
     pub(crate) fn radio_warnings(&self) -> impl Iterator<Item = String> {
         let lasting = self
             .type_ids()
-            .zip(&self.types)
+            .zip(self.types_without_lanes())
             .filter(|(_, def)| def.policy != Policy::None && def.limits.is_none());
         lasting.flat_map(|(kind, def)| {
             let carriers = self.radios().filter(|radio| radio.carries(kind));

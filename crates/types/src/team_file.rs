@@ -259,7 +259,7 @@ impl TeamFile {
         let nodes: Vec<String> = self.nodes.iter().map(|node| node.name.clone()).collect();
         check_nodes(&nodes)?;
         let (radio, roles) = (self.radio.check(self.transport.as_ref())?, self.roles()?);
-        let team = Team {
+        let mut team = Team {
             name: self.name.clone(),
             types: check_types(&self.types, &nodes, &radio)?,
             disk_faults: self.disk_faults()?,
@@ -270,6 +270,7 @@ impl TeamFile {
             radio,
             radio_plan: self.radio_plan()?,
         };
+        team.bar_lanes();
         let transports = self.transports(&team)?;
         let budget = |(index, node): (usize, &NodeTable)| {
             check_budget(node.disk_budget.or(self.disk_budget))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::file_lanes::LANE_COUNT;
 use crate::team_checks::check_names;
 use crate::{
     DurationText, FILE_NOTES, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef,
@@ -165,20 +166,24 @@ impl TypeTable {
 /// Checks a file's `[[type]]` tables.
 pub fn check_types(tables: &[TypeTable], nodes: &[String], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
     let has_files = tables.iter().any(|table| table.files);
-    let most = MAX_TYPES - usize::from(has_files);
+    let lanes = LANE_COUNT * tables.iter().filter(|table| table.files).count();
+    let most = MAX_TYPES.saturating_sub(usize::from(has_files) + lanes);
     if tables.len() > most {
-        let team = if has_files { "a team with files" } else { "a team" };
+        let team = if has_files { "a team with these types for files" } else { "a team" };
         let cause = format!("there are {} types, and {team} can have {most}", tables.len());
         return Err(Mistake::new(format!("type.{most}"), cause, "merge types, and tell them apart by key"));
     }
     check_names("type", tables.iter().map(|table| table.name.as_str()))?;
-    if let Some(index) = tables.iter().position(|table| has_files && table.name == FILE_NOTES) {
-        let cause = format!("a team with files needs the name {FILE_NOTES:?} for itself");
-        return Err(Mistake::new(format!("type.{index}.name"), cause, "choose another name"));
-    }
     let notes = has_files.then(|| TypeTable::new(FILE_NOTES, Policy::Latest, Urgency::MissionCritical));
     let check = |(index, table): (usize, &TypeTable)| {
         table.check(nodes, radio).map_err(|mistake| mistake.within(format_args!("type.{index}")))
     };
-    tables.iter().chain(&notes).enumerate().map(check).collect()
+    let mut types = tables.iter().chain(&notes).enumerate().map(check).collect::<Result<Vec<_>, _>>()?;
+    types.extend(types.iter().flat_map(TypeDef::lanes).collect::<Vec<_>>());
+    let is_taken = |table: &TypeTable| types[tables.len()..].iter().any(|def| def.name == table.name);
+    if let Some(index) = tables.iter().position(is_taken) {
+        let cause = format!("a team with files needs the name {:?} for itself", tables[index].name);
+        return Err(Mistake::new(format!("type.{index}.name"), cause, "choose another name"));
+    }
+    Ok(types)
 }

@@ -19,8 +19,9 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         boot: status.boot.to_u64(),
         types: team
             .type_ids()
-            .filter(|kind| is_shown(&team.types[kind.index()].name))
-            .map(|kind| record_type(team, kind, &status))
+            .zip(team.types_without_lanes())
+            .filter(|(_, def)| is_shown(&def.name))
+            .map(|(kind, _)| record_type(team, kind, &status))
             .collect(),
         rate_bps: team.radio.rate_bps,
         peers: status.peers.iter().map(|each| peer(team, status.roles, each)).collect(),
@@ -68,7 +69,9 @@ fn micros(duration: Duration) -> u64 {
 }
 
 fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType {
-    let (def, bytes) = (&team.types[kind.index()], status.type_bytes[kind.index()]);
+    let def = &team.types[kind.index()];
+    let lanes =
+        || team.types.iter().zip(&status.type_bytes).filter(|(it, _)| team.declared_name(it) == def.name);
     let largest =
         status.largest_record.filter(|_| def.policy != Policy::None).unwrap_or(MAX_RECORD_BYTES as u64);
     let urgency = match def.urgency {
@@ -85,8 +88,8 @@ fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType 
         expiry_us: def.limits.map(|limits| micros(limits.expiry)),
         max_bytes: def.limits.map_or(largest, |limits| limits.max_bytes as u64),
         max_rate: def.limits.map(|limits| limits.max_rate),
-        written_bytes: bytes.written,
-        sent_bytes: bytes.sent,
+        written_bytes: lanes().map(|(_, bytes)| bytes.written).sum(),
+        sent_bytes: lanes().map(|(_, bytes)| bytes.sent).sum(),
     }
 }
 

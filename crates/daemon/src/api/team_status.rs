@@ -20,7 +20,10 @@ fn described(team: &Team, teammate: Teammate, age: Duration, bulletin: Bulletin)
     // That node may know of newcomers and types that this one does not.
     let name = |node: NodeId| team.nodes.get(node.index()).cloned().unwrap_or_else(|| format!("#{}", node.0));
     let kind = |mark| {
-        team.types.iter().find(|def| Bulletin::type_mark(&def.name) == mark).map_or("?", |def| &def.name)
+        team.types
+            .iter()
+            .find(|def| Bulletin::type_mark(&def.name) == mark)
+            .map_or("?", |def| team.declared_name(def))
     };
     let hearing = |(node, loss)| Hearing { node: name(node), loss: f64::from(loss) / 100.0 };
     let [header_bytes, control_bytes, urgent_bytes, bulk_bytes] = bulletin.sent;

@@ -35,7 +35,8 @@ impl Worker {
 
     fn check(&self, kind: &str, name: &str) -> Result<()> {
         if self.catalog.file_type(kind).is_none() {
-            let kinds = self.catalog.team.types.iter().filter(|def| def.files).map(|def| def.name.as_str());
+            let kinds =
+                self.catalog.team.types_without_lanes().filter(|def| def.files).map(|def| def.name.as_str());
             let (kind, kinds) =
                 (&kind[..kind.floor_char_boundary(100)], kinds.collect::<Vec<_>>().join(", "));
             return Err(Status::invalid_argument(format!(

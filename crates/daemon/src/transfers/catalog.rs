@@ -62,7 +62,7 @@ impl Catalog {
     }
 
     pub fn file_type(&self, kind: &str) -> Option<&TypeDef> {
-        self.team.types.iter().find(|def| def.files && def.name == kind)
+        self.team.types_without_lanes().find(|def| def.files && def.name == kind)
     }
 
     /// The nodes that are owed the files which `origin` sends as `kind`.

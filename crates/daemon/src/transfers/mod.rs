@@ -2,7 +2,7 @@
 //! it resumes with the node and serves every language.
 //!
 //! A file is one key of the `latest` type [`rille_types::FILE_NOTES`]: its origin's value is the manifest, and each
-//! recipient's says how far it has got. Its chunks are records of its own type. The origin writes them in *passes*, and
+//! recipient's says how far it has got. Its chunks are records of its type's [lane](rille_types::file_lane) for its size. The origin writes them in *passes*, and
 //! ends each with a marker in the same stream. A recipient that reads a marker has seen all that it will get of that pass,
 //! and asks for the rest. An ask counts only for the origin's last pass, so no chunk that is still on its way is sent again.
 //!

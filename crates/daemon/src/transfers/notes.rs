@@ -29,6 +29,13 @@ pub struct Manifest {
     pub sent_ms: u64,
 }
 
+impl Manifest {
+    /// The type of its chunks and markers.
+    pub fn lane(&self) -> String {
+        rille_types::file_lane(&self.kind, self.size)
+    }
+}
+
 /// Whether the origin still has its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {

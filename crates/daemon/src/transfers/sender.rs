@@ -18,8 +18,8 @@ use super::catalog::Catalog;
 use super::notes::{FileId, Manifest, Note, Piece, Source};
 use super::shelf::{Saved, Shelf};
 
-/// How many seconds of the radio's rate may be written to one type and not yet replicated. A new file waits that long
-/// for its turn. Each type has its own, so that the core orders them, and an absent recipient holds up no other type.
+/// How many seconds of the radio's rate may be written to one lane and not yet replicated. A new file waits that long
+/// for its turn. Each lane has its own, so that the core orders them, and an absent recipient holds up no other type.
 /// `journal/files.md` has the runs behind these constants.
 const WINDOW_SECONDS: f64 = 2.0;
 /// A chunk is this share of the window, within [`CHUNK_BYTES`].
@@ -161,7 +161,7 @@ impl Sender {
             } else if file.queue.is_empty() && !file.is_marked {
                 let key = Piece::EndOf { pass: file.pass }.key(id);
                 file.is_marked =
-                    self.refused.write(catalog, &file.manifest.kind, &key, Vec::new()).await?.is_some();
+                    self.refused.write(catalog, &file.manifest.lane(), &key, Vec::new()).await?.is_some();
             }
         }
         Ok(())
@@ -197,9 +197,9 @@ impl Sender {
         let is_ready = |(id, file): &(&FileId, &Outgoing)| {
             !file.queue.is_empty()
                 && !file.is_cancelled
-                && (has_window(&file.manifest.kind) || file.manifest.carry)
+                && (has_window(&file.manifest.lane()) || file.manifest.carry)
                 && catalog.manifests.contains_key(id)
-                && !self.refused.0.contains(&file.manifest.kind)
+                && !self.refused.0.contains(&file.manifest.lane())
                 && self.has_room(catalog, &file.manifest)
         };
         turns.find(is_ready).map(|(id, _)| *id)
@@ -246,8 +246,10 @@ impl Sender {
             }
             chunk => chunk.with_context(|| format!("cannot read the copy of {:?}", file.manifest.name))?,
         };
-        let Some(receipt) =
-            self.refused.write(catalog, kind, &Piece::Chunk { offset }.key(id), chunk).await?
+        let Some(receipt) = self
+            .refused
+            .write(catalog, &file.manifest.lane(), &Piece::Chunk { offset }.key(id), chunk)
+            .await?
         else {
             return Ok(());
         };
@@ -261,7 +263,7 @@ impl Sender {
                 counts.map_or(1.0, |counts| counts.written_bytes as f64 / counts.sent_bytes.max(1) as f64);
             let (client, bytes) =
                 (catalog.client.clone(), length as f64 / ratio.clamp(1.0, MOST_COMPRESSION));
-            *self.unreplicated.entry(kind.clone()).or_default() += bytes;
+            *self.unreplicated.entry(receipt.id.kind.clone()).or_default() += bytes;
             // However it ends, the chunk is no longer waited for. A recipient that lacks it asks again.
             self.waits.spawn(async move {
                 let _ = client.wait_replicated(&receipt).await;

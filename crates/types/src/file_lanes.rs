@@ -1,0 +1,86 @@
+//! The types that a team gets by itself for its smaller files.
+//!
+//! A stream is ordered, so a chunk waits for all that its origin has written to the same type, however far that has yet to go.
+//! Files of very different sizes therefore take different *lanes*: copies of their type under other names.
+
+use crate::{Team, TypeDef, TypeId};
+
+/// Each lane's largest file in bytes, and the end of its name. Larger files take the declared type. A step of 32 is a guess
+/// between the wait behind a file of the same lane and the number of types.
+const LANES: [(u64, &str); 3] = [(64 << 10, "<64K"), (2 << 20, "<2M"), (64 << 20, "<64M")];
+
+/// How many types each one with `files = true` adds to its team.
+pub(crate) const LANE_COUNT: usize = LANES.len();
+
+/// The type that has the chunks of a file which is sent as `kind`.
+pub fn file_lane(kind: &str, size: u64) -> String {
+    let lane = LANES.iter().find(|(most, _)| size <= *most);
+    format!("{kind}{}", lane.map_or("", |(_, suffix)| suffix))
+}
+
+impl TypeDef {
+    pub(crate) fn lanes(&self) -> impl Iterator<Item = Self> {
+        let lanes = LANES.iter().filter(|_| self.files);
+        lanes.map(|(most, _)| Self { name: file_lane(&self.name, *most), ..self.clone() })
+    }
+}
+
+impl Team {
+    /// The name by which applications know one of this team's types. Only a lane's is not its own.
+    pub fn declared_name<'a>(&self, def: &'a TypeDef) -> &'a str {
+        let mut names = LANES.iter().filter_map(|(_, suffix)| def.name.strip_suffix(suffix));
+        names.find(|name| self.types.iter().any(|of| of.files && of.name == *name)).unwrap_or(&def.name)
+    }
+
+    /// Keeps the lanes of a type off the radios that do not carry it.
+    pub(crate) fn bar_lanes(&mut self) {
+        let declared: Vec<_> = self.types.iter().map(|def| self.type_id(self.declared_name(def))).collect();
+        let further = self.radio_plan.further.values_mut().map(|(_, scope)| scope);
+        for scope in further.chain([&mut self.radio_plan.first]) {
+            let is_barred =
+                |kind: &TypeId| declared[kind.index()].is_some_and(|of| scope.barred.contains(&of));
+            scope.barred = (0..declared.len() as u8).map(TypeId).filter(is_barred).collect();
+        }
+    }
+
+    /// Every type but the lanes, which come last.
+    pub fn types_without_lanes(&self) -> impl Iterator<Item = &TypeDef> {
+        self.types.iter().take_while(|def| self.declared_name(def) == def.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FileError, NewcomerFile, TeamFile, parse_toml};
+
+    fn team(other: &str) -> Result<Team, FileError> {
+        let text = format!(
+            r#"node = [{{ name = "a" }}, {{ name = "b" }}]
+            radios.modem = {{ types = ["{other}"] }}
+            type = [
+              {{ name = "scan", policy = "all", urgency = "key", files = true, to = ["b"] }},
+              {{ name = "{other}", policy = "all", urgency = "key" }},
+            ]"#
+        );
+        parse_toml(&text, |file: TeamFile| file.check_with(&NewcomerFile::default())).map(|it| it.team)
+    }
+
+    #[test]
+    fn a_lane_goes_where_its_type_does() {
+        let team = team("finding").unwrap();
+        let lanes =
+            [0, 100_000, 3_000_000, u64::MAX].map(|size| team.type_id(&file_lane("scan", size)).unwrap());
+        assert_eq!(lanes.map(|lane| lane.0), [3, 4, 5, 0]);
+        for lane in lanes {
+            assert_eq!(team.types[lane.index()].to, team.types[0].to);
+            assert_eq!(Vec::from_iter(team.radios().map(|radio| radio.carries(lane))), [true, false]);
+        }
+        assert_eq!(team.types_without_lanes().count(), 3);
+    }
+
+    #[test]
+    fn no_type_may_have_the_name_of_a_lane() {
+        assert!(team("scan<2M").unwrap_err().to_string().contains("needs the name"));
+    }
+}
