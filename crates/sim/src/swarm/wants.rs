@@ -4,9 +4,9 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rille_scenario::{Load, Scenario};
-use rille_types::Policy;
+use rille_types::{NodeId, Policy};
 
-use super::draw::{Draw, name, time};
+use super::draw::{Draw, time};
 
 /// The share of the cases that have wants.
 const SHARE: f64 = 0.5;
@@ -18,6 +18,7 @@ impl Draw {
     pub fn wants(&mut self, case: &Scenario) {
         self.rng = Pcg64Mcg::from_rng(&mut case.rng("wants", 0));
         self.duration = case.duration.as_secs_f64();
+        let name = |node: NodeId| format!("{:?}", case.team.nodes[node.index()]);
         let may_be_wanted = |load: &&Load| {
             let def = &case.team.types[load.kind.index()];
             def.policy == Policy::Latest && def.limits.is_none()
@@ -33,9 +34,9 @@ impl Draw {
             self.table("[[want]]");
             self.set("at", time(at));
             self.set("for", time(length.max(0.1)));
-            self.set("node", name(asker.index()));
+            self.set("node", name(asker));
             self.set("type", format_args!("{:?}", case.team.types[load.kind.index()].name));
-            self.set("of", name(writer.index()));
+            self.set("of", name(writer));
             self.set("keys", format_args!("[{first}, {last}]"));
             self.set("prefix", is_prefix);
         }
