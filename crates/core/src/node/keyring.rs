@@ -71,16 +71,21 @@ impl Keyring {
     ) -> (Vec<u8>, Option<Vec<u8>>) {
         let [current, old] = &self.0[..] else { return (self.0[0].sealer.seal(envelope, draft), None) };
         let audience = to.map_or(NodeSet::ANYBODY, NodeSet::of);
-        let listens = |(node, at): (&NodeId, &Time)| {
-            audience.contains(*node) && (links.heard.contains(*node) || now < *at + LISTENS_FOR)
+        let needs = |is_wanted: &dyn Fn(NodeId, Time) -> bool| {
+            [current, old].map(|key| {
+                key.needed_by.iter().any(|(node, at)| audience.contains(*node) && is_wanted(*node, *at))
+            })
         };
-        let is_needed =
-            |key: &HeldKey| (audience & links.heard).is_empty() || key.needed_by.iter().any(listens);
-        if !is_needed(old) {
-            return (current.sealer.seal(envelope, draft), None);
+        let of_listeners = needs(&|node, at| links.heard.contains(node) || now < at + LISTENS_FOR);
+        // Where those leave the choice, a node that is away should understand the first frame that it hears.
+        let needs = [of_listeners, needs(&|_, _| true)].into_iter().find(|needs| needs.contains(&true));
+        match needs.unwrap_or([true, (audience & links.heard).is_empty()]) {
+            [true, true] => {
+                (old.sealer.seal(envelope, draft.clone()), Some(current.sealer.seal(envelope, draft)))
+            }
+            [_, true] => (old.sealer.seal(envelope, draft), None),
+            _ => (current.sealer.seal(envelope, draft), None),
         }
-        let copy = is_needed(current).then(|| current.sealer.seal(envelope, draft.clone()));
-        (old.sealer.seal(envelope, draft), copy)
     }
 }
 
