@@ -17,7 +17,24 @@ Opening frames with either of two keys is easy. The question is which key seals 
 
 Only the last was built. The item names the pair of keys, so two nodes that were given different new keys stay on the old one, and say so.
 
-A frame leaves twice only where one listener has just the old key and another just the new, or where nobody is heard. The scheduler takes the two for one long frame, which overruns its slot.
+A frame leaves twice only where one listener has just the old key and another just the new. The scheduler takes the two for one long frame, which overruns its slot.
+
+## A node that does not know who listens
+
+The swarm's first range had late records in seeds 29 and 71. Case 71 has many restarts during the change, and a second radio of 66 kbps. Over 40 seeds of it:
+
+| after a boot, until it hears somebody | late entries |
+| --- | --- |
+| No change of key | 12 |
+| Each frame under both keys, as first built | 47 |
+| The old key | 32 |
+| The new key | 30 |
+| **Each key in half of the frames** | 23 |
+
+The guess was that an unheard node has air to spare for copies. Twelve seeds of case 29 gave 11, 24 and 15 for the last three rows, so the order of those is uncertain.
+Keeping to the old key for a straggler that is away took twelve seeds of the two cases from 26 and 30 late deliveries to 20 and 24, against 12 and 6 without a change. The rest is a known issue.
+
+## What it does not do
 
 The new key does not travel over the radio, since whoever has the old one could read it there.
 

@@ -1,7 +1,7 @@
 //! Chooses the key for each frame while the team's key is being changed.
 //!
 //! A node with two keys opens frames with either, and says in each of its own that it has both. It uses the old one only for
-//! a listener that lacks the new one, or to be found. If its listeners have no key in common, the frame leaves twice.
+//! a teammate that lacks the new one, or to be found. If its listeners have no key in common, the frame leaves twice.
 //!
 //! Invariants:
 //! - Every listener that is heard can open a frame, if it shares a key with this node.
@@ -79,7 +79,10 @@ impl Keyring {
         let of_listeners = needs(&|node, at| links.heard.contains(node) || now < at + LISTENS_FOR);
         // Where those leave the choice, a node that is away should understand the first frame that it hears.
         let needs = [of_listeners, needs(&|_, _| true)].into_iter().find(|needs| needs.contains(&true));
-        match needs.unwrap_or([true, (audience & links.heard).is_empty()]) {
+        // A node that knows nothing tries each key in about half of its frames.
+        let tries_old =
+            (audience & links.heard).is_empty() && envelope.stamp.0.count_ones().is_multiple_of(2);
+        match needs.unwrap_or([!tries_old, tries_old]) {
             [true, true] => {
                 (old.sealer.seal(envelope, draft.clone()), Some(current.sealer.seal(envelope, draft)))
             }
