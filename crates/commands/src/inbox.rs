@@ -51,6 +51,7 @@ impl Inbox {
     /// Starts after the last command that was handed over.
     pub fn open(team: &Team, me: NodeId, node: &mut Node, now: Time, kind: TypeId) -> Result<Self, Refusal> {
         let expiry = crate::expiry(team, kind)?;
+        check_server(node, me, &team.nodes[me.index()])?;
         crate::check_party(team, node, kind, me)?;
         let request =
             Subscribe { kinds: vec![kind], start: Start::Cursor(CURSOR.into()), floors: Vec::new() };
@@ -65,7 +66,7 @@ impl Inbox {
 
     /// Moves on to the next command.
     pub fn next(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
-        crate::check_standing(node, self.me, &self.name)?;
+        check_server(node, self.me, &self.name)?;
         node.note_uptime(now, self.expiry);
         for _ in 0..EVENTS_AT_ONCE {
             let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {
@@ -101,4 +102,9 @@ impl Inbox {
         let command = Command { id: record.id, payload: record.payload.clone(), deadline };
         (now < deadline).then_some((command, life.saturating_sub(expires - now)))
     }
+}
+
+/// Refuses a node that could not reply.
+fn check_server(node: &Node, me: NodeId, name: &str) -> Result<(), Refusal> {
+    if node.retired().contains(me) { Err(Refusal::Retired) } else { crate::check_standing(node, me, name) }
 }
