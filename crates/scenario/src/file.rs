@@ -340,6 +340,7 @@ pub enum FaultWord {
     Delete,
     ForeignToken,
     AbsurdFloor,
+    TeamStatus,
     DeleteAgain,
     WaitAgain,
     Mirror,

@@ -348,6 +348,8 @@ pub enum Quirk {
     ForeignToken,
     /// A client presents versions that nobody wrote.
     AbsurdFloor,
+    /// An operator asks for the whole team's status, so all nodes send bulletins for a while.
+    TeamStatus,
 }
 
 /// The faults that only the simulator can play.

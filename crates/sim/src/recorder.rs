@@ -69,6 +69,7 @@ pub enum Path {
     FloorsLost,
     ForeignToken,
     AbsurdFloor,
+    BulletinRead,
     ClaimCutOff,
     ClaimGranted,
     ClaimRefused,

@@ -275,6 +275,7 @@ impl FaultTable {
             LoseFloors => FaultKind::Trouble(Trouble::Client(Quirk::LoseFloors)),
             ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
             AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),
+            TeamStatus => FaultKind::Trouble(Trouble::Client(Quirk::TeamStatus)),
             DeleteAgain => FaultKind::Trouble(Trouble::Client(Quirk::DeleteAgain)),
             WaitAgain => FaultKind::Trouble(Trouble::Client(Quirk::WaitAgain)),
             Mirror => FaultKind::Trouble(Trouble::Client(Quirk::Mirror)),

@@ -279,6 +279,9 @@ impl Application {
                 Quirk::SubscribeNow => self.joiner.join(cx),
                 Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
                 Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),
+                Quirk::TeamStatus => {
+                    cx.recorder.add(Path::BulletinRead, cx.node.bulletins(cx.local).len() as u64 - 1)
+                }
                 Quirk::Delete => self.delete_new_key(cx),
                 Quirk::DeleteAgain => {
                     self.last_deleted.take().into_iter().for_each(|(kind, key)| self.delete(kind, key, cx))

@@ -1,6 +1,8 @@
 //! Draws what a case's clients do besides steady writing and reading.
 
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use rille_scenario::Scenario;
 
 use super::Focus;
 use super::draw::{Draw, Theme, time};
@@ -12,6 +14,16 @@ impl Draw {
             let gap = self.any_scale(0.05..=self.duration / 2.0);
             self.set("batch_every", time(gap));
             self.batchers.push(node);
+        }
+    }
+
+    /// In one finished case of five, operators ask for the team's status. That has a sequence of its own, as wants do.
+    pub fn team_statuses(&mut self, case: &Scenario) {
+        self.rng = Pcg64Mcg::from_rng(&mut case.rng("team-status", 0));
+        for _ in 0..if self.chance(0.2) { self.rng.random_range(2..=4) } else { 0 } {
+            let (at, node) =
+                (self.uniform(0.0..=self.duration - 1.0), self.rng.random_range(0..case.nodes.len()));
+            self.lasting_fault(at, node, "team-status", 0.0);
         }
     }
 

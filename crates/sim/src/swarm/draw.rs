@@ -19,6 +19,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     if focus == Focus::Keys {
         draw.change_of_key(&case);
     }
+    draw.team_statuses(&case);
     text + &draw.tables
 }
 

@@ -34,7 +34,8 @@ fn the_disk_cases_are_small_and_most_of_their_faults_hit_disks() {
     let text: String = (1..=500).map(draw).collect();
     let count = |kind: &str| text.matches(&format!("kind = \"{kind}\"")).count();
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "damage"].map(count);
-    let of_clients = ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor", "delete"].map(count);
+    let of_clients =
+        ["subscribe-now", "lose-floors", "foreign-token", "absurd-floor", "delete", "team-status"].map(count);
     assert!(of_disks.iter().chain(&of_clients).all(|&times| times > 20));
     // Calls of clients and operators are listed with the faults, but take nothing from a node.
     let calls =
