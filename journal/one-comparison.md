@@ -65,6 +65,11 @@ Three of the 60 then failed, all for the third cause. The checker still goes by 
 
 A neighbour counts only while a radio that carries the type reaches it. Otherwise two nodes that still shared a modem stayed out of step for good.
 
+## A copy beside an unreadable original
+
+In `messages` seed 83000965 a node copied its own tombstone for a neighbour while its disk had read errors. Entering the copy could not read the original, took that for damage, and made the copy current.
+Its subscriber got the deletion again, and the later value only when the disk had recovered. The table's checksum now shows that it is a copy.
+
 ## Tests
 
 `a_node_soon_gets_a_deletion_that_it_has_skipped_for_a_second_one` and `a_deletion_does_not_wait_for_a_backlog_of_its_type` in

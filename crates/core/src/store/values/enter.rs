@@ -15,7 +15,7 @@ use crate::intervals::Class;
 use crate::store::Store;
 use crate::store::record::{Content, is_obsolete};
 use crate::store::runs::reader::{Reader, Step};
-use crate::store::table::Current;
+use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -156,10 +156,16 @@ impl Store {
 
     /// How a record ranks against a value of its key and origin. `None` if damage hides that.
     fn compare(&mut self, content: &Content, value: Current) -> Option<Ordering> {
-        match content.version.cmp(&value.version) {
-            Ordering::Equal => Some(content.payload.cmp(&self.fetch(value)?.payload)),
-            order => Some(order),
+        if content.version != value.version {
+            return Some(content.version.cmp(&value.version));
+        } else if let Some(old) = self.fetch(value) {
+            return Some(content.payload.cmp(&old.payload));
         }
+        // A copy must not replace a value that only fails to read just now, or subscribers would get it again.
+        let RunName { kind, origin, .. } = self[value.run].name;
+        let mut entries = table::checked_values(&self.log, self.type_prefix(kind), &content.key);
+        let (.., (_, checksum)) = entries.find(|(key, of, _)| (*key, *of) == (&content.key, origin))?;
+        (self.is_intact(value) && checksum == content.payload.checksum()).then_some(Ordering::Equal)
     }
 
     /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore or
