@@ -15,6 +15,8 @@ stored = lambda: list(map(int, rover.stored("finding", "/notes")))
 for number in range(40):
     notes.write(number, padding=20_000)
 need(lambda: 39 in stored(), "the history is saved")
+# Fast DDS may never find a program again that is frozen before its endpoints have been acknowledged.
+time.sleep(3)
 notes.program.signal(0 if CONTROL else signal.SIGSTOP)
 time.sleep(LEASE + 5)
 notes.program.signal(signal.SIGCONT)
