@@ -10,7 +10,7 @@ import time
 
 import rille
 
-from connectors_lab import CONTROL, DDS, need, robots, text_of, verdict
+from connectors_lab import CONTROL, DDS, need, robots, text_of, until, verdict
 
 lander, rover = robots(2, [{"name": "/map", "type": "map.coarse"}])
 rover.start_bridge()
@@ -30,5 +30,6 @@ for turn in range(20):
         time.sleep(0.25)
     rover.bridge.send_signal(signal.SIGCONT)
     time.sleep(1.5)
-    wrong += text_of(client.get("map.coarse", "/map").record.payload) == f"old-{turn}"
+    value = lambda: (record := client.get("map.coarse", "/map").record) and text_of(record.payload)
+    wrong += not until(lambda: value() == f"new-{turn}", 15)
 verdict(not wrong, f"{DDS}: in {wrong} of 20 rounds the older message won")
