@@ -343,3 +343,19 @@ The same model read these later, up to b03514a6, and replayed none of their seed
 `bridge-pause-loses-messages --long` once lost the two messages before the pause on a busy host, and a plain subscriber did not. The script fixed the pause's start by a sleep. It now waits for those messages, and excuses one fewer.
 A model that did not write the change found the old script wrong and the new one stricter on loss (model-labelled). It did not clear the bridge: the script no longer has messages in flight at the stop, and on waking
 the bridge joins ROS anew before it drains its old subscription. It also named three ways in which the script can still fail by chance: a recovery of over 6 s, a drain later than 1 s with `--udp`, and a lease that ends 2 s late.
+
+## Two scripts of the bridge that ran ahead of ROS
+
+A model that did not write the changes read both scripts and the fixes that they guard (model-labelled). It had no ROS and ran neither, so the counts are the author's.
+
+| script | the old one | the new one |
+| --- | --- | --- |
+| `bridge-saves-history-twice-after-lease` waits 3 s before the freeze | Wrong in its set-up. It needed Fast DDS to find a program again that froze at its start, which failed for a plain subscriber in 7 of 80 runs. The manual has that limit. | Accepted. The history, the freeze and the verdict are the same, and the repeat does not depend on the history's age. By chance the old one also made the bridge join anew beside a history, which `bridge-half-finds-woken-program` does not have. |
+| `bridge-pause-older-publisher-wins` waits up to 15 s for "new" | Wrong. It set a deadline of 1.5 s, where the manual says only what the topic ends on, and a publisher repairs every 3 s. | Accepted. An older message that wins stays the value, so waiting cannot hide it, and the first look is no earlier. It is stricter in that a round which loses both messages now fails. |
+
+It also judged the two limits of comparing stamps:
+
+- **Between hosts a late arrival wins.** A delayed message and a new one from a clock that is behind give the bridge the same stamps and arrivals. The manual had it.
+- **A newer message can lose when another host's clock steps back.** With one message from each publisher, that looks just like a repair. But the bridge also drops it when
+  the publisher's own stamps have run backwards, which proves the step, so that part can be fixed. Comparing only the bridge's own host would end the loss, and let that other host's late arrivals win.
+  A plain subscriber does not have this loss. The manual lacked it, and that a host whose clock is off gets no ordering.
