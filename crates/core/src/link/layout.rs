@@ -13,6 +13,8 @@ const USUAL_ABSENCE: Duration = Duration::from_secs(20);
 /// A silence is odd if losses cause it this seldom, and it lasts this many rounds beyond the promise.
 const ODD_SILENCE_CHANCE: f64 = 0.01;
 const ODD_SILENCE_ROUNDS: f64 = 2.0;
+/// Among more links than a team of eight has, it must be rarer, or some link would always have one.
+const USUAL_LINKS: f64 = 7.0;
 /// A link that loses more frames in a row so often is too poor for its silence to show anything.
 const MOST_ODD_LOSSES: f64 = 8.0;
 
@@ -59,13 +61,16 @@ impl Links {
     /// Whether a teammate has been silent for longer than its losses explain, while a neighbour speaks on and says that it hears
     /// that one. It has left or has become hidden, and it takes far longer to know which.
     pub fn may_have_hidden(&self, now: Time, round: Duration) -> bool {
+        let crowding = (self.heard.len() as f64 / USUAL_LINKS).max(1.0);
         (self.heard | self.layout.beyond).iter().any(|node| {
-            let Some(Session { expected_by, .. }) = self.peer(node).session else { return false };
+            let Some(Session { expected_by, heard_at, .. }) = self.peer(node).session else { return false };
+            // In a crowd a node speaks only in every second or third round.
+            let round = if crowding > 1.0 { round.max(expected_by - heard_at) } else { round };
             let mut others = self.neighbours.iter().map(|other| self.session(other));
             if now <= expected_by {
                 return false;
             }
-            let losses = ODD_SILENCE_CHANCE.log(self.losses.risk(node).max(ODD_SILENCE_CHANCE));
+            let losses = (ODD_SILENCE_CHANCE / crowding).log(self.losses.risk(node).max(ODD_SILENCE_CHANCE));
             losses <= MOST_ODD_LOSSES
                 && now > expected_by + round.mul_f64((losses - 1.0).max(ODD_SILENCE_ROUNDS))
                 && self.last_heard(node) < Some(expected_by)
