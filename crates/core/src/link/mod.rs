@@ -41,7 +41,7 @@ use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
 
 /// The links of one radio.
 pub struct Links {
-    schema: Arc<Schema>,
+    pub schema: Arc<Schema>,
     pub me: NodeId,
     boot: BootId,
     /// The radio's place among the team's, and the teammates that have it.

@@ -6,6 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, Team, Time};
 
 use super::delay::Delay;
 use super::latency::Latency;
+use super::slotted::choice::better_slot;
 use super::slotted::clock::SlotClock;
 use super::slotted::election::Election;
 use super::slotted::grid::Grid;
@@ -48,7 +49,7 @@ fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
 fn chain(grid: &Grid) -> Election {
     let hears = |node: u32| NodeSet::from_bits((0b101 << node >> 1) & 0xff);
     let entries: Vec<_> =
-        (0..8).map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node) })).collect();
+        (0..8).map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node), slot: None })).collect();
     Election::from_table(&entries, grid, 28.0, TUNING)
 }
 
@@ -60,7 +61,8 @@ fn every_node_has_one_home_slot_a_round_in_any_team_on_any_radio() {
         {
             let grid = grid(nodes, rate_bps, mtu);
             let homes: Vec<_> = grid.cells_of(7).flat_map(|cell| grid.homes(cell)).collect();
-            assert!(homes.iter().map(|(owner, _)| *owner).eq(NodeSet::all(nodes).iter()), "{grid:?}");
+            let owners: NodeSet = homes.iter().map(|(owner, _)| *owner).collect();
+            assert_eq!((owners, homes.len()), (NodeSet::all(nodes), nodes), "{grid:?}");
             assert!(homes.windows(2).all(|pair| pair[0].1.end <= pair[1].1.start), "{grid:?}");
             assert!(
                 homes
@@ -96,7 +98,7 @@ fn cells_follow_worth_but_none_are_held_for_a_backlog_that_cannot_fill_them() {
     let shares = |bids: [Bid; 3]| {
         let (election, mut won) = (Election::among(NodeSet::all(3), &bids, &grid, 28.0, TUNING), [0.0; 3]);
         for cell in 0..8000 {
-            let owner = grid.homes(cell).last().map(|(owner, _)| owner);
+            let owner = grid.owners(cell);
             election.winners(cell, owner).iter().for_each(|node| won[node.index()] += 1.0 / 8000.0);
         }
         won
@@ -114,7 +116,7 @@ fn cells_follow_worth_but_none_are_held_for_a_backlog_that_cannot_fill_them() {
 fn an_entry_counts_only_once_it_has_had_time_to_travel_and_until_it_is_stale() {
     let (mut table, node) = (Table::new(2, TUNING), NodeId(1));
     for (round, worth) in [(10, 1), (11, 2), (9, 3)] {
-        table.learn(node, Entry { round, bid: Bid { worth, backlog: 1 }, hears: NodeSet::EMPTY });
+        table.learn(node, Entry { round, bid: Bid { worth, backlog: 1 }, hears: NodeSet::EMPTY, slot: None });
     }
     let worths = [11, 12, 13, 25, 26].map(|round| table.current(node, round).map(|entry| entry.bid.worth));
     assert_eq!(worths, [None, Some(1), Some(2), Some(2), None]);
@@ -212,4 +214,29 @@ fn a_grant_leaves_the_scheduler_due() {
     let (now, traffic) = (Time::ZERO + ms(5), Traffic { pace: ms(500), origins: 1, last_written: None });
     assert!(scheduler.poll(now, &links, &[demand], &traffic).is_some());
     assert!(scheduler.poll_at() <= now);
+}
+
+#[test]
+fn a_line_of_128_moves_to_the_first_slots_and_no_rivals_share_one() {
+    let (mut grid, mut table) = (grid(128, 1_000_000, 1500), Table::new(128, TUNING));
+    // Nodes beside each other start in the same slot.
+    let at = |place: u8| NodeId(place % 4 * 32 + place / 4);
+    let rivals = |place: u8| (0..128).filter(move |other| (1..=2).contains(&place.abs_diff(*other))).map(at);
+    assert_eq!(grid.slots[at(0).index()], grid.slots[at(1).index()]);
+    for round in 0..200 {
+        for node in NodeSet::ANYBODY.iter() {
+            let slot = Some(grid.slots[node.index()]);
+            table.learn(node, Entry { round, bid: Bid::default(), hears: NodeSet::EMPTY, slot });
+        }
+        let before = grid;
+        for place in 0..128 {
+            if let Some(slot) = better_slot(at(place), rivals(place).collect(), round, &before, &table) {
+                grid.slots[at(place).index()] = slot;
+            }
+        }
+    }
+    for place in 0..128 {
+        let slot = grid.slots[at(place).index()];
+        assert!(slot < 8 && rivals(place).all(|rival| grid.slots[rival.index()] != slot), "{grid:?}");
+    }
 }

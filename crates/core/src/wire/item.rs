@@ -299,6 +299,7 @@ impl<'a> Item<'a> {
                 },
             },
             ItemKind::Table
+            | ItemKind::SlotTable
             | ItemKind::Clock
             | ItemKind::Receipt
             | ItemKind::Lag

@@ -70,7 +70,7 @@ pub fn extra_set_bytes(team_size: usize) -> usize {
 pub struct HearsForm(pub u8);
 
 impl HearsForm {
-    const ANY: u8 = 7;
+    pub const ANY: u8 = 7;
 
     /// The form for subsets of `nodes`.
     pub fn of(nodes: NodeSet) -> Self {

@@ -126,6 +126,8 @@ pub struct TableEntry {
     pub age: u8,
     pub bid: Bid,
     pub hears: NodeSet,
+    /// Its home slot from when the entry counts, if nodes choose those. Then every entry has one.
+    pub slot: Option<u8>,
 }
 
 impl TableEntry {
@@ -146,11 +148,16 @@ impl Schedule {
             Self::Table(entries) => {
                 let form =
                     HearsForm::of(entries.iter().fold(NodeSet::EMPTY, |nodes, entry| nodes | entry.hears));
-                out.push(ItemKind::Table.numbered(form.0));
+                let has_slots = entries.iter().any(|entry| entry.slot.is_some());
+                match has_slots {
+                    true => out.extend([ItemKind::SlotTable.tag(&[]), form.0]),
+                    false => out.push(ItemKind::Table.numbered(form.0)),
+                }
                 put_nodes(out, entries.iter().map(|entry| entry.node).collect::<NodeSet>());
                 for entry in entries {
                     out.extend([entry.age << 4 | entry.bid.backlog, entry.bid.worth]);
                     form.put(out, entry.hears);
+                    out.extend(has_slots.then(|| entry.slot.unwrap_or(entry.node.0)));
                 }
             }
             Self::Pause { node, millis } => out.extend([ItemKind::Pause.tag(&[]), node.0, *millis]),
@@ -176,11 +183,24 @@ impl Schedule {
     pub(super) fn decode(input: &mut Take, kind: ItemKind, flags: u8) -> Option<Self> {
         let number = |bytes: &[u8]| bytes.iter().rfold(0, |sum, byte| sum << 8 | i64::from(*byte));
         Some(match kind {
-            ItemKind::Table => {
+            ItemKind::Table | ItemKind::SlotTable => {
+                let has_slots = kind == ItemKind::SlotTable;
+                let form = HearsForm(if has_slots {
+                    input.byte().filter(|form| *form <= HearsForm::ANY)?
+                } else {
+                    flags
+                });
                 let entries = take_nodes(input)?.iter().map(|node| {
                     let [first, worth] = input.array()?;
-                    let hears = HearsForm(flags).take(input)?;
-                    Some(TableEntry { node, age: first >> 4, bid: Bid { worth, backlog: first & 15 }, hears })
+                    let hears = form.take(input)?;
+                    let slot = if has_slots { Some(input.byte()?) } else { None };
+                    Some(TableEntry {
+                        node,
+                        age: first >> 4,
+                        bid: Bid { worth, backlog: first & 15 },
+                        hears,
+                        slot,
+                    })
                 });
                 Self::Table(entries.collect::<Option<_>>()?)
             }

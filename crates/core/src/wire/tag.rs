@@ -40,6 +40,7 @@ kinds! {
     Clock = 0x70, flags: 3;
     Receipt = 0x4a, flags: 1;
     Surroundings = 0x54, flags: 0;
+    SlotTable = 0x55, flags: 0;
     Lag = 0x4c, flags: 0;
     Pause = 0x4d, flags: 0;
     Hearing = 0x4e, flags: 0;

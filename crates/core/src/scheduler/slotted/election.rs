@@ -31,9 +31,8 @@ impl Election {
     pub fn from_table(entries: &[Option<Entry>], grid: &Grid, frames: f64, tuning: &Tuning) -> Self {
         let all = NodeSet::all(entries.len());
         let hears = |node: NodeId| entries[node.index()].map_or(NodeSet::EMPTY, |entry| entry.hears & all);
-        let heard_by = |node| all.iter().filter(|other| hears(*other).contains(node)).collect();
-        let circles: Vec<_> =
-            all.iter().map(|node| NodeSet::of(node) | hears(node) | heard_by(node)).collect();
+        let mut circles: Vec<_> = all.iter().map(|node| NodeSet::of(node) | hears(node)).collect();
+        all.iter().for_each(|node| hears(node).iter().for_each(|heard| circles[heard.index()].insert(node)));
         let two_hops = |near: &NodeSet| near.iter().fold(*near, |nodes, node| nodes | circles[node.index()]);
         let rivals = circles.iter().map(two_hops).collect();
         let bids: Vec<_> =
@@ -70,15 +69,15 @@ impl Election {
         self.rivals[node.index()] != self.circles[node.index()]
     }
 
-    /// The winners of a cell whose last home slot is `owner`'s.
-    pub fn winners(&self, cell: i64, owner: Option<NodeId>) -> NodeSet {
+    /// The winners of a cell that is the own cell of `owners`.
+    pub fn winners(&self, cell: i64, owners: NodeSet) -> NodeSet {
         let rank = |node: NodeId| {
             let (due, draw) = (self.dues[node.index()], draw(cell, node));
             // A node's first cell is its own, where its bulk shares a frame with its pose. Nodes that have no bulk get
             // what is left over, in case they have some by then.
             let rank = match () {
                 () if due == 0.0 => 1e9 * (1.0 + draw),
-                () if Some(node) == owner && draw < due => 0.0,
+                () if owners.contains(node) && draw < due => 0.0,
                 () => -draw.ln() / (due - 1.0).max(due / 100.0),
             };
             (rank, node)
@@ -92,7 +91,7 @@ impl Election {
 }
 
 /// A number between 0 and 1, by the finaliser of SplitMix64.
-fn draw(cell: i64, node: NodeId) -> f64 {
+pub fn draw(cell: i64, node: NodeId) -> f64 {
     // No cell reaches the top bits, so they can take those of the place that do not fit below it.
     let bits = ((cell as u64) << 5 ^ u64::from(node.0 & 31) ^ u64::from(node.0 >> 5) << 62)
         .wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -3,11 +3,14 @@
 //!
 //! A *round* is a row of *cells*. A cell starts with one or more *home slots*, each of which belongs to one node for
 //! good, and its rest is its *body*. Times here are microseconds of the slot clock.
+//!
+//! A *shared* grid has the cells of a small team, and nodes that are far apart have the same slots. Further slots follow the
+//! first in their cells, in *layers*, and cost air only where they are taken.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::NodeId;
+use rille_types::{NodeId, NodeSet};
 
 use crate::intervals::Intervals;
 use crate::rate::FRAME_OVERHEAD;
@@ -16,10 +19,20 @@ use crate::scheduler::Tuning;
 /// On a fast radio, slots are no shorter than this, which timers can keep to.
 const LEAST_CELL: i64 = 12_500;
 const LEAST_HOME: i64 = 1500;
+/// The slots of a shared grid's layer. Eight cells of a full frame make a round at 1 Mbps.
+pub const LAYER_SLOTS: u8 = 8;
+/// A grid is shared only if it has a slot for each of so many nodes that meet.
+const LEAST_SHARED_SLOTS: usize = 32;
+/// Teams of up to this many have a slot for each node.
+const MOST_UNSHARED: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Grid {
     pub slowness: u8,
+    team: NodeSet,
+    /// For each node, its home slot.
+    pub slots: [u8; NodeId::PLACES],
+    /// The slots of the first layer.
     nodes: i64,
     pub cells: i64,
     cell: i64,
@@ -36,6 +49,21 @@ impl Grid {
     }
 
     pub fn new(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
+        let mut shared = Self::unshared(intervals, LAYER_SLOTS.into(), slowness, tuning);
+        // A crowd that meets needs its own grid's round and slots. With a small team's, three times as many poses were late.
+        let crowded = Self::unshared(intervals, nodes.min(LEAST_SHARED_SLOTS), slowness, tuning);
+        (shared.home, shared.cell) = (crowded.home, shared.cell.max(crowded.round_micros() / shared.cells));
+        let count = shared.slot_count();
+        if nodes <= MOST_UNSHARED || count < nodes.min(LEAST_SHARED_SLOTS) || !intervals.broadcast {
+            return Self::unshared(intervals, nodes, slowness, tuning);
+        }
+        (shared.team, shared.slots) =
+            (NodeSet::all(nodes), std::array::from_fn(|place| (place % count) as u8));
+        shared
+    }
+
+    fn unshared(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
+        let (team, slots) = (NodeSet::all(nodes), std::array::from_fn(|place| place as u8));
         let air =
             |bytes| FRAME_OVERHEAD + intervals.base_rate.packet_time(bytes).mul_f64(Self::slowdown(slowness));
         let slot = |bytes| air(bytes).as_micros() as i64 + (tuning.guard * 1e6) as i64;
@@ -48,7 +76,16 @@ impl Grid {
         let shape = |homes_a_cell: usize| {
             let cell = plain_cell + home * (homes_a_cell as i64 - 1);
             let cells = ((round + cell / 2) / cell).max(nodes.div_ceil(homes_a_cell) as i64);
-            Self { slowness, nodes: nodes as i64, cells, cell, homes_a_cell: homes_a_cell as i64, home }
+            Self {
+                slowness,
+                team,
+                slots,
+                nodes: nodes as i64,
+                cells,
+                cell,
+                homes_a_cell: homes_a_cell as i64,
+                home,
+            }
         };
         let longest = (round + plain_cell).max((nodes as f64 * home as f64 / tuning.home_share) as i64);
         (1..nodes).map(shape).find(|grid| grid.round_micros() <= longest).unwrap_or(shape(nodes))
@@ -85,18 +122,49 @@ impl Grid {
         cell * self.cell..(cell + 1) * self.cell
     }
 
+    pub fn is_shared(&self) -> bool {
+        self.team.len() > self.nodes as usize
+    }
+
+    /// How many home slots its cells have room for.
+    pub fn slot_count(&self) -> usize {
+        NodeId::PLACES.min((self.cell / self.home / self.homes_a_cell * self.nodes) as usize)
+    }
+
     /// The home slots of a cell, in order, with their owners. A small team's are spread evenly over the round.
     pub fn homes(&self, cell: i64) -> impl Iterator<Item = (NodeId, Range<i64>)> {
-        let first_node = |cell: i64| (cell * self.nodes + self.cells - 1) / self.cells;
-        let (place, start, home) = (cell % self.cells, self.cell(cell).start, self.home);
-        let owners = (first_node(place)..first_node(place + 1)).zip(0..self.homes_a_cell);
-        owners.map(move |(node, slot)| (NodeId(node as u8), start + slot * home..start + (slot + 1) * home))
+        let first_slot = |cell: i64| (cell * self.nodes + self.cells - 1) / self.cells;
+        let (place, start) = (cell % self.cells, self.cell(cell).start);
+        let firsts = first_slot(place)..first_slot(place + 1);
+        let owners = self.team.iter().filter(|node| firsts.contains(&self.slot_of(*node).0));
+        let mut homes: Vec<_> = owners.map(|node| (start + self.home_of(node).1, node)).collect();
+        homes.sort_unstable();
+        homes.into_iter().map(|(start, node)| (node, start..start + self.home))
+    }
+
+    /// The nodes whose own cell this is. Unless slots are shared, that is the owner of its last one.
+    pub fn owners(&self, cell: i64) -> NodeSet {
+        let owners = self.homes(cell).map(|(node, _)| node);
+        if self.is_shared() { owners.collect() } else { owners.last().into_iter().collect() }
     }
 
     /// When the next home slot of `node` starts, from `time` on.
     pub fn next_home(&self, node: NodeId, time: i64) -> i64 {
-        let cell = i64::from(node.0) * self.cells / self.nodes;
-        let first = self.homes(cell).find(|(owner, _)| *owner == node).expect("each node has a home").1.start;
-        time + (first - time).rem_euclid(self.round_micros())
+        let (cell, offset) = self.home_of(node);
+        time + (self.cell(cell).start + offset - time).rem_euclid(self.round_micros())
+    }
+
+    /// The place of a node's slot in its layer, and that layer.
+    fn slot_of(&self, node: NodeId) -> (i64, i64) {
+        let slot = i64::from(self.slots[node.index()]);
+        (slot % self.nodes, slot / self.nodes)
+    }
+
+    /// The cell of a round that has a node's home slot, and where in it that starts.
+    fn home_of(&self, node: NodeId) -> (i64, i64) {
+        let (place, layer) = self.slot_of(node);
+        let cell = place * self.cells / self.nodes;
+        let before = place - (cell * self.nodes + self.cells - 1) / self.cells;
+        (cell, (before + layer * self.homes_a_cell) * self.home)
     }
 }

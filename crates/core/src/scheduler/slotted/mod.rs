@@ -1,5 +1,6 @@
 //! Access to a broadcast radio: home slots, and an election for the rest of each round.
 
+pub(super) mod choice;
 pub(super) mod clock;
 pub(super) mod election;
 pub(super) mod grid;

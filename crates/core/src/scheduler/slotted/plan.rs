@@ -45,7 +45,7 @@ impl Plan {
         let Round { me, grid, election, .. } = *round;
         let mut windows = Vec::new();
         for cell in grid.cells_of(round.number) {
-            let is_won = election.winners(cell, grid.homes(cell).last().map(|(owner, _)| owner)).contains(me);
+            let is_won = election.winners(cell, grid.owners(cell)).contains(me);
             let mut body = grid.cell(cell);
             body.end += overrun;
             for (owner, home) in grid.homes(cell) {
@@ -74,7 +74,9 @@ impl Plan {
         let mut windows = Vec::<Window>::new();
         for cell in grid.cells_of(round.number) {
             let (mut body, mut before) = (grid.cell(cell), None);
-            for (owner, home) in grid.homes(cell).filter(|(owner, _)| *owner == me || near.contains(*owner)) {
+            let is_other =
+                |owner: NodeId| near.contains(owner) && grid.slots[owner.index()] != grid.slots[me.index()];
+            for (owner, home) in grid.homes(cell).filter(|(owner, _)| *owner == me || is_other(*owner)) {
                 (body.start, before) =
                     (home.end + if owner == me { 0 } else { margin }, Some((owner, home.start)));
                 if owner == me {
@@ -83,7 +85,7 @@ impl Plan {
                     windows.push(Window { span: home, kind: Kind::Borrowed });
                 }
             }
-            if election.winners(cell, grid.homes(cell).last().map(|(owner, _)| owner)).contains(me) {
+            if election.winners(cell, grid.owners(cell)).contains(me) {
                 // A frame may go on into the body, but the home frame must start with its slot.
                 let touching = windows
                     .iter_mut()

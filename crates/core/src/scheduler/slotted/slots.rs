@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, PerNode, Time};
 
+use super::choice::better_slot;
 use super::clock::SlotClock;
 use super::election::Election;
 use super::grid::Grid;
@@ -44,6 +45,10 @@ pub struct Slots {
     intervals: Intervals,
     tuning: Tuning,
     pub grid: Grid,
+    /// The home slot that this node has last chosen. It moves there once its entry counts.
+    chosen: Option<u8>,
+    /// The nodes whose entries it passes on.
+    relayed: NodeSet,
     pub clock: SlotClock,
     hidden: Hidden,
     pub serial: Serial,
@@ -66,7 +71,7 @@ struct SlotPeer {
     /// The bid in its last frame.
     bid: Bid,
     /// When it was last a rival, or of unknown place.
-    near_at: Time,
+    near_at: Option<Time>,
     /// The clock in its last home frame.
     spoke_at: i64,
     /// The microseconds that its frames without bulk take in a round as a rule, and so far in this one.
@@ -76,17 +81,23 @@ struct SlotPeer {
 
 impl Slots {
     pub fn new(me: NodeId, size: usize, intervals: &Intervals, tuning: Tuning, now: Time) -> Self {
+        let grid = Grid::new(intervals, size, 0, &tuning);
         Self {
             me,
             team: NodeSet::all(size),
             intervals: intervals.clone(),
             tuning,
-            grid: Grid::new(intervals, size, 0, &tuning),
+            grid,
+            chosen: None,
+            relayed: NodeSet::all(size),
             clock: SlotClock::new(now),
             hidden: Hidden::new(tuning.hidden_after, now),
             serial: Serial::default(),
             table: Table::new(size, &tuning),
-            peers: PerNode::filled(SlotPeer { near_at: now, ..SlotPeer::default() }),
+            peers: PerNode::filled(SlotPeer {
+                near_at: (!grid.is_shared()).then_some(now),
+                ..SlotPeer::default()
+            }),
             foreign: (0, Time::ZERO),
             round: 0,
             heard: NodeSet::EMPTY,
@@ -126,6 +137,7 @@ impl Slots {
         let slowness = if has_table { slowness } else { 0 };
         if slowness != self.grid.slowness {
             self.grid = Grid::new(&self.intervals, self.team.len(), slowness, &self.tuning);
+            self.chosen = None;
             (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
         }
         let round = self.grid.round_at(self.clock.read(now));
@@ -174,7 +186,15 @@ impl Slots {
         // A link that is not in the table yet carries collisions all the same.
         for node in (links.heard | NodeSet::of(self.me)).iter() {
             let hears = if node == self.me { links.heard } else { links.session(node).hears };
-            entries[node.index()].get_or_insert(Entry { round: self.round, bid: Bid::default(), hears });
+            entries[node.index()].get_or_insert(Entry {
+                round: self.round,
+                bid: Bid::default(),
+                hears,
+                slot: None,
+            });
+        }
+        for (slot, entry) in self.grid.slots.iter_mut().zip(&entries) {
+            *slot = entry.and_then(|entry| entry.slot).unwrap_or(*slot);
         }
         if self.is_serial {
             // The radio carries one frame at a time, so all known nodes are rivals, however far apart.
@@ -184,13 +204,23 @@ impl Slots {
             return self.plan_among(known, &bids, known - links.heard);
         }
         let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
+        let (is_shared, around) = (self.grid.is_shared(), election.rivals(self.me) | links.layout.beyond);
+        if is_shared && self.chosen.is_none_or(|slot| slot == self.grid.slots[self.me.index()]) {
+            self.chosen = better_slot(self.me, around, self.round, &self.grid, &self.table);
+        }
+        if links.schema.is_large() {
+            self.relayed = around;
+        }
         for node in self.team.iter() {
-            if election.rivals(self.me).contains(node) || entries[node.index()].is_none() {
-                self.peers[node].near_at = now;
+            // In a shared grid the slots of all unknown nodes would leave no air, so only callers keep theirs.
+            let may_be_near =
+                || !is_shared || links.last_heard(node).is_some_and(|at| now < at + FOREIGN_TIME);
+            if election.rivals(self.me).contains(node) || entries[node.index()].is_none() && may_be_near() {
+                self.peers[node].near_at = Some(now);
             }
         }
         let forgotten = now - Duration::from_secs_f64(self.tuning.memory);
-        let near = self.team.iter().filter(|&node| self.peers[node].near_at >= forgotten).collect();
+        let near = self.team.iter().filter(|&node| self.peers[node].near_at >= Some(forgotten)).collect();
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
         self.plan = Plan::guarded(&round, near, micros((jitter * self.tuning.jitter_guard).min(MOST_MARGIN)));
         self.has_hidden_rivals = election.has_hidden_rivals(self.me);
@@ -264,9 +294,10 @@ impl Slots {
             sees_serial: self.serial.seen(),
         })));
         if self.has_table && !self.heard.is_empty() {
-            self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard });
+            let slot = self.chosen.or(self.grid.is_shared().then_some(self.grid.slots[self.me.index()]));
+            self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard, slot });
             let entries =
-                self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.team });
+                self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.relayed });
             if !entries.is_empty() {
                 draft.push(&Item::Schedule(Schedule::Table(entries)));
             }
@@ -292,8 +323,8 @@ impl Slots {
         // Another grid counts other rounds.
         let entries =
             entries.iter().filter(|entry| entry.node != self.me && clock.slowness == self.grid.slowness);
-        for &TableEntry { node, age, bid, hears } in entries {
-            let entry = Entry { round: self.grid.round_at(clock.micros) - i64::from(age), bid, hears };
+        for &TableEntry { node, age, bid, hears, slot } in entries {
+            let entry = Entry { round: self.grid.round_at(clock.micros) - i64::from(age), bid, hears, slot };
             self.is_plan_stale |= self.table.learn(node, entry).is_some_and(|counts| counts <= self.round);
         }
     }

@@ -19,6 +19,8 @@ pub struct Entry {
     pub round: i64,
     pub bid: Bid,
     pub hears: NodeSet,
+    /// Its home slot, in a shared grid.
+    pub slot: Option<u8>,
 }
 
 pub struct Table {
@@ -74,7 +76,7 @@ impl Table {
     pub fn publish(&mut self, me: NodeId, entry: Entry) {
         let says_the_same = |last: Entry| {
             entry.round < last.round + self.tuning.refresh_rounds as i64
-                && entry.hears == last.hears
+                && (entry.hears, entry.slot) == (last.hears, last.slot)
                 && entry.bid.worth.abs_diff(last.bid.worth) <= SAME_WORTH
                 && entry.bid.backlog.abs_diff(last.bid.backlog) * 8 <= last.bid.backlog
         };
@@ -97,9 +99,9 @@ impl Table {
         chosen.sort_by_key(|(node, entry)| (self.told[node.index()], -entry.round));
         chosen.truncate(MOST_TOLD);
         chosen.sort_by_key(|(node, _)| *node);
-        let tell = |(node, Entry { round: made, bid, hears }): (NodeId, Entry)| {
+        let tell = |(node, Entry { round: made, bid, hears, slot }): (NodeId, Entry)| {
             self.told[node.index()] += 1;
-            TableEntry { node, age: (round - made) as u8, bid, hears }
+            TableEntry { node, age: (round - made) as u8, bid, hears, slot }
         };
         chosen.into_iter().map(tell).collect()
     }
