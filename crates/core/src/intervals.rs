@@ -24,8 +24,10 @@ const SUMMARY_ROUNDS: u32 = 28;
 /// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
 const FLIGHT_DELAYS: f64 = 2.6;
 
-/// No more nodes than this are taken to share one node's air. A larger team is spread out.
+/// Until they are counted, no more nodes than this are taken to share one node's air. A larger team is spread out.
 const LARGEST_CROWD: u32 = 32;
+/// The constants were chosen for a team of this size. A larger one is never timed for fewer nodes or origins.
+pub const USUAL_TEAM: u32 = 8;
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -52,6 +54,8 @@ pub struct Intervals {
     pub stamp_micros: u64,
     /// The airtime of the largest frame.
     pub full_frame: Duration,
+    /// How many nodes share the air.
+    pub crowd: u32,
     /// The airtime of one bare frame from each node to all the others.
     pub beacon_round: Duration,
     /// The least gap before a frame that only says which time-sensitive parts have arrived.
@@ -92,6 +96,7 @@ impl Intervals {
             extra_set_bytes: extra_set_bytes(team.nodes.len()),
             stamp_micros: TICK_MICROS,
             full_frame: Duration::ZERO,
+            crowd: 0,
             beacon_round: Duration::ZERO,
             answer_gap: Duration::ZERO,
             fast_beacon: Duration::ZERO,
@@ -108,25 +113,14 @@ impl Intervals {
         }
         // The nodes that share the air.
         let size = if radio.is_dedicated { 2 } else { (radio.nodes.len() as u32).clamp(2, LARGEST_CROWD) };
-        let copies = if broadcast { 1 } else { size - 1 };
-        let beacon_round = rate.airtime(SEAL_BYTES + 4 + 2 * size as usize) * size * copies;
         intervals.full_frame = rate.airtime(intervals.frame_bytes);
-        (intervals.beacon_round, intervals.answer_gap) = (beacon_round, beacon_round * 2 / copies);
-        // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
-        intervals.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
-        intervals.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
+        intervals.time_for(size, size);
+        // Greetings are for nodes that have not been counted yet.
+        let beacon_round = intervals.beacon_round;
         intervals.echo_round = rate.bytes_time(ECHO_BYTES) * size * (size - 1);
         let greeting_round = beacon_round + intervals.echo_round;
         intervals.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
         intervals.pressed_greeting_gap = (beacon_round / 2).max(ms(30));
-        // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
-        intervals.claims_gap = (beacon_round * if broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
-        // Every node reports on every origin, so the cost of a round of summaries is quadratic.
-        let summary_round = rate.bytes_time(40) * size * size;
-        intervals.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
-        // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
-        intervals.receiving_beacon =
-            (intervals.summary_delay * 5 / 4).clamp(intervals.fast_beacon, intervals.idle_beacon);
         intervals
     }
 
@@ -137,6 +131,27 @@ impl Intervals {
         } else {
             usize::MAX
         })
+    }
+
+    /// Follows the nodes that share the air, and the `origins` that they have news of.
+    pub fn set_crowd(&mut self, crowd: u32, origins: u32) {
+        self.time_for(crowd.max(USUAL_TEAM), origins.max(USUAL_TEAM));
+    }
+
+    fn time_for(&mut self, crowd: u32, origins: u32) {
+        let copies = if self.broadcast { 1 } else { crowd - 1 };
+        let beacon_round = self.base_rate.airtime(SEAL_BYTES + 4 + 2 * crowd as usize) * crowd * copies;
+        (self.crowd, self.beacon_round, self.answer_gap) = (crowd, beacon_round, beacon_round * 2 / copies);
+        // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
+        self.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
+        self.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
+        // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
+        self.claims_gap = (beacon_round * if self.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
+        // Every node reports on every origin.
+        let summary_round = self.base_rate.bytes_time(40) * crowd * origins;
+        self.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
+        // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
+        self.receiving_beacon = (self.summary_delay * 5 / 4).clamp(self.fast_beacon, self.idle_beacon);
     }
 
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.

@@ -65,11 +65,15 @@ use crate::wire::Draft;
 /// A run is a steady flow once it has grown for this long without such a pause.
 const STEADY: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_secs(1);
+/// An origin has news for this long after one of its runs has grown here. That is the usual gap between two maps.
+const BUSY_TIME: Duration = Duration::from_secs(30);
 /// A node that has heard nobody for this long has left. After a shorter silence the link has most likely just faded.
 const ALONE: Duration = Duration::from_secs(8);
 
 pub struct Bulk {
-    intervals: Intervals,
+    pub intervals: Intervals,
+    /// For each origin, until when it counts as having news.
+    busy_until: Vec<Time>,
     /// For each run, what is known of it elsewhere.
     views: Vec<View>,
     /// For each type, the runs of which a neighbour may lack something.
@@ -190,6 +194,7 @@ impl Bulk {
         let size = store.schema.team.nodes.len();
         Self {
             views: Vec::new(),
+            busy_until: vec![Time::ZERO; size],
             active: vec![BTreeSet::new(); store.schema.types.len()],
             neighbours: NodeSet::EMPTY,
             takers: store.schema.ids().map(|kind| links.takers(kind)).collect(),
@@ -279,10 +284,18 @@ impl Bulk {
         self.add_views(cx);
         if cx.store.schema.is_bulk(cx.store[no].name.kind) {
             self.follow_boots(cx, no);
+            if cx.class(no) != Class::Claims {
+                self.busy_until[cx.store[no].name.origin.index()] = cx.now + BUSY_TIME;
+            }
             let growing = &mut self.views[no as usize].growing;
             *growing = if cx.now < growing.end + PAUSE { growing.start } else { cx.now }..cx.now;
             self.wake(no);
         }
+    }
+
+    /// How many origins summaries have news of.
+    pub fn busy_origins(&self, now: Time) -> u32 {
+        self.busy_until.iter().filter(|until| now < **until).count() as u32
     }
 
     /// How long news of a run may wait for a summary. Every node works this out alike, as long as it hears the run.

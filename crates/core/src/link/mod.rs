@@ -10,6 +10,7 @@
 
 mod all;
 pub mod clock;
+mod crowd;
 mod distance;
 mod duplicate_node;
 mod greet;
@@ -56,8 +57,8 @@ pub struct Links {
     pub all_neighbours: NodeSet,
     /// The gap between greetings to a node whose time-sensitive parts wait for its echo.
     pressed_gap: Duration,
-    /// The gap between reports of how well this node hears.
-    report_gap: Duration,
+    /// When the [crowd] last had its present size.
+    counted_at: Time,
     /// When this boot's stamps were zero.
     pub born: Time,
     /// How many nodes are known to write time-sensitive records.
@@ -139,8 +140,8 @@ impl Links {
             figures: radio.figures,
             ways: schema.ids().map(|kind| radio.carries(kind).then_some(NodeSet::ANYBODY)).collect(),
             all_neighbours: NodeSet::EMPTY,
+            counted_at: born,
             pressed_gap: intervals.answer_gap.max(ms(5)),
-            report_gap: intervals.idle_beacon * 3,
             intervals,
             schema,
             me,

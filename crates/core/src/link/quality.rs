@@ -13,6 +13,8 @@ use super::surroundings::ToldDistances;
 use super::{AllLinks, Links};
 use crate::wire::{Draft, Item};
 
+/// Reports are this many idle beacons apart.
+const REPORT_BEACONS: u32 = 3;
 /// A report gives each share in four bits.
 const STEPS: f64 = 15.0;
 /// A link is *faint* if it delivers less than this part of its listener's best. Two good hops then cost no more air.
@@ -171,9 +173,9 @@ impl AllLinks {
                 }
             };
         if fits {
-            audience
-                .iter()
-                .for_each(|node| links.peers[node.index()].reports.next_at = now + links.report_gap);
+            audience.iter().for_each(|node| {
+                links.peers[node.index()].reports.next_at = now + links.intervals.idle_beacon * REPORT_BEACONS
+            });
         }
     }
 }

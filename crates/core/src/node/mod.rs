@@ -320,6 +320,7 @@ impl Node {
             self.runs_grew(now, &unread);
         }
         self.watch_claims(now);
+        self.follow_crowd(now);
         self.store.sweep_leads(TICK);
         self.urgent.sweep(now, &mut self.store);
         self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));

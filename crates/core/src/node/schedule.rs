@@ -265,6 +265,13 @@ impl Node {
         self.urgent.make_way(now, radio, until);
     }
 
+    /// Times beacons and summaries for the nodes that are near.
+    pub(super) fn follow_crowd(&mut self, now: Time) {
+        let origins = self.bulk.busy_origins(now);
+        (0..self.radios.len()).for_each(|radio| self.links[radio].follow_crowd(now, origins));
+        self.bulk.intervals = self.links[self.links.main].intervals.clone();
+    }
+
     /// The longest that an outlet may stay silent.
     fn pace(&self, now: Time, radio: usize) -> Duration {
         let (links, medium) = (&self.links[radio], &self.radios[radio].scheduler.medium);

@@ -1,0 +1,36 @@
+//! Counts the *crowd*: the nodes within two hops, which share this node's air. Beacons and summaries are timed for those.
+//!
+//! Too low a count jams the channel, and too high a one only costs time. So it starts high, rises at once, and falls late.
+
+use std::time::Duration;
+
+use rille_types::{NodeSet, Time};
+
+use super::Links;
+use crate::intervals::USUAL_TEAM;
+
+/// How long a count stands before a lower one replaces it. A team of 32 takes about this long to meet at 1 Mbps.
+const HOLD_TIME: Duration = Duration::from_secs(3);
+
+impl Links {
+    /// Counts the crowd. `origins`: how many summaries have news of.
+    pub fn follow_crowd(&mut self, now: Time, origins: u32) {
+        // Without broadcast, a node cannot hear who shares its air.
+        if !self.intervals.broadcast || (self.members.len() as u32) < USUAL_TEAM {
+            return;
+        }
+        let lately: NodeSet =
+            self.usual(now).iter().filter(|node| self.last_heard(*node).is_some()).collect();
+        let (mut count, before) = ((lately | self.layout.beyond).len() as u32 + 1, self.intervals.crowd);
+        // A node that is alone may meet anybody next.
+        if self.neighbours.is_empty() {
+            count = count.max(before);
+        }
+        if count < before && now < self.counted_at + HOLD_TIME {
+            count = before;
+        } else {
+            self.counted_at = now;
+        }
+        self.intervals.set_crowd(count, origins);
+    }
+}
