@@ -1,6 +1,8 @@
 //! Counts the *crowd*: the nodes within two hops, which share this node's air. Beacons and summaries are timed for those.
 //!
 //! Too low a count jams the channel, and too high a one only costs time. So it starts high, rises at once, and falls late.
+//!
+//! Invariant: no team is timed for fewer nodes than the constants were chosen for.
 
 use std::time::Duration;
 
@@ -13,10 +15,15 @@ use crate::intervals::USUAL_TEAM;
 const HOLD_TIME: Duration = Duration::from_secs(3);
 
 impl Links {
+    /// Its size, where it is counted. Without broadcast, a node cannot hear who shares its air.
+    pub fn crowd(&self) -> Option<usize> {
+        (self.intervals.broadcast && self.members.len() as u32 >= USUAL_TEAM)
+            .then_some(self.intervals.crowd as usize)
+    }
+
     /// Counts the crowd. `origins`: how many summaries have news of.
     pub fn follow_crowd(&mut self, now: Time, origins: u32) {
-        // Without broadcast, a node cannot hear who shares its air.
-        if !self.intervals.broadcast || (self.members.len() as u32) < USUAL_TEAM {
+        if self.crowd().is_none() {
             return;
         }
         let lately: NodeSet =

@@ -46,6 +46,16 @@ impl Links {
         self.within_horizon(self.hops_through(self.linked(now), target))
     }
 
+    /// How many hops this node is from the first of the team to which it has a way.
+    pub fn depth(&self, now: Time) -> u8 {
+        let (earlier, linked) = (NodeSet::all(self.me.index()), self.linked(now));
+        earlier
+            .iter()
+            .map(|node| self.hops_through(linked, node))
+            .find(|hops| *hops < self.horizon)
+            .unwrap_or(0)
+    }
+
     /// Moves the horizon, and returns each node's distance.
     pub(super) fn survey_distances(&mut self, now: Time) -> Vec<u8> {
         let (team, linked) = (self.schema.team.everyone(), self.linked(now));

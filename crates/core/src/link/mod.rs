@@ -35,7 +35,7 @@ use self::layout::Layout;
 use self::loss::Losses;
 pub use self::quality::GOOD_DELIVERY;
 pub use self::session::Session;
-use crate::intervals::{Class, Intervals, ms};
+use crate::intervals::{Class, Intervals, USUAL_TEAM, ms};
 use crate::rate::Rate;
 use crate::schema::Schema;
 use crate::wire::{Echo, Envelope, FrameReceipt, Item, Preamble, Schedule};
@@ -164,6 +164,7 @@ impl Links {
         assert!(heard.covers(*neighbours) && !heard.contains(self.me), "{neighbours:?} among {heard:?}");
         assert!((layout.beyond & *heard).is_empty(), "{:?} are heard and beyond", layout.beyond);
         assert!(heard.covers(layout.better_placed | layout.worse_placed), "a silent node has a place");
+        assert!(self.crowd().is_none_or(|crowd| crowd >= USUAL_TEAM as usize), "{:?}", self.crowd());
         for node in heard.iter() {
             let session = self.session(node);
             assert_eq!(neighbours.contains(node), session.hears.contains(self.me), "{node:?}");

@@ -125,7 +125,7 @@ impl Medium {
                 // The air that it has won is for its trains, and its broadcasts fare as the others' do.
                 share: if self.has_fast_link { share / self.tuning.rarest } else { share },
                 known: known.len(),
-                team_size: self.teammates.len() + 1,
+                team_size: links.crowd().map_or(self.teammates.len() + 1, |crowd| crowd.max(known.len())),
                 has_slots: self.intervals.broadcast,
                 has_reuse: self.is_guarded,
                 queue: self.delay.queue(now) / self.queue_target(),

@@ -113,6 +113,9 @@ impl Scheduler {
         pacer.check_invariants();
         delay.check_invariants();
         self.trains.check_invariants(&self.medium);
+        if let Access::Slotted(slotted) = &self.access {
+            slotted.check_invariants();
+        }
         assert!(!has_slots || outlets.len() == 1, "{} outlets", outlets.len());
         let is_sound = |timer: Timer| timer.outlet < outlets.len() && (has_slots || !timer.is_home);
         assert!(self.timer.is_none_or(is_sound), "{:?}", self.timer);

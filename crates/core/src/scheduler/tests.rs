@@ -45,11 +45,12 @@ fn grid(nodes: usize, rate_bps: u64, mtu: usize) -> Grid {
     Grid::new(&links(team(nodes, rate_bps, mtu)).intervals, nodes, 0, TUNING)
 }
 
-/// Eight nodes in a row, each of which hears the next, with endless backlogs.
-fn chain(grid: &Grid) -> Election {
-    let hears = |node: u32| NodeSet::from_bits((0b101 << node >> 1) & 0xff);
-    let entries: Vec<_> =
-        (0..8).map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node), slot: None })).collect();
+/// Nodes in a row, each of which hears the next, with endless backlogs.
+fn chain(nodes: u32, grid: &Grid) -> Election {
+    let hears = |node: u32| NodeSet::from_bits(0b101 << node >> 1) & NodeSet::all(nodes as usize);
+    let entries: Vec<_> = (0..nodes)
+        .map(|node| Some(Entry { round: 0, bid: ENDLESS, hears: hears(node), slot: None }))
+        .collect();
     Election::from_table(&entries, grid, 28.0, TUNING)
 }
 
@@ -77,7 +78,7 @@ fn every_node_has_one_home_slot_a_round_in_any_team_on_any_radio() {
 #[test]
 fn nodes_within_two_hops_never_have_the_same_instant_and_far_ones_do() {
     let grid = grid(8, 1_000_000, 1500);
-    let (election, mut most) = (chain(&grid), 0);
+    let (election, mut most) = (chain(8, &grid), 0);
     for number in 0..200 {
         let plan = |me| {
             Plan::guarded(&Round { number, me, grid: &grid, election: &election }, election.rivals(me), 0)
@@ -217,10 +218,12 @@ fn a_grant_leaves_the_scheduler_due() {
 }
 
 #[test]
-fn a_line_of_128_moves_to_the_first_slots_and_no_rivals_share_one() {
+fn a_line_of_128_moves_to_the_first_slots_of_its_phases_and_no_rivals_share_one() {
     let (mut grid, mut table) = (grid(128, 1_000_000, 1500), Table::new(128, TUNING));
     // Nodes beside each other start in the same slot.
-    let at = |place: u8| NodeId(place % 4 * 32 + place / 4);
+    let mut line: Vec<_> = NodeSet::ANYBODY.iter().collect();
+    line.sort_by_key(|node| grid.slots[node.index()]);
+    let at = |place: u8| line[usize::from(place)];
     let rivals = |place: u8| (0..128).filter(move |other| (1..=2).contains(&place.abs_diff(*other))).map(at);
     assert_eq!(grid.slots[at(0).index()], grid.slots[at(1).index()]);
     for round in 0..200 {
@@ -230,13 +233,24 @@ fn a_line_of_128_moves_to_the_first_slots_and_no_rivals_share_one() {
         }
         let before = grid;
         for place in 0..128 {
-            if let Some(slot) = better_slot(at(place), rivals(place).collect(), round, &before, &table) {
+            if let Some(slot) =
+                better_slot(at(place), rivals(place).collect(), round, &before, &table, || Some(place))
+            {
                 grid.slots[at(place).index()] = slot;
             }
         }
     }
     for place in 0..128 {
         let slot = grid.slots[at(place).index()];
-        assert!(slot < 8 && rivals(place).all(|rival| grid.slots[rival.index()] != slot), "{grid:?}");
+        assert_eq!(grid.phase_of(slot), i64::from(place % 3));
+        assert!(slot < 9 && rivals(place).all(|rival| grid.slots[rival.index()] != slot), "{grid:?}");
     }
+}
+
+#[test]
+fn nearly_every_third_node_of_a_line_wins_each_cell() {
+    let grid = grid(30, 1_000_000, 1500);
+    let election = chain(30, &grid);
+    let won: usize = (0..900).map(|cell| election.winners(cell, grid.owners(cell)).len()).sum();
+    assert!(won > 8500, "{won}");
 }

@@ -3,13 +3,19 @@
 //! Nodes within two hops are *rivals*: their frames would meet at a listener. Each cell ranks the nodes by a hash that
 //! favours the better bids, and in that order a node wins if no rival has. Tables that differ a little give different
 //! winners in only a few cells.
+//!
+//! Winners that are drawn at random leave gaps between them in which nobody may send. So a large team's cells favour the
+//! nodes of one [phase](Grid) each, which lie three hops apart.
 
 use rille_types::{NodeId, NodeSet, PerNode};
 
-use super::grid::Grid;
+use super::grid::{Grid, PHASES};
 use super::table::Entry;
 use crate::scheduler::{Tuning, share};
 use crate::wire::Bid;
+
+/// In the cells of its phase, a node's bid counts this many times. At 300, a line of 32 delivered no more.
+const PHASE_FAVOUR: f64 = 30.0;
 
 pub struct Election {
     /// For each node, itself and the nodes that it has a link to, and itself and its rivals.
@@ -17,6 +23,8 @@ pub struct Election {
     rivals: Vec<NodeSet>,
     /// For each node, the cells of a round that its bid earns among its rivals.
     dues: Vec<f64>,
+    /// For each phase, the nodes that its cells favour.
+    phases: [NodeSet; PHASES as usize],
 }
 
 impl Election {
@@ -37,7 +45,7 @@ impl Election {
         let rivals = circles.iter().map(two_hops).collect();
         let bids: Vec<_> =
             entries.iter().map(|entry| entry.map(|entry| entry.bid).unwrap_or_default()).collect();
-        Self::new(circles, rivals, &bids, grid, frames, tuning)
+        Self { phases: grid.phases(), ..Self::new(circles, rivals, &bids, grid, frames, tuning) }
     }
 
     fn new(
@@ -57,7 +65,7 @@ impl Election {
             }
             shares[node] * grid.cells as f64
         };
-        Self { dues: nodes.iter().map(due).collect(), circles, rivals }
+        Self { dues: nodes.iter().map(due).collect(), circles, rivals, phases: Default::default() }
     }
 
     pub fn rivals(&self, node: NodeId) -> NodeSet {
@@ -71,13 +79,16 @@ impl Election {
 
     /// The winners of a cell that is the own cell of `owners`.
     pub fn winners(&self, cell: i64, owners: NodeSet) -> NodeSet {
+        let favoured = self.phases[(cell % PHASES) as usize];
         let rank = |node: NodeId| {
             let (due, draw) = (self.dues[node.index()], draw(cell, node));
             // A node's first cell is its own, where its bulk shares a frame with its pose. Nodes that have no bulk get
             // what is left over, in case they have some by then.
             let rank = match () {
+                () if due == 0.0 && favoured.contains(node) => 1e8 * (1.0 + draw),
                 () if due == 0.0 => 1e9 * (1.0 + draw),
-                () if owners.contains(node) && draw < due => 0.0,
+                () if owners.contains(node) && draw < due => draw / due - 1.0,
+                () if favoured.contains(node) => -draw.ln() / due / PHASE_FAVOUR,
                 () => -draw.ln() / (due - 1.0).max(due / 100.0),
             };
             (rank, node)

@@ -1,11 +1,12 @@
 //! How time is cut into slots. It follows from the team file, and from the channel's real rate in coarse steps, so
 //! neighbours have the same grid.
 //!
-//! A *round* is a row of *cells*. A cell starts with one or more *home slots*, each of which belongs to one node for
-//! good, and its rest is its *body*. Times here are microseconds of the slot clock.
+//! A *round* is a row of *cells*. A cell starts with one or more *home slots*, each of which belongs to one node,
+//! and its rest is its *body*. Times here are microseconds of the slot clock.
 //!
 //! A *shared* grid has the cells of a small team, and nodes that are far apart have the same slots. Further slots follow the
-//! first in their cells, in *layers*, and cost air only where they are taken.
+//! first in their cells, in *layers*, and cost air only where they are taken. Its cells are in three *phases* by turns, and a node
+//! is in that of its slot.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,8 +20,12 @@ use crate::scheduler::Tuning;
 /// On a fast radio, slots are no shorter than this, which timers can keep to.
 const LEAST_CELL: i64 = 12_500;
 const LEAST_HOME: i64 = 1500;
-/// The slots of a shared grid's layer. Eight cells of a full frame make a round at 1 Mbps.
-pub const LAYER_SLOTS: u8 = 8;
+/// Along a line, every third node can send at once.
+pub const PHASES: i64 = 3;
+/// The slots of a shared grid's layer. Nine cells of a full frame make a round at 1 Mbps, with three for each phase.
+pub const LAYER_SLOTS: u8 = 9;
+/// Each has a cell of its own, unless that makes the round this many times longer.
+const MOST_STRETCH: f64 = 1.2;
 /// A grid is shared only if it has a slot for each of so many nodes that meet.
 const LEAST_SHARED_SLOTS: usize = 32;
 /// Teams of up to this many have a slot for each node.
@@ -49,17 +54,22 @@ impl Grid {
     }
 
     pub fn new(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
-        let mut shared = Self::unshared(intervals, LAYER_SLOTS.into(), slowness, tuning);
-        // A crowd that meets needs its own grid's round and slots. With a small team's, three times as many poses were late.
-        let crowded = Self::unshared(intervals, nodes.min(LEAST_SHARED_SLOTS), slowness, tuning);
-        (shared.home, shared.cell) = (crowded.home, shared.cell.max(crowded.round_micros() / shared.cells));
-        let count = shared.slot_count();
-        if nodes <= MOST_UNSHARED || count < nodes.min(LEAST_SHARED_SLOTS) || !intervals.broadcast {
-            return Self::unshared(intervals, nodes, slowness, tuning);
+        let unshared = |nodes| Self::unshared(intervals, nodes, slowness, tuning);
+        if nodes <= MOST_UNSHARED || !intervals.broadcast {
+            return unshared(nodes);
         }
-        (shared.team, shared.slots) =
-            (NodeSet::all(nodes), std::array::from_fn(|place| (place % count) as u8));
-        shared
+        // A crowd that meets needs its own grid's round and slots. With a small team's, three times as many poses were late.
+        let (crowded, plain_cell) = (unshared(nodes.min(LEAST_SHARED_SLOTS)), unshared(1).cell);
+        let (layer, round) = (i64::from(LAYER_SLOTS), crowded.round_micros());
+        let longest = (round as f64).max(tuning.round * 1e6) * MOST_STRETCH;
+        let cells = if (layer * plain_cell) as f64 <= longest { layer } else { PHASES };
+        let (homes_a_cell, team) = (layer / cells, NodeSet::all(nodes));
+        let cell = (plain_cell + crowded.home * (homes_a_cell - 1)).max(round / cells);
+        let shared = Self { team, nodes: layer, cells, cell, homes_a_cell, ..crowded };
+        match shared.slot_count() {
+            count if count < crowded.team.len() => unshared(nodes),
+            count => Self { slots: std::array::from_fn(|place| (place % count) as u8), ..shared },
+        }
     }
 
     fn unshared(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
@@ -146,6 +156,26 @@ impl Grid {
     pub fn owners(&self, cell: i64) -> NodeSet {
         let owners = self.homes(cell).map(|(node, _)| node);
         if self.is_shared() { owners.collect() } else { owners.last().into_iter().collect() }
+    }
+
+    /// Takes a node's choice. One that knows of more teammates may have chosen in another grid.
+    pub fn move_home(&mut self, node: NodeId, slot: u8) {
+        if self.is_shared() && usize::from(slot) < self.slot_count() {
+            self.slots[node.index()] = slot;
+        }
+    }
+
+    pub fn phase_of(&self, slot: u8) -> i64 {
+        i64::from(slot) % self.nodes * self.cells / self.nodes % PHASES
+    }
+
+    /// The nodes that are in each phase. Only a shared grid has any.
+    pub fn phases(&self) -> [NodeSet; PHASES as usize] {
+        let mut phases = [NodeSet::EMPTY; PHASES as usize];
+        for node in self.team.iter().filter(|_| self.is_shared()) {
+            phases[self.phase_of(self.slots[node.index()]) as usize].insert(node);
+        }
+        phases
     }
 
     /// When the next home slot of `node` starts, from `time` on.

@@ -59,6 +59,10 @@ impl Slotted {
         }
     }
 
+    pub fn check_invariants(&self) {
+        self.slots.check_invariants();
+    }
+
     /// Follows the links and the time.
     pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links) {
         if medium.delay.queue(now) > medium.queue_target() * SERIAL_QUEUE {

@@ -7,6 +7,8 @@
 //! overlap. Two nodes that merely share a listener destroy each other's frames there. Once such [`Hidden`] nodes have
 //! been seen, slots are *guarded*: frames end with them, and bids travel in a [`Table`]. On a [`Serial`] radio only the
 //! table is needed.
+//!
+//! Invariant: each node has one home slot, which ends within its cell. Only in a shared grid does that move.
 
 use std::time::Duration;
 
@@ -109,6 +111,16 @@ impl Slots {
         }
     }
 
+    pub fn check_invariants(&self) {
+        let Self { grid, chosen, .. } = self;
+        if grid.is_shared() {
+            let last = grid.slots.iter().chain(chosen).max();
+            assert!(last < Some(&(grid.slot_count() as u8)), "{chosen:?} in {grid:?}");
+        } else {
+            assert!(chosen.is_none() && grid.slots[self.me.index()] == self.me.0, "{chosen:?} in {grid:?}");
+        }
+    }
+
     /// Whether frames must end with their slots.
     pub fn is_guarded(&self) -> bool {
         self.has_table && !self.is_serial
@@ -193,8 +205,10 @@ impl Slots {
                 slot: None,
             });
         }
-        for (slot, entry) in self.grid.slots.iter_mut().zip(&entries) {
-            *slot = entry.and_then(|entry| entry.slot).unwrap_or(*slot);
+        for (node, entry) in self.team.iter().zip(&entries) {
+            if let Some(slot) = entry.and_then(|entry| entry.slot) {
+                self.grid.move_home(node, slot);
+            }
         }
         if self.is_serial {
             // The radio carries one frame at a time, so all known nodes are rivals, however far apart.
@@ -206,11 +220,11 @@ impl Slots {
         let election = Election::from_table(&entries, &self.grid, self.frames_committed(), &self.tuning);
         let (is_shared, around) = (self.grid.is_shared(), election.rivals(self.me) | links.layout.beyond);
         if is_shared && self.chosen.is_none_or(|slot| slot == self.grid.slots[self.me.index()]) {
-            self.chosen = better_slot(self.me, around, self.round, &self.grid, &self.table);
+            self.chosen = better_slot(self.me, around, self.round, &self.grid, &self.table, || {
+                election.has_hidden_rivals(self.me).then(|| links.depth(now))
+            });
         }
-        if links.schema.is_large() {
-            self.relayed = around;
-        }
+        self.relayed = if is_shared || links.schema.is_large() { around } else { self.team };
         for node in self.team.iter() {
             // In a shared grid the slots of all unknown nodes would leave no air, so only callers keep theirs.
             let may_be_near =
