@@ -21,6 +21,9 @@ const FIRST_SHARE: f64 = 0.125;
 
 /// News of key records waits for this many times the air that a round of summaries takes.
 const SUMMARY_ROUNDS: u32 = 28;
+/// The least and the most that it waits. News of claim messages is this many times quicker.
+const SUMMARY_DELAYS: [Duration; 2] = [ms(250), ms(20_000)];
+const CLAIMS_HASTE: u32 = 16;
 /// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
 const FLIGHT_DELAYS: f64 = 2.6;
 
@@ -76,6 +79,8 @@ pub struct Intervals {
     pub claims_gap: Duration,
     /// How long news of key records waits, so that one summary covers many frames.
     summary_delay: Duration,
+    /// The same for claim messages that have come in order.
+    claims_delay: Duration,
 }
 
 impl Intervals {
@@ -107,6 +112,7 @@ impl Intervals {
             pressed_greeting_gap: Duration::ZERO,
             claims_gap: Duration::ZERO,
             summary_delay: Duration::ZERO,
+            claims_delay: Duration::ZERO,
         };
         if intervals.top_rate.packet_time(intervals.frame_bytes) < Duration::from_micros(TICK_MICROS) {
             intervals.stamp_micros = 1;
@@ -148,8 +154,16 @@ impl Intervals {
         // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
         self.claims_gap = (beacon_round * if self.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin.
-        let summary_round = self.base_rate.bytes_time(40) * crowd * origins;
-        self.summary_delay = (summary_round * SUMMARY_ROUNDS).clamp(ms(250), ms(20_000));
+        let delay = |nodes, origins| self.base_rate.bytes_time(40) * nodes * origins * SUMMARY_ROUNDS;
+        let beyond_usual =
+            |count| if self.broadcast { (f64::from(count) / f64::from(USUAL_TEAM)).max(1.0) } else { 1.0 };
+        // Many listeners need several rounds of repairs, so a crowd pays for its size partly in air.
+        let summary_delay =
+            delay(crowd, origins).div_f64((beyond_usual(crowd) * beyond_usual(origins)).sqrt());
+        self.summary_delay = summary_delay.clamp(SUMMARY_DELAYS[0], SUMMARY_DELAYS[1]);
+        // A crowd has votes and ways to spare, and each of its claims brings news of many runs.
+        let claims_delay = delay(crowd, crowd).mul_f64(beyond_usual(crowd));
+        self.claims_delay = claims_delay.clamp(SUMMARY_DELAYS[0], SUMMARY_DELAYS[1]) / CLAIMS_HASTE;
         // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
         self.receiving_beacon = (self.summary_delay * 5 / 4).clamp(self.fast_beacon, self.idle_beacon);
     }
@@ -157,10 +171,15 @@ impl Intervals {
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.
     pub fn summary_delay(&self, class: Class, is_steady: bool) -> Duration {
         match class {
-            Class::Claims => self.summary_delay / 16,
+            Class::Claims => self.claims_delay,
             Class::MissionCritical if !is_steady => self.summary_delay / 2,
             Class::MissionCritical | Class::Key => self.summary_delay,
         }
+    }
+
+    /// The same for claim messages that wait behind a hole.
+    pub fn claims_hole_delay(&self) -> Duration {
+        self.claims_delay.min(self.summary_delay / CLAIMS_HASTE)
     }
 
     /// How long bytes on their way are neither sent again nor mixed, unless a summary settles the matter.

@@ -203,8 +203,12 @@ impl Bulk {
     /// Plans to tell that this node does not need `range`.
     pub(in crate::bulk) fn tell(&mut self, cx: &Context, no: RunNo, range: Range<u64>) {
         self.teller.receiving_until[cx.radio.radio] = cx.now + cx.radio.intervals.fast_beacon;
+        let holds_up_claims = cx.class(no) == Class::Claims && cx.store[no].prefix() < range.start;
         for radio in cx.links.own() {
-            let due = cx.now + self.summary_delay_on(cx, radio, no);
+            let due = match holds_up_claims {
+                true => cx.now + radio.intervals.claims_hole_delay(),
+                false => cx.now + self.summary_delay_on(cx, radio, no),
+            };
             self.teller.plan(cx.told() & radio.talkers(), no, due, false, |telling| {
                 telling.news.insert(range.clone());
                 telling.fresh = true;
