@@ -16,6 +16,8 @@ pub(super) const GREETINGS: u8 = 8;
 pub(super) const PRESSED_TIME: Duration = ms(500);
 /// Where a round of echoes takes longer than this, the others then wait.
 const LONG_ROUND: Duration = ms(60);
+/// How long frames wait in the radios while 32 nodes meet at 1 Mbps.
+const THRONG_QUEUE: Duration = ms(50);
 /// A neighbour is new for this long.
 const NEW_TIME: Duration = ms(1000);
 /// Where a loss is followed by another this often, a silence of up to this length may be a burst of them.
@@ -158,10 +160,18 @@ impl Links {
         greeting: impl Fn(NodeId, BootId) -> Greeting,
     ) {
         let (pressed, is_thronged) = (self.pressed(now, audience), self.is_thronged(now));
+        if is_thronged {
+            self.unanswered |= self.heard - self.neighbours;
+        }
         for node in audience.iter() {
             let sent = self.peer(node).echo_sent;
-            let echo_at =
-                if pressed.contains(node) { self.pressed_at(node).min(sent + gap) } else { sent + gap };
+            let echo_at = match () {
+                // A throng has air only for the echoes that have been shown to be lost.
+                () if is_thronged && self.peer(node).deaf_at > sent + THRONG_QUEUE => now,
+                () if is_thronged && sent > Time::ZERO => sent + gap * 2,
+                () if pressed.contains(node) => self.pressed_at(node).min(sent + gap),
+                () => sent + gap,
+            };
             if self.unanswered.contains(node) && now < echo_at {
                 continue;
             }

@@ -101,6 +101,8 @@ pub struct Peer {
     /// When a frame last left for that reason, and when one last carried an echo.
     greeted_at: Time,
     echo_sent: Time,
+    /// When a frame of its last came that did not name this node as heard.
+    deaf_at: Time,
     /// Until when a time-sensitive part of its waits for its echo.
     pressed_until: Time,
     /// Until when it is taken to wait for an echo that it has asked for.
@@ -286,6 +288,9 @@ impl Links {
             (peer.greetings_left, peer.called_at, self.met_at) = (GREETINGS, now, now);
         }
         peer.newest = Some((envelope, now));
+        if !preamble.hears.contains(self.me) {
+            peer.deaf_at = now;
+        }
         if let Some(echo) = echo {
             peer.other_roster = echo.roster_digest != self.schema.roster_digest;
         }

@@ -154,7 +154,10 @@ impl AllLinks {
     /// Adds this node's report on a radio, if a neighbour in `audience` is due one. Its distances count all radios.
     pub fn fill_report(&mut self, now: Time, radio: usize, audience: NodeSet, draft: &mut Draft) {
         let (links, team, me) = (&self[radio], self.schema.team.everyone(), self.me);
-        if (audience & links.neighbours).iter().all(|node| now < links.peer(node).reports.next_at) {
+        // In a throng each frame has a new listener, and the air is needed for echoes.
+        if (audience & links.neighbours).iter().all(|node| now < links.peer(node).reports.next_at)
+            || links.is_thronged(now)
+        {
             return;
         }
         self[radio].peers[me.index()].reports.faint = links.faint(me, links.heard);

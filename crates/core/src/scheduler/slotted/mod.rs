@@ -89,7 +89,7 @@ impl Slotted {
         let bid = medium.bid(now, links);
         self.slots.note_bid(medium.me, bid);
         if grant.is_home {
-            self.slots.fill(now, bid, medium.is_brief(now), draft);
+            self.slots.fill(now, bid, medium.is_brief(now) || links.is_thronged(now), draft);
         }
         if grant.is_home || !self.slots.has_table() {
             self.has_bid = bid.backlog > 0;
