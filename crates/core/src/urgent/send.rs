@@ -67,9 +67,8 @@ impl Urgent {
         if is_asked {
             due.bytes += ANSWER_BYTES;
         }
-        // In a crowd the beacons are rounds apart, and a frame from everybody in each round would cost too much.
-        let is_crowd = links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2;
-        if self.questions[links.radio].has_news && links.intervals.broadcast && !is_crowd {
+        // A frame from everybody in each round would cost a crowd too much.
+        if self.questions[links.radio].has_news && links.intervals.broadcast && !self.is_crowd(links) {
             due.soon = due.soon.min(now);
         }
         let mut counted = Vec::new();
@@ -99,6 +98,11 @@ impl Urgent {
             }
         });
         due
+    }
+
+    /// Whether so many nodes share the air that their beacons are rounds apart.
+    fn is_crowd(&self, links: &Links) -> bool {
+        links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2
     }
 
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
@@ -159,6 +163,8 @@ impl Urgent {
         if !links.intervals.broadcast {
             return self.pick_addressed(now, links, first, pick);
         }
+        // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
+        let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
         for (feed, own) in self.own_feeds(links) {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
@@ -166,7 +172,7 @@ impl Urgent {
                 // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
                 let is_free =
                     own.is_latest && now < part.arrived + self.budgets[links.radio].channel.round * 9 / 8;
-                let is_wanted = if is_free { part.expires > now } else { part.is_live(now) };
+                let is_wanted = if is_free && has_air { part.expires > now } else { part.is_live(now) };
                 if part.sent[links.slot(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {
