@@ -28,7 +28,7 @@ const CLAIMS_HASTE: u32 = 16;
 const FLIGHT_DELAYS: f64 = 2.6;
 
 /// Until they are counted, no more nodes than this are taken to share one node's air. A larger team is spread out.
-const LARGEST_CROWD: u32 = 32;
+pub const LARGEST_CROWD: u32 = 32;
 /// The constants were chosen for a team of this size. A larger one is never timed for fewer nodes or origins.
 pub const USUAL_TEAM: u32 = 8;
 
@@ -120,7 +120,7 @@ impl Intervals {
         // The nodes that share the air.
         let size = if radio.is_dedicated { 2 } else { (radio.nodes.len() as u32).clamp(2, LARGEST_CROWD) };
         intervals.full_frame = rate.airtime(intervals.frame_bytes);
-        intervals.time_for(size, size);
+        intervals.time_for(size, size, size);
         // Greetings are for nodes that have not been counted yet.
         let beacon_round = intervals.beacon_round;
         intervals.echo_round = rate.bytes_time(ECHO_BYTES) * size * (size - 1);
@@ -139,12 +139,12 @@ impl Intervals {
         })
     }
 
-    /// Follows the nodes that share the air, and the `origins` that they have news of.
-    pub fn set_crowd(&mut self, crowd: u32, origins: u32) {
-        self.time_for(crowd.max(USUAL_TEAM), origins.max(USUAL_TEAM));
+    /// Follows the nodes that share the air, those of them that are `near`, and the `origins` that they have news of.
+    pub fn set_crowd(&mut self, crowd: u32, near: u32, origins: u32) {
+        self.time_for(crowd.max(USUAL_TEAM), near, origins.max(USUAL_TEAM));
     }
 
-    fn time_for(&mut self, crowd: u32, origins: u32) {
+    fn time_for(&mut self, crowd: u32, near: u32, origins: u32) {
         let copies = if self.broadcast { 1 } else { crowd - 1 };
         let beacon_round = self.base_rate.airtime(SEAL_BYTES + 4 + 2 * crowd as usize) * crowd * copies;
         (self.crowd, self.beacon_round, self.answer_gap) = (crowd, beacon_round, beacon_round * 2 / copies);
@@ -159,10 +159,10 @@ impl Intervals {
             |count| if self.broadcast { (f64::from(count) / f64::from(USUAL_TEAM)).max(1.0) } else { 1.0 };
         // Many listeners need several rounds of repairs, so a crowd pays for its size partly in air.
         let summary_delay =
-            delay(crowd, origins).div_f64((beyond_usual(crowd) * beyond_usual(origins)).sqrt());
+            delay(crowd, origins).div_f64((beyond_usual(near) * beyond_usual(origins)).sqrt());
         self.summary_delay = summary_delay.clamp(SUMMARY_DELAYS[0], SUMMARY_DELAYS[1]);
         // A crowd has votes and ways to spare, and each of its claims brings news of many runs.
-        let claims_delay = delay(crowd, crowd).mul_f64(beyond_usual(crowd));
+        let claims_delay = delay(crowd, crowd).mul_f64(beyond_usual(near));
         self.claims_delay = claims_delay.clamp(SUMMARY_DELAYS[0], SUMMARY_DELAYS[1]) / CLAIMS_HASTE;
         // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
         self.receiving_beacon = (self.summary_delay * 5 / 4).clamp(self.fast_beacon, self.idle_beacon);

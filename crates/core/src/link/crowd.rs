@@ -1,4 +1,5 @@
-//! Counts the *crowd*: the nodes within two hops, which share this node's air. Beacons and summaries are timed for those.
+//! Counts the *crowd*: the nodes within two hops, which share this node's air. On a radio with one channel for all, the whole team does.
+//! Beacons and summaries are timed for those.
 //!
 //! Too low a count jams the channel, and too high a one only costs time. So it starts high, rises at once, and falls late.
 //!
@@ -9,7 +10,7 @@ use std::time::Duration;
 use rille_types::{NodeSet, Time};
 
 use super::Links;
-use crate::intervals::USUAL_TEAM;
+use crate::intervals::{LARGEST_CROWD, USUAL_TEAM};
 
 /// How long a count stands before a lower one replaces it. A team of 32 takes about this long to meet at 1 Mbps.
 const HOLD_TIME: Duration = Duration::from_secs(3);
@@ -22,13 +23,17 @@ impl Links {
     }
 
     /// Counts the crowd. `origins`: how many summaries have news of.
-    pub fn follow_crowd(&mut self, now: Time, origins: u32) {
+    pub fn follow_crowd(&mut self, now: Time, origins: u32, is_one_channel: bool) {
         if self.crowd().is_none() {
             return;
         }
         let lately: NodeSet =
             self.usual(now).iter().filter(|node| self.last_heard(*node).is_some()).collect();
-        let (mut count, before) = ((lately | self.layout.beyond).len() as u32 + 1, self.intervals.crowd);
+        let near = (lately | self.layout.beyond).len() as u32 + 1;
+        let (mut count, before) = (near, self.intervals.crowd);
+        if is_one_channel {
+            count = count.max(LARGEST_CROWD.min(self.members.len() as u32 + 1));
+        }
         // A node that is alone may meet anybody next.
         if self.neighbours.is_empty() {
             count = count.max(before);
@@ -38,6 +43,6 @@ impl Links {
         } else {
             self.counted_at = now;
         }
-        self.intervals.set_crowd(count, origins);
+        self.intervals.set_crowd(count, near, origins);
     }
 }

@@ -268,7 +268,9 @@ impl Node {
     /// Times beacons and summaries for the nodes that are near.
     pub(super) fn follow_crowd(&mut self, now: Time) {
         let origins = self.bulk.busy_origins(now);
-        (0..self.radios.len()).for_each(|radio| self.links[radio].follow_crowd(now, origins));
+        for (index, radio) in self.radios.iter().enumerate() {
+            self.links[index].follow_crowd(now, origins, radio.scheduler.medium.is_one_channel);
+        }
         self.bulk.intervals = self.links[self.links.main].intervals.clone();
     }
 

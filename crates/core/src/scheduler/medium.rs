@@ -49,6 +49,8 @@ pub struct Medium {
     pub is_guarded: bool,
     /// Whether nodes around here are hidden from each other.
     pub has_hidden: bool,
+    /// Whether the radio has been seen to carry one frame at a time for the whole team.
+    pub is_one_channel: bool,
     /// The queue that the access aims at, in [units](Self::queue_unit).
     pub(super) queue_frames: f64,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
@@ -84,6 +86,7 @@ impl Medium {
             grid: Grid::new(intervals, size, 0, &tuning),
             is_guarded: intervals.broadcast,
             has_hidden: intervals.broadcast,
+            is_one_channel: false,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             pressed_until: Time::ZERO,
             has_fast_link: false,

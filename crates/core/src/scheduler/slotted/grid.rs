@@ -72,7 +72,8 @@ impl Grid {
         }
     }
 
-    fn unshared(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
+    /// With a slot for each node.
+    pub fn unshared(intervals: &Intervals, nodes: usize, slowness: u8, tuning: &Tuning) -> Self {
         let (team, slots) = (NodeSet::all(nodes), std::array::from_fn(|place| place as u8));
         let air =
             |bytes| FRAME_OVERHEAD + intervals.base_rate.packet_time(bytes).mul_f64(Self::slowdown(slowness));

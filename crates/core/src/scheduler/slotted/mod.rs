@@ -71,6 +71,7 @@ impl Slotted {
         self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter());
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
         medium.delay.is_serial = self.slots.is_serial();
+        medium.is_one_channel = self.slots.serial.holds(now);
         medium.has_hidden = self.slots.has_table();
         medium.queue_frames =
             if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };

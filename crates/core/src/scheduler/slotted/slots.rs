@@ -47,6 +47,7 @@ pub struct Slots {
     intervals: Intervals,
     tuning: Tuning,
     pub grid: Grid,
+    may_share: bool,
     /// The home slot that this node has last chosen. It moves there once its entry counts.
     chosen: Option<u8>,
     /// The nodes whose entries it passes on.
@@ -90,6 +91,7 @@ impl Slots {
             intervals: intervals.clone(),
             tuning,
             grid,
+            may_share: true,
             chosen: None,
             relayed: NodeSet::all(size),
             clock: SlotClock::new(now),
@@ -147,10 +149,10 @@ impl Slots {
         let has_table = self.hidden.advance(now, links);
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
         let slowness = if has_table { slowness } else { 0 };
-        if slowness != self.grid.slowness {
-            self.grid = Grid::new(&self.intervals, self.team.len(), slowness, &self.tuning);
-            self.chosen = None;
-            (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
+        // Far nodes that shared slots would overfill a serial radio's one channel.
+        let may_share = links.schema.is_large() || !self.serial.holds(now);
+        if std::mem::replace(&mut self.may_share, may_share) != may_share || slowness != self.grid.slowness {
+            self.change_grid(slowness);
         }
         let round = self.grid.round_at(self.clock.read(now));
         if std::mem::replace(&mut self.round, round) != round {
@@ -169,6 +171,15 @@ impl Slots {
             | (std::mem::replace(&mut self.has_table, has_table) != has_table)
         {
             if has_table { self.plan_by_table(now, links, jitter) } else { self.plan_open(links) }
+        }
+    }
+
+    fn change_grid(&mut self, slowness: u8) {
+        let make = if self.may_share { Grid::new } else { Grid::unshared };
+        let grid = make(&self.intervals, self.team.len(), slowness, &self.tuning);
+        if (grid.slowness, grid.is_shared()) != (self.grid.slowness, self.grid.is_shared()) {
+            (self.grid, self.chosen) = (grid, None);
+            (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
         }
     }
 
@@ -335,8 +346,10 @@ impl Slots {
         }
         self.serial.hear_of(now, clock.sees_serial);
         // Another grid counts other rounds.
-        let entries =
-            entries.iter().filter(|entry| entry.node != self.me && clock.slowness == self.grid.slowness);
+        let entries = entries.iter().filter(|entry| {
+            entry.node != self.me
+                && (clock.slowness, entry.slot.is_some()) == (self.grid.slowness, self.grid.is_shared())
+        });
         for &TableEntry { node, age, bid, hears, slot } in entries {
             let entry = Entry { round: self.grid.round_at(clock.micros) - i64::from(age), bid, hears, slot };
             self.is_plan_stale |= self.table.learn(node, entry).is_some_and(|counts| counts <= self.round);
