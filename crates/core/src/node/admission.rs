@@ -78,9 +78,10 @@ impl Node {
         self.urgent.check_memory(records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
+        spent.keys().for_each(|kind| self.price(*kind));
         let ticket = self.urgent.admit(
             now,
-            &self.links[self.links.main],
+            &self.links,
             Measured(records, &sizes),
             self.admission.is_behind(records),
         )?;
@@ -123,12 +124,7 @@ impl Node {
             }
             let due = self.urgent.known_at(write.ticket).min(write.since + LONGEST_WAIT);
             let outcome = self.check_storable(records).and_then(|()| {
-                self.urgent.admit_waiting(
-                    now,
-                    &self.links[self.links.main],
-                    Measured(records, &write.sizes),
-                    due <= now,
-                )
+                self.urgent.admit_waiting(now, &self.links, Measured(records, &write.sizes), due <= now)
             });
             match outcome {
                 Ok(true) => {

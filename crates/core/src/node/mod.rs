@@ -10,6 +10,7 @@ mod invariants;
 mod keyring;
 mod memory;
 mod pieces;
+mod prices;
 mod radio;
 mod read;
 mod receive;

@@ -70,6 +70,8 @@ pub struct Load {
     pub intervals: Intervals,
     /// This node's flows that have had a write.
     flows: BTreeMap<TypeId, Flow>,
+    /// For the types that go by another radio's air, that radio, and how many times more of it a record takes.
+    pub prices: BTreeMap<TypeId, (usize, f64)>,
     /// How many frames it takes to try every neighbour once, and to reach them all.
     copies: f64,
     tries: f64,
@@ -109,6 +111,7 @@ impl Load {
         Self {
             intervals,
             flows: BTreeMap::new(),
+            prices: BTreeMap::new(),
             copies: 1.0,
             tries: 1.0,
             capacity: 1.0,
@@ -123,12 +126,24 @@ impl Load {
 
     /// The air that one copy of a record of this [size](super::sizes) takes in full frames. Without broadcast, one that
     /// is too large to share a frame also costs the headers of its own, and an answer.
-    pub fn air(&self, size: usize) -> Duration {
+    pub fn air(&self, kind: TypeId, size: usize) -> Duration {
         let frames = (size + RECORD_HEADER_BYTES) as f64 / self.intervals.frame_bytes as f64;
         let bare_frames = if self.intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
         (self.intervals.full_frame.mul_f64(frames)
             + self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
-            .div_f64(self.capacity)
+            .div_f64(self.prices.get(&kind).map_or(self.capacity, |(_, price)| price.recip()))
+    }
+
+    /// Charges a type for the air of another radio than the first, or no longer. The shares of all radios count as of one channel.
+    pub fn price_by(&mut self, kind: TypeId, other: Option<&Links>) {
+        let byte_air = |it: &Intervals, tries| it.full_frame.as_secs_f64() / it.frame_bytes as f64 * tries;
+        let price = |links: &Links| {
+            byte_air(&links.intervals, frames(links).1) / byte_air(&self.intervals, self.tries)
+        };
+        match other.map(|links| (links.radio, price(links))) {
+            Some(price) => self.prices.insert(kind, price),
+            None => self.prices.remove(&kind),
+        };
     }
 
     /// Notes the share of its size in which a record has left. Optional versions are priced by it. Deltas do not count
@@ -155,15 +170,7 @@ impl Load {
         let near = links.heard | links.layout.beyond;
         let left = (links.usual(now) - near).iter().filter(|node| links.last_heard(*node).is_some()).count();
         self.present = (near.len() + 1) as f64 / (near.len() + 1 + left) as f64;
-        let losses = || listeners.iter().map(|node| links.losses.stray_share(node).min(WORST_LOSS));
-        (self.copies, self.tries) = if self.intervals.broadcast {
-            let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
-            (1.0, (0..).map(one_more).take_while(|chance| *chance > 0.01).sum())
-        } else if self.intervals.is_dedicated {
-            (1.0, 1.0 / (1.0 - losses().fold(0.0, f64::max)))
-        } else {
-            (listeners.len() as f64, losses().map(|loss| 1.0 / (1.0 - loss)).sum())
-        };
+        (self.copies, self.tries) = frames(links);
     }
 
     /// Counts all of `records` against their flows, or none. Returns a ticket if they must wait, as they do if
@@ -195,7 +202,7 @@ impl Load {
     /// Whether a write that is unannounced is more than the ripple of a steady flow, or of a light load.
     fn is_burst(&self, WriteContext { now, reports, .. }: WriteContext, records: Measured) -> bool {
         let is_rising = |flow: &Flow| flow.is_new(now) || flow.offer.is_flood(now);
-        let air: Duration = records.shared().map(|(_, size)| self.air(size)).sum();
+        let air: Duration = records.shared().map(|(record, size)| self.air(record.kind, size)).sum();
         air.div_duration_f64(DEADLINE) * self.tries > BURST_SHARE
             || records.shared().any(|(record, _)| is_rising(&self.flows[&record.kind]))
                 && self.team_need(now, reports) > BURST_SHARE
@@ -256,7 +263,9 @@ impl Load {
             false => (DEADLINE, DEADLINE, 1.0),
         };
         let tries = self.copies + (self.tries - self.copies) * weight;
-        let (least, air) = (self.intervals.base_rate.bytes_time(size), self.air(size).mul_f64(tries));
+        let cheapest = self.prices.get(kind).map_or(1.0, |(_, price)| price.min(1.0));
+        let least = self.intervals.base_rate.bytes_time(size).mul_f64(cheapest);
+        let air = self.air(*kind, size).mul_f64(tries);
         let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
@@ -280,7 +289,7 @@ impl Load {
         let WriteContext { now, schema, .. } = cx;
         let mut offered = BTreeMap::<TypeId, Duration>::new();
         for (Write { kind, key, .. }, size) in records.shared() {
-            let air = self.air(size).mul_f64(self.tries);
+            let air = self.air(*kind, size).mul_f64(self.tries);
             let flow = self.flows.entry(*kind).or_insert_with(|| Flow::new(now, schema[*kind].priority));
             if schema[*kind].policy == Policy::All || flow.offer.counts_version(now, key) {
                 *offered.entry(*kind).or_default() += air;
@@ -314,7 +323,7 @@ impl Load {
         let WriteContext { now, schema, .. } = cx;
         let mut bill = Bill::default();
         for (Write { kind, key, .. }, size) in records.shared() {
-            let (flow, air) = (&self.flows[kind], self.air(size));
+            let (flow, air) = (&self.flows[kind], self.air(*kind, size));
             let before = usage(flow);
             let (others_need, debt) = self.others(now, *kind, &bill, usage);
             let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
@@ -331,7 +340,7 @@ impl Load {
             let share = |air: Duration| air.div_duration_f64(DEADLINE) * self.tries;
             let need = charge.needed.read(now) * self.tries;
             let limit = self.refusal_limit(cx, *kind).min((MOST_OWN_SHARE - others_need).max(0.0));
-            let oversize = share(air.saturating_sub(self.air(key.len() + self.usual_bytes)));
+            let oversize = share(air.saturating_sub(self.air(*kind, key.len() + self.usual_bytes)));
             let (owed, is_beyond) = (need + debt, need + share(air) > limit);
             let is_first = owed + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0
                 && owed * (share(air) / limit).exp_m1() <= share(air);
@@ -498,6 +507,21 @@ impl Load {
     fn rivals(&self, now: Time, reports: &TeamReports, kind: TypeId) -> Vec<AirDemand> {
         let own = self.flows.iter().filter(|(other, _)| **other != kind);
         own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
+    }
+}
+
+/// How many frames it takes to try every neighbour once, and to reach them all.
+fn frames(links: &Links) -> (f64, f64) {
+    let losses = || links.neighbours.iter().map(|node| links.losses.stray_share(node).min(WORST_LOSS));
+    if links.neighbours.is_empty() {
+        (1.0, 1.0)
+    } else if links.intervals.broadcast {
+        let one_more = |tries| 1.0 - losses().map(|loss| 1.0 - loss.powi(tries)).product::<f64>();
+        (1.0, (0..).map(one_more).take_while(|chance| *chance > 0.01).sum())
+    } else if links.intervals.is_dedicated {
+        (1.0, 1.0 / (1.0 - losses().fold(0.0, f64::max)))
+    } else {
+        (links.neighbours.len() as f64, losses().map(|loss| 1.0 / (1.0 - loss)).sum())
     }
 }
 

@@ -83,6 +83,8 @@ use crate::{Record, RecordId};
 
 /// The last moment after its birth at which a repeat can still arrive in time.
 const LAST_CALL: Duration = ms(485);
+/// P6 covers no link whose frames are in flight for this long, since that leaves no time for a second try.
+pub const LONGEST_DELAY: Duration = ms(150);
 /// This many parts within the deadline are fewer than one a round.
 const SPARSE_PARTS: usize = 4;
 

@@ -10,7 +10,7 @@ use super::feed::Held;
 use super::load::WriteContext;
 use super::thinning::Outgoing;
 use super::{Channel, Coder, Measured, Post, Ticket, Urgent, coding};
-use crate::link::{GOOD_DELIVERY, Links};
+use crate::link::{AllLinks, GOOD_DELIVERY, Links};
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
 use crate::{Record, Refusal, Write};
@@ -53,16 +53,22 @@ impl Urgent {
         Ok(())
     }
 
+    /// Has the records of a type charged for their air on this radio.
+    pub fn price_by(&mut self, kind: TypeId, links: &Links) {
+        self.load.price_by(kind, Some(links).filter(|links| links.radio != self.main));
+    }
+
     /// Counts the time-sensitive ones among `records` against the air that they may take, or refuses all. Returns a
     /// ticket if they must wait, as they do if `is_behind` a write that waits.
     pub fn admit(
         &mut self,
         now: Time,
-        links: &Links,
+        links: &AllLinks,
         records: Measured,
         is_behind: bool,
     ) -> Result<Option<Ticket>, Refusal> {
         self.note_arrears(now, links, records);
+        let links = &links[self.main];
         self.load.admit(
             WriteContext { now, schema: &self.schema, links, reports: &self.reports },
             records,
@@ -75,23 +81,25 @@ impl Urgent {
     pub fn admit_waiting(
         &mut self,
         now: Time,
-        links: &Links,
+        links: &AllLinks,
         records: Measured,
         is_due: bool,
     ) -> Result<bool, Refusal> {
         self.note_arrears(now, links, records);
+        let links = &links[self.main];
         let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
         self.load.admit_waiting(cx, records, is_due)
     }
 
     /// Tells each flood among a write's types whether a neighbour is slow to acknowledge its earlier records.
-    fn note_arrears(&mut self, now: Time, links: &Links, records: Measured) {
-        let rounds = if links.intervals.broadcast { ARREARS_ROUNDS } else { 0.0 };
-        let overdue = now - ARREARS_TIME.max(self.budgets[links.radio].channel.round.mul_f64(rounds));
+    fn note_arrears(&mut self, now: Time, links: &AllLinks, records: Measured) {
         for kind in records.shared().map(|(record, _)| record.kind).collect::<BTreeSet<_>>() {
             let Ok(own) = self.find_feed(kind, self.me, self.boot).map(|index| &self.feeds[index]) else {
                 continue;
             };
+            let links = &links[self.load.prices.get(&kind).map_or(self.main, |(radio, _)| *radio)];
+            let rounds = if links.intervals.broadcast { ARREARS_ROUNDS } else { 0.0 };
+            let overdue = now - ARREARS_TIME.max(self.budgets[links.radio].channel.round.mul_f64(rounds));
             let lacks_since = |node, since| {
                 let (session, lacking) = (links.session(node), own.lacking(node).map(|(_, part)| part));
                 let mut young = lacking.rev().take_while(|part| part.is_young(now));
@@ -129,8 +137,10 @@ impl Urgent {
         self.load.follow_links(now, links);
         self.release_all(now);
         let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
+        let radios = self.load.prices.values().map(|(radio, _)| *radio).chain([links.radio]);
+        let queues = radios.map(|radio| self.budgets[radio].channel.queue);
         let channel = Channel {
-            queue: self.budgets[links.radio].channel.queue.max(self.own_queue(now, links)),
+            queue: queues.fold(self.own_queue(now, links), Duration::max),
             ..self.budgets[links.radio].channel
         };
         let is_news = self.load.note_frame(cx, audience, channel);
@@ -205,8 +215,8 @@ impl Urgent {
         }
         loop {
             let load = &self.load;
-            let price =
-                share.map(|share| move |next: &Outgoing| load.air(next.size()).div_f64(share.max(1e-6)));
+            let price = share
+                .map(|share| move |next: &Outgoing| load.air(kind, next.size()).div_f64(share.max(1e-6)));
             let Some(next) = self.thinning.entry(kind).or_default().release(now, price) else { return };
             self.add_to_feed(now, next);
         }

@@ -156,3 +156,28 @@ fn claims_and_findings_of_others_keep_a_share_beside_a_fast_link() {
     assert!(report.goodput_bps > 10e6 && longest_delay(&report, "finding") < 5.0, "{report}");
     assert!(report.claims.granted > 10, "{report}");
 }
+
+#[test]
+fn a_stream_is_admitted_by_the_slow_radio_that_its_readers_depend_on() {
+    for first in [r#"radio.types = ["tile"]"#, "topology = [{ groups = [] }]"] {
+        let body = format!(
+            r#"duration = "40s"
+            check_deadline = false
+            {first}
+            radios.modem = {{ rate_bps = 100_000, mtu = 250, loss = 0.02 }}
+            load = [
+              {{ type = "warning", nodes = ["a", "b"], every = "25ms", bytes = 150, from = "5s" }},
+              {{ type = "finding", nodes = ["c"], every = "2s", bytes = 1000, until = "30s" }},
+            ]"#
+        );
+        let report = play(&scenario("abc", &body));
+        assert!(
+            report.urgent.received_share > 0.98 && report.urgent.late * 50 <= report.urgent.count,
+            "{report}"
+        );
+        assert!(
+            report.bytes["warning"].written > 20_000 && longest_delay(&report, "finding") < 5.0,
+            "{report}"
+        );
+    }
+}

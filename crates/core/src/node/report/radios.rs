@@ -1,19 +1,16 @@
 //! What status says of each radio's links.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Radio};
 
 use crate::RadioLink;
-use crate::intervals::ms;
 use crate::link::Links;
 use crate::node::Node;
+use crate::urgent::LONGEST_DELAY;
 
 /// A channel that has less than this share of its declared rate is worth a word.
 const SLOW_CAPACITY: f64 = 0.6;
-/// P6 covers no link whose frames are in flight for this long, since that leaves no time for a second try.
-const LONGEST_DELAY: Duration = ms(150);
 
 impl Node {
     pub(super) fn radio_links(&self, node: NodeId) -> Vec<RadioLink> {
