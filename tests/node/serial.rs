@@ -11,7 +11,7 @@ use rille_client::Outcome;
 use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
 use rustix::termios::{Action, OptionalActions, tcflow, tcgetattr, tcsetattr};
 
-use crate::harness::{Team, arrives, carry, in_time, next_record, random_bytes};
+use crate::harness::{Team, arrives, carry, in_time, next_record, random_bytes, rille};
 
 const FLAGS: OpenptFlags = OpenptFlags::RDWR.union(OpenptFlags::NOCTTY).union(OpenptFlags::CLOEXEC);
 
@@ -103,6 +103,25 @@ async fn three_nodes_share_records_and_claims_through_modems() {
     b.client.write("warning", "rock", b"ahead".to_vec()).await.unwrap();
     assert_eq!(next_record(&mut warnings).await.key, "rock");
     assert_eq!(a.client.status().await.unwrap().rate_bps, 92_160);
+}
+
+#[tokio::test]
+async fn a_newcomers_address_serves_a_unicast_radio_that_is_not_the_first() {
+    let (team, _modems) = team_on_modems(&["a", "b"]);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let [at_a, at_b, at_c] = [251, 252, 253].map(|host| format!("127.{high}.{low}.{host}"));
+    let cable = format!("kind = \"unicast\"\nport = 7457\naddresses = {{ a = {at_a:?}, b = {at_b:?} }}");
+    for node in ["a", "b"] {
+        team.edit(node, |text| format!("{text}\n[radios.cable]\n{cable}"));
+    }
+    let (_a, b) = (team.start("a").await, team.start("b").await);
+    let added = rille(
+        &team.path().join("a"),
+        &["team", "change", "--node", ".", "--add", &format!("c={at_c}"), "--into", ".."],
+    );
+    assert!(added.status.success(), "{added:?}");
+    team.edit("c", |text| text.replace("modem-a", "no-modem"));
+    carry(&team.start("c").await, &b, "from the newcomer").await;
 }
 
 #[tokio::test]

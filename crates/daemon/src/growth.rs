@@ -57,9 +57,12 @@ pub fn check_key(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
+/// The address of a node on the first unicast radio that has it. The other radios take its host from that.
 fn address_of(Identity { team, transports, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {
-    let Some(Transport::Unicast { addresses, .. }) = &transports[0] else { return None };
-    addresses.get(&team.node_id(name)?).copied()
+    transports.iter().find_map(|transport| {
+        let Some(Transport::Unicast { addresses, .. }) = transport else { return None };
+        addresses.get(&team.node_id(name)?).copied()
+    })
 }
 
 /// The mistake is in the request, and not at any line of the team file.

@@ -178,8 +178,18 @@ impl FurtherRadioTable {
 
     /// The `[[node]]` tables as they apply to this radio.
     fn node_tables(&self, nodes: &[NodeTable]) -> Result<Vec<NodeTable>, Mistake> {
-        let mut nodes: Vec<_> =
-            nodes.iter().map(|node| NodeTable { interface: None, device: None, ..node.clone() }).collect();
+        // A port in those is the first radio's.
+        let host = |address: &String| match address.split_once(':').filter(|_| self.port.is_some()) {
+            Some((host, _)) => host.into(),
+            None => address.clone(),
+        };
+        let table = |node: &NodeTable| NodeTable {
+            address: node.address.as_ref().map(host),
+            interface: None,
+            device: None,
+            ..node.clone()
+        };
+        let mut nodes: Vec<_> = nodes.iter().map(table).collect();
         for (name, address) in &self.addresses {
             let place = find("addresses", "node", name, nodes.iter().map(|node| &node.name))?;
             nodes[place].address = Some(address.clone());
