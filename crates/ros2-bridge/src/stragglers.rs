@@ -17,6 +17,8 @@ const FAST_DDS: [u8; 2] = [0x01, 0x0f];
 pub struct Stragglers {
     /// The publisher and the stamp of each host's newest message among the arrears.
     newest: BTreeMap<[u8; 2], (PublisherId, i64)>,
+    /// Each publisher's last stamp among them.
+    last: BTreeMap<PublisherId, i64>,
 }
 
 impl Stragglers {
@@ -31,8 +33,13 @@ impl Stragglers {
         let Some(arrears) = arrears.filter(|it| it.contains(&time) && publisher.starts_with(&FAST_DDS))
         else {
             self.newest.remove(&host);
+            self.last.retain(|other, _| other[2..4] != host);
             return false;
         };
+        // One publisher's messages keep their order, so its host's clock has stepped back.
+        if self.last.insert(publisher, time).is_some_and(|last| time < last) {
+            self.newest.remove(&host);
+        }
         let is_newer = |(other, newest): &(PublisherId, i64)| {
             *other != publisher && *newest > time && arrears.contains(newest)
         };
@@ -41,5 +48,25 @@ impl Stragglers {
             self.newest.insert(host, (publisher, time));
         }
         is_overtaken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn overtaken(messages: [(u8, i64); 3]) -> [bool; 3] {
+        let mut stragglers = Stragglers::default();
+        messages.map(|(number, time)| {
+            let mut publisher = PublisherId::default();
+            publisher[..5].copy_from_slice(&[FAST_DDS[0], FAST_DDS[1], 7, 7, number]);
+            stragglers.is_overtaken(publisher, time, Some(&(0..=100)))
+        })
+    }
+
+    #[test]
+    fn a_message_that_shows_a_step_of_its_clock_is_no_straggler() {
+        assert_eq!(overtaken([(2, 25), (1, 50), (2, 30)]), [false, false, true]);
+        assert_eq!(overtaken([(2, 45), (1, 50), (2, 30)]), [false; 3]);
     }
 }
