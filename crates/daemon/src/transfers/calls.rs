@@ -135,7 +135,9 @@ impl Worker {
         let mut files = self.named(request);
         // Only each teammate's newest, or a program would be given an older file after a newer one.
         let newest: BTreeMap<_, _> = files.iter().map(|file| (file.origin.clone(), file.id)).collect();
-        files.retain(|file| file.origin != *me && newest[&file.origin] == file.id);
+        let is_superseded =
+            |id| request.id == 0 && self.receiver.files.get(&id).is_some_and(|it| it.is_superseded);
+        files.retain(|file| file.origin != *me && newest[&file.origin] == file.id && !is_superseded(file.id));
         let can_be_sent =
             |file: &Transfer| self.catalog.manifests.get(&file.id).is_some_and(|(_, it)| *it == Source::Kept);
         let is_at_hand = |file: &&Transfer| !matches!(file.state(), State::Removed | State::Lost);

@@ -88,13 +88,16 @@ impl Catalog {
         names.filter(move |name| *name != origin)
     }
 
-    pub fn note_roles(&mut self, status: &Status) {
+    /// Asks the node for its status, and notes the roles in it.
+    pub async fn refresh(&mut self) -> rille_client::Result<Status> {
+        let status = self.client.status().await?;
         let peers = status.peers.iter().map(|peer| (&peer.node, &peer.role));
         for (name, role) in peers.chain([(&status.node, &status.role)]) {
             if let Some((node, role)) = self.team.node_id(name).zip(role.parse().ok()) {
                 self.roles.set(node, role);
             }
         }
+        Ok(status)
     }
 
     pub fn is_relay(&self) -> bool {

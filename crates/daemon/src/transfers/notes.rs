@@ -30,6 +30,12 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Whether its name has ceased to stand for `other`.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        (&self.kind, &self.name, &self.origin) == (&other.kind, &other.name, &other.origin)
+            && self.sent_ms > other.sent_ms
+    }
+
     /// The type of its chunks and markers.
     pub fn lane(&self) -> String {
         rille_types::file_lane(&self.kind, self.size)

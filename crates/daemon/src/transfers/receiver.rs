@@ -28,6 +28,8 @@ pub struct Incoming {
     held: RangeSet<u64>,
     ask: Option<Ask>,
     has_failed_check: bool,
+    /// Whether a later file of its name has been whole here. That one's manifest may be gone.
+    pub is_superseded: bool,
     #[serde(skip)]
     is_unsaved: bool,
     #[serde(skip)]
@@ -124,6 +126,7 @@ impl Receiver {
             held: RangeSet::new(),
             ask: None,
             has_failed_check: false,
+            is_superseded: false,
             is_unsaved: true,
             is_being_checked: false,
             told_at: Instant::now(),
@@ -244,8 +247,19 @@ impl Receiver {
         match found {
             Ok(found) if found == file.manifest.sha256 => {
                 let whole = Incoming { stage: Stage::Whole, ask: None, is_unsaved: false, ..file.clone() };
+                let is_older =
+                    |file: &Incoming| !file.is_superseded && whole.manifest.supersedes(&file.manifest);
+                self.files
+                    .values_mut()
+                    .filter(|file| is_older(file))
+                    .for_each(|file| (file.is_superseded, file.is_unsaved) = (true, true));
+                for (id, file) in &mut self.files {
+                    if file.is_superseded && file.is_unsaved {
+                        file.save(shelf, *id)?;
+                    }
+                }
                 shelf.save(id, &Saved::Incoming(whole.clone()))?;
-                *file = whole;
+                self.files.insert(id, whole);
             }
             Ok(_) => {
                 tracing::warn!(

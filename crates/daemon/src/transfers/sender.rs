@@ -120,6 +120,9 @@ impl Sender {
         let retired: BTreeSet<_> = retired.map(|peer| peer.node.as_str()).collect();
         for id in self.files.keys().copied().collect::<Vec<_>>() {
             let file = self.files.get_mut(&id).expect("it has just been listed");
+            // The copy is dropped for good, so the roles must be those of now.
+            let is_delivered = is_delivered(catalog, id, &file.manifest, &retired)
+                && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest, &retired))?;
             let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
             let notes: Vec<_> = recipients
                 .filter(|node| !retired.contains(node))
@@ -129,14 +132,6 @@ impl Sender {
             if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
                 continue;
             }
-            let is_done = |node| {
-                retired.contains(node) || catalog.progress(id, node).is_some_and(|it| it.stage.is_done())
-            };
-            // If all its recipients are observers, it would otherwise count as delivered before it is sent.
-            let is_taken =
-                catalog.awaited(&file.manifest).next().is_some() || notes.iter().any(|it| it.stage.is_done());
-            let is_delivered =
-                !file.manifest.offered && is_taken && catalog.awaited(&file.manifest).all(is_done);
             if file.queue.is_empty() {
                 let asks =
                     notes.iter().filter_map(|note| note.ask.as_ref()).filter(|ask| ask.pass == file.pass);
@@ -179,7 +174,8 @@ impl Sender {
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
             if source == Source::Kept {
                 catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
-            } else if place >= ENDED_FILES {
+            } else if place >= ENDED_FILES && !self.files.values().any(|it| manifest.supersedes(&it.manifest))
+            {
                 catalog.delete(id).await?;
             }
         }
@@ -294,6 +290,14 @@ impl Sender {
         self.unsaved = 0;
         Ok(())
     }
+}
+
+fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest, retired: &BTreeSet<&str>) -> bool {
+    let has_it = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
+    // If all its recipients are observers, it would otherwise count as delivered before it is sent.
+    let is_taken = catalog.awaited(file).next().is_some()
+        || catalog.recipients(&file.kind, &file.origin).any(|node| !retired.contains(node) && has_it(node));
+    !file.offered && is_taken && catalog.awaited(file).all(|node| retired.contains(node) || has_it(node))
 }
 
 fn window_bytes(catalog: &Catalog) -> f64 {

@@ -68,6 +68,9 @@ impl Worker {
             let outcome = tokio::select! {
                 call = calls.recv() => {
                     let Some(call) = call else { return Ok(()) };
+                    if matches!(&call, Call::Send(FilePiece { file: Some(file), .. }, _) if file.id == 0) {
+                        self.refresh(self.catalog.is_relay()).await?;
+                    }
                     self.answer(call);
                     Ok(())
                 }
@@ -119,14 +122,19 @@ impl Worker {
         while let Some(note) = past.next().await? {
             self.take_note(note, false)?;
         }
-        let status = client.status().await?;
-        self.catalog.note_roles(&status);
         // Only now, since this node's note may say that it has had a file.
-        for id in self.catalog.manifests.keys() {
+        self.refresh(true).await?;
+        Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
+    }
+
+    /// `was_idle`: whether the node has taken on no file so far, as at its start or as a relay.
+    async fn refresh(&mut self, was_idle: bool) -> Result<()> {
+        let status = self.catalog.refresh().await?;
+        for id in self.catalog.manifests.keys().filter(|_| was_idle) {
             self.receiver.note_manifest(&self.catalog, &self.shelf, *id);
         }
         self.sender.note_status(&self.catalog, status);
-        Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
+        Ok(())
     }
 
     fn take_note(&mut self, note: Event, is_new: bool) -> Result<()> {
@@ -182,9 +190,7 @@ impl Worker {
         let acknowledged = self.acknowledge(chunks).await;
         // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
         if !self.sender.files.is_empty() || has_failed || self.catalog.is_relay() {
-            let status = self.catalog.client.status().await?;
-            self.catalog.note_roles(&status);
-            self.sender.note_status(&self.catalog, status);
+            self.refresh(self.catalog.is_relay()).await?;
         }
         freed
             .and(acknowledged)
