@@ -32,7 +32,9 @@ The swarm's first range had late records in seeds 29 and 71. Case 71 has many re
 | **Each key in half of the frames** | 23 |
 
 The guess was that an unheard node has air to spare for copies. Twelve seeds of case 29 gave 11, 24 and 15 for the last three rows, so the order of those is uncertain.
-Keeping to the old key for a straggler that is away took twelve seeds of the two cases from 26 and 30 late deliveries to 20 and 24, against 12 and 6 without a change. The rest is a known issue.
+Keeping to the old key for a straggler that is away took twelve seeds of the two cases from 26 and 30 late deliveries to 20 and 24, against 12 and 6 without a change. It was taken out again, because an independent tester (model-labelled) broke it twice.
+A node that ended the change missed a warning of its neighbour, which still spoke the old key for a dead rover. And a rover that had left with the first two keys never met a team that had the second and the third.
+A node now also greets its neighbours when its keys change. The remaining late records are a known issue.
 
 ## What it does not do
 

@@ -1,7 +1,7 @@
 //! Chooses the key for each frame while the team's key is being changed.
 //!
 //! A node with two keys opens frames with either, and says in each of its own that it has both. It uses the old one only for
-//! a teammate that lacks the new one, or to be found. If its listeners have no key in common, the frame leaves twice.
+//! a listener that lacks the new one, or to be found. If its listeners have no key in common, the frame leaves twice.
 //!
 //! Invariants:
 //! - Every listener that is heard can open a frame, if it shares a key with this node.
@@ -71,22 +71,17 @@ impl Keyring {
     ) -> (Vec<u8>, Option<Vec<u8>>) {
         let [current, old] = &self.0[..] else { return (self.0[0].sealer.seal(envelope, draft), None) };
         let audience = to.map_or(NodeSet::ANYBODY, NodeSet::of);
-        let needs = |is_wanted: &dyn Fn(NodeId, Time) -> bool| {
-            [current, old].map(|key| {
-                key.needed_by.iter().any(|(node, at)| audience.contains(*node) && is_wanted(*node, *at))
-            })
+        let listens = |(node, at): (&NodeId, &Time)| {
+            audience.contains(*node) && (links.heard.contains(*node) || now < *at + LISTENS_FOR)
         };
-        let of_listeners = needs(&|node, at| links.heard.contains(node) || now < at + LISTENS_FOR);
-        // Where those leave the choice, a node that is away should understand the first frame that it hears.
-        let needs = [of_listeners, needs(&|_, _| true)].into_iter().find(|needs| needs.contains(&true));
-        // A node that knows nothing tries each key in about half of its frames.
+        // A node that hears nobody tries each key in about half of its frames.
         let tries_old =
             (audience & links.heard).is_empty() && envelope.stamp.0.count_ones().is_multiple_of(2);
-        match needs.unwrap_or([!tries_old, tries_old]) {
+        match [current, old].map(|key| key.needed_by.iter().any(listens)) {
             [true, true] => {
                 (old.sealer.seal(envelope, draft.clone()), Some(current.sealer.seal(envelope, draft)))
             }
-            [_, true] => (old.sealer.seal(envelope, draft), None),
+            [false, needs_old] if needs_old || tries_old => (old.sealer.seal(envelope, draft), None),
             _ => (current.sealer.seal(envelope, draft), None),
         }
     }
@@ -102,6 +97,9 @@ impl Node {
             }
             if keyring.ids().ne(state.keyring.ids()) {
                 state.keyring = keyring;
+                // Neighbours may be using a key that this node no longer has.
+                let links = &mut self.links[radio.index];
+                links.heard.iter().for_each(|node| links.greet(now, node));
             }
         }
     }
