@@ -358,8 +358,8 @@ impl Node {
         self.note_subscribed();
         if tight {
             self.prune(now, has_room, Pruning::All);
-        } else if self.store.holds_spent_chunks() {
-            self.prune(now, true, Pruning::Chunks);
+        } else if self.store.holds_spent() {
+            self.prune(now, true, Pruning::Spent);
         }
         if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);

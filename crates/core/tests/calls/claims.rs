@@ -242,3 +242,20 @@ fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_c
     assert_eq!(answer(&mut team, 3, claim()), None);
     assert_eq!(team.nodes[3].status(team.now).pending_claims.len(), 1);
 }
+
+#[test]
+fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
+    let mut team = Script::new(3, None);
+    assert_eq!(answer(&mut team, 2, Request::Claim("kept".into())), Some(Outcome::Granted { fence: 1 }));
+    for _ in 0..200 {
+        for request in [Request::Claim, Request::Release] {
+            team.nodes[0].claim(team.now, request("a task with a long name ".repeat(10))).unwrap();
+        }
+    }
+    team.run(60);
+    team.replace_disk(2, rille_log::SimDisk::new(9));
+    team.run(5);
+    assert_eq!(answer(&mut team, 2, Request::Mine), Some(Outcome::Mine(vec![("kept".into(), 1)])));
+    let [read, history] = [2, 1].map(|node| team.nodes[node].counters().bulk_useful);
+    assert!(history > 400_000 && read < 110_000, "{read} of {history} bytes");
+}

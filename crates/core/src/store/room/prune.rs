@@ -16,6 +16,8 @@ use crate::store::{Run, Store};
 pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// The most of that for the search for fragments, which mostly frees nothing.
 const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
+/// Up to this much of each node's claim messages stays. At 1 Mbps, eight of them are read sooner than the gap is noticed.
+const CLAIMS_STEP_BYTES: u64 = 32 << 10;
 /// Finding that a value is current takes about as long as reading this much.
 const LOOK_UP_BYTES: u64 = 512;
 
@@ -32,23 +34,28 @@ pub struct Sweep {
 pub enum Pruning {
     /// Those of every type, because room is short.
     All,
-    /// Only the chunks of files. A file lies outside the log, whose history would take the room that the next one needs.
-    Chunks,
+    /// Only those that are of no use as history. A file lies outside the log, whose chunks would take the room that the next one
+    /// needs. And a node that has lost its disk would have to read all claim messages before it could vote.
+    Spent,
 }
 
 impl Store {
-    /// Whether a run of chunks has a whole step of bytes that are owed to nobody.
-    pub fn holds_spent_chunks(&self) -> bool {
-        let mut runs =
-            self.schema.ids().filter(|kind| self.schema[*kind].files).flat_map(|kind| self.runs_of(kind));
-        runs.any(|(no, run)| {
-            !self.is_carried(no) && self.unwanted_end(no, Pruning::Chunks) >= run.pruned + STEP_BYTES
-        })
+    /// Whether [`Pruning::Spent`] has work to do.
+    pub fn holds_spent(&self) -> bool {
+        let kinds = self.schema.ids().filter(|kind| self.schema[*kind].files || *kind == self.schema.claims);
+        kinds.flat_map(|kind| self.runs_of(kind)).any(|(no, _)| self.is_spent(no))
+    }
+
+    /// Whether a run of chunks or claim messages has a whole step of bytes that are owed to nobody.
+    fn is_spent(&self, no: RunNo) -> bool {
+        let step = if self[no].name.kind == self.schema.claims { CLAIMS_STEP_BYTES } else { STEP_BYTES };
+        !self.is_carried(no) && self.unwanted_end(no, Pruning::Spent) >= self[no].pruned + step
     }
 
     /// How much of a run no teammate needs from this node. An observer in reach is waited for until room is short.
     fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
-        let observed = if what == Pruning::Chunks { self.acked_by(no, self.targets(no)) } else { u64::MAX };
+        let is_observed = what == Pruning::Spent && self.schema[self[no].name.kind].files;
+        let observed = if is_observed { self.acked_by(no, self.targets(no)) } else { u64::MAX };
         self.unowed_end(no).min(observed).min(self[no].durable())
     }
 
@@ -57,9 +64,15 @@ impl Store {
     pub fn prune(&mut self, now: Time, what: Pruning, passed: impl Fn(&Self, RunNo) -> u64) -> Vec<RunNo> {
         let (mut left, mut shortened) = (STEP_BYTES, Vec::new());
         let kinds = self.schema.ids().filter(|kind| !self.schema.is_bulk_latest(*kind));
-        let kinds = kinds.filter(|kind| what == Pruning::All || self.schema[*kind].files);
+        let is_due = |(no, run): &(RunNo, &Run)| {
+            let kind = run.name.kind;
+            what == Pruning::All
+                || self.schema[kind].files
+                || kind == self.schema.claims && self.is_spent(*no)
+        };
         let unpruned = kinds.flat_map(|kind| self.runs_of(kind)).filter(|(_, run)| run.pruned < run.end);
-        let mut runs: Vec<_> = unpruned.map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
+        let mut runs: Vec<_> =
+            unpruned.filter(is_due).map(|(no, run)| (self.schema.is_bulk(run.name.kind), no)).collect();
         // What only this node has any use for goes first.
         runs.sort();
         self.room.obstacles.start_count();
