@@ -87,6 +87,20 @@ Five nodes in a changing line, with restarts and 20% loss, and then calm: in 63 
 
 With both, 4 of 561 runs took 24 to 30 s and none longer. The likely rest is that a dead link counts as a way for 20 s.
 
+## Teams that did not settle
+The independent record check ends each team in a line. Of 12 teams on 2a356186, 6 had not settled after 70 s, all with roles. Their disks showed why:
+
+| teams | cause | remedy |
+| --- | --- | --- |
+| 3 | A node had last heard a run's *origin* acknowledge none of it, and was then no neighbour. That an origin has its run is never passed on, so the debt stood for good, and with it the pruning. | The node asks, and any other answers. |
+| 1 | Figures for a far member were stale. The tour of all figures takes minutes with 60 runs. | Debts to far nodes in reach take the tour's turns, so it costs no more air. |
+| 4 | `wait_replicated` of a time-sensitive record that lives an hour, on a node whose only neighbours are guests. | None. The manual says that such a wait needs a voter or a member as a neighbour. |
+
+## A restored node that could not vote
+In the audit's first `--mixed` run, a restored node took 124 s to vote. It had a gap in no claim stream, so it was reading the messages of some 1,500 calls, in order, on a full channel.
+Their size was not measured. Messages that every keeper has acknowledged are now pruned from 32 KiB on, as they were only when room was short, and the node asks for snapshots.
+To prune at once would make every recovery wait the 4 s in which a gap is noticed. To skip without pruning would stop the stream for the nodes behind.
+
 ## The checker
 Builds that were broken on purpose, on 200 seeds of `--focus roles`:
 

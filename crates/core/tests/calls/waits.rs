@@ -362,6 +362,35 @@ fn a_relay_whose_answer_was_lost_sends_it_along_the_way_of_the_next_question() {
 }
 
 #[test]
+fn debts_to_far_nodes_end_without_a_wait_although_acknowledgements_are_lost() {
+    let mut team = Script::new(5, None);
+    let write_everywhere = |team: &mut Script| {
+        for (node, kind) in (0..5).flat_map(|node| [(node, ALL), (node, LATEST)]) {
+            team.write(node, kind, "key", b"record");
+        }
+    };
+    team.write(4, ALL, "", &vec![1; 3 << 20]);
+    write_everywhere(&mut team);
+    team.run(10);
+    // Only the first node hears that the last lacks its own records, and does not hear that it has them again.
+    team.group(&[0, 4]);
+    team.replace_disk(4, SimDisk::new(9));
+    team.run_lossy(700, 0, 0);
+    team.group(&[0, 1, 2, 3, 4]);
+    team.line_up();
+    team.run(30);
+    team.cut.push((3, 2));
+    write_everywhere(&mut team);
+    team.run(2);
+    team.cut.pop();
+    team.run(25);
+    for node in &mut team.nodes {
+        let peers = node.status(team.now).peers;
+        assert!(peers.iter().all(|peer| peer.owed_key == 0), "{peers:?}");
+    }
+}
+
+#[test]
 fn a_wait_fetches_an_acknowledgement_that_has_got_stuck_three_hops_away() {
     let mut team = Script::new(5, None);
     team.line_up();

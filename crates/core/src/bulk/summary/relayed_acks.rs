@@ -3,8 +3,8 @@
 //! Pruning, carriers and waits for a distant node depend on this. It rides in frames that leave anyway. Each change is
 //! told to every teammate that does not hear its node, whenever that teammate is next in range, in a small share of the
 //! air. A teammate reports hearing a node for a while after that has left, so it is told the node's last changes again when
-//! it ceases to. What is lost all the same comes with a slow tour of all figures, or in answer to a lower figure. A wait
-//! tells its figure as a question, which goes on towards the node that it is about.
+//! it ceases to. What is lost all the same comes with a slow tour of all figures, debts first, or in answer to a lower figure.
+//! A wait tells its figure as a question, which goes on towards the node that it is about.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
 //! lost its disk. There a neighbour that sees one fall counts a *setback*, which voids that keeper's figures for the whole
@@ -66,6 +66,8 @@ struct OutletProgress {
     met: NodeSet,
     /// Counts through all pairs.
     turn: usize,
+    /// The last of the [debts](next_debt) that was told.
+    debt: Option<Pair>,
     sent_at: Time,
 }
 
@@ -230,6 +232,8 @@ impl Bulk {
             && says_something(cx.store, (no, node))
         {
             self.hearsay.plan((no, node), NodeSet::of(from));
+        } else if asks && cx.store[no].ack(node) == Ack::WRITER {
+            self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
         } else if asks && is_nearer(cx, node, from) {
             self.seek_ack(cx.now, no, node);
         } else if let Some(untold) = self.hearsay.untold.get_mut(&(no, node)).filter(|_| goes_on_alike) {
@@ -341,7 +345,12 @@ impl Bulk {
             round.turn = (round.turn + 1) % count;
             ((round.turn / size) as RunNo, NodeId((round.turn % size) as u8))
         };
-        pairs.extend((0..count.min(256)).map(next_pair).find(is_news));
+        round.debt = next_debt(cx, round.debt);
+        pairs.extend(round.debt.or_else(|| (0..count.min(256)).map(next_pair).find(is_news)));
+        // That an origin has its run goes without saying, so it is told only in answer to a question.
+        if let Some(pair) = round.debt.filter(|(no, node)| cx.store[*no].name.origin == *node) {
+            disputed.insert(pair, (listeners, true));
+        }
         pairs.extend(
             disputed.iter().filter(|(_, (nodes, _))| !(*nodes & listeners).is_empty()).map(|(pair, _)| *pair),
         );
@@ -376,6 +385,19 @@ impl Bulk {
         }
         fits
     }
+}
+
+/// The first pair after `last` whose node is in reach only through others, and is not known to have all of the run. A neighbour
+/// that is told that figure answers with a higher one. So these take the tour's turns, but for one in each lap.
+fn next_debt(cx: &Context, last: Option<Pair>) -> Option<Pair> {
+    let others = cx.store.teammates() - cx.links.usual(cx.now);
+    let far = others - cx.links.out_of_reach(cx.now, others);
+    let runs = cx.store.bulk_runs().take_while(|_| !far.is_empty());
+    let mut debts = runs.flat_map(|(no, run)| {
+        let lacking = (cx.store.followed(no) & far).iter().filter(|node| run.ack(*node).to < run.end);
+        lacking.map(move |node| (no, node))
+    });
+    debts.find(|pair| Some(*pair) > last)
 }
 
 /// Whether this node is beside `target`, or nearer to it than `neighbour` is.
