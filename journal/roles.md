@@ -88,7 +88,7 @@ Five nodes in a changing line, with restarts and 20% loss, and then calm: in 63 
 With both, 4 of 561 runs took 24 to 30 s and none longer. The likely rest is that a dead link counts as a way for 20 s.
 
 ## Teams that did not settle
-The independent record check ends each team in a line. Of 12 teams on 2a356186, 6 had not settled after 70 s, all with roles. Their disks showed why:
+The independent record check ends each team in a line. It objected to nothing. Of 13 teams on 2a356186, 6 had not settled after 70 s, all with roles. Their disks showed why:
 
 | teams | cause | remedy |
 | --- | --- | --- |

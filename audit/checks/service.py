@@ -129,6 +129,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "command":
             is_vain = history.is_retired(call["to"], answered(call))
             return {None, "DiskFull", "OverRate", _UNKNOWN, *(["Invalid"] if is_vain else [])}
+        case "stream" if history.is_retired(call["node"], answered(call)):
+            return {"Invalid", "Retired"}
         case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):

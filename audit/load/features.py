@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import os
 import tempfile
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import rille
@@ -17,7 +18,17 @@ _FILE_SIZES = [0, 300, 20_000, 150_000]
 
 
 async def play(application: Application) -> None:
-    await asyncio.gather(*(part(application) for part in (_want, _call, _serve, _send, _receive)))
+    streams = (_until_refused(application, part) for part in (_want, _serve))
+    await asyncio.gather(*streams, *(part(application) for part in (_call, _send, _receive)))
+
+
+async def _until_refused(application: Application, part: Callable[[Application], Awaitable[None]]) -> None:
+    """Only a retired node may end it, which the checks judge."""
+    call = application.recorder.call("stream")
+    try:
+        await part(application)
+    except rille.Error as error:
+        application.recorder.fail(call, error)
 
 
 async def _want(application: Application) -> None:
