@@ -193,7 +193,10 @@ impl Latest {
                 replies.push_back(Reply { seen, slot, write });
             }
         }
-        if lasting && write.version >= EPOCH && !facts.history.conditions.has_had_fault() {
+        if lasting
+            && write.version >= rille_types::FIRST_VERSION + EPOCH
+            && !facts.history.conditions.has_had_fault()
+        {
             violations.add(Promise::P4, at, entry.origin, || {
                 format!("{} is in a later epoch, though no disk has had a fault", facts.describe(entry))
             });

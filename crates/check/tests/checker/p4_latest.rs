@@ -189,7 +189,7 @@ fn only_a_lost_disk_explains_a_higher_version() {
         assert_eq!(story.checker.violation_count(), rise);
     }
     let mut story = Story::unsettled();
-    story.write_version(A, rille_types::VERSIONS_PER_EPOCH);
+    story.write_version(A, rille_types::version_at(1, 0));
     story.breaks(Promise::P4, "no disk has had a fault");
 }
 
