@@ -129,8 +129,6 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "command":
             is_vain = history.is_retired(call["to"], answered(call))
             return {None, "DiskFull", "OverRate", _UNKNOWN, *(["Invalid"] if is_vain else [])}
-        case "stream" if history.is_retired(call["node"], answered(call)):
-            return {"Invalid", "Retired"}
         case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
@@ -168,7 +166,17 @@ def _may_say_retired(history: History, call: Event) -> bool:
     if call["what"] == "read":
         return bool(call.get("fetches"))
     if call["what"] != "wait":
-        return call["what"] in ("write", "delete", "task", "mine", "revoke", "retire", "command", "send")
+        return call["what"] in (
+            "write",
+            "delete",
+            "task",
+            "mine",
+            "revoke",
+            "retire",
+            "command",
+            "send",
+            "stream",
+        )
     write = history.writes[call["name"]]
     return _is_bulk_all(write) and any(
         (each.kind, each.origin) == (write.kind, write.origin)
