@@ -98,8 +98,12 @@ The independent record check ends each team in a line. It objected to nothing. O
 
 ## A restored node that could not vote
 In the audit's first `--mixed` run, a restored node took 124 s to vote. It had a gap in no claim stream, so it was reading the messages of some 1,500 calls, in order, on a full channel.
-Their size was not measured. Messages that every keeper has acknowledged are now pruned from 32 KiB on, as they were only when room was short, and the node asks for snapshots.
+A second run's were 1.4 MB in the end. Messages that every keeper has acknowledged are now pruned from 32 KiB on, as they were only when room was short, and the node asks for snapshots.
 To prune at once would make every recovery wait the 4 s in which a gap is noticed. To skip without pruning would stop the stream for the nodes behind.
+With a step of 400 bytes, 400 `disks` seeds and 200 of `roles` had no violation but one late record.
+
+That is only half a cure. In the second run, wiped nodes voted after 6 to 36 s, but two after 72 and 83 s, and a newcomer after 53 s. The audit's retired node runs on, had pruned nothing, and
+probably sent those two the whole history. Why it does not prune was not traced.
 
 ## The checker
 Builds that were broken on purpose, on 200 seeds of `--focus roles`:
