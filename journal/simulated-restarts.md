@@ -71,6 +71,6 @@ The `disks` ranges until a7234792 had no restarts yet. Four more ranges from 620
 | default 61003101, 61011283 | A write is refused with air to spare. | Open. It has the symptom of `refused-with-air-to-spare`, and was not traced. |
 | `disks` 61004367 | A token without marks got no gap after damage. | Fixed by 9232b4bd. |
 | `disks` 61011438, 61011456 | A wait never ended. It kept asking about a successor that had since been lost. | Fixed: the question is dropped once the current value is lower. Both are in `regressions`. |
-| `contacts` 61012044 | A newcomer's record waits 98 s at a neighbour. | Open, not traced: `newcomer-waits-beside-backlog`. |
+| `contacts` 61012044 | A newcomer's record waits 98 s at a neighbour. | The simulator's fault. It reopened a node for a newcomer without the commit that had the new roster, which the daemon waits for. The change then needed an absent voter, while the simulated newcomer ran already. 4 of 40 seeds showed it, and now none of 100. |
 | `restarts` 61010197 | A record seemed skipped. | The checker had forgotten a gap for a write without a receipt. |
 | `restarts` 61011219 | A teammate does not pass on living records whose origin has lost power. | Open, not traced: `living-copy-is-not-relayed`. |

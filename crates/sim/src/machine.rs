@@ -42,6 +42,8 @@ struct Process {
     node: Node,
     /// The commit in flight, and when its fsync returns.
     commit: Option<(Time, Commit)>,
+    /// Whether the last commit began when the node knew that the team has grown.
+    saves_growth: bool,
     /// Frames that came while it was frozen.
     socket: Vec<Arc<Frame>>,
     /// The second in which idle wake-ups are being counted, and their number.
@@ -217,6 +219,7 @@ impl Machine {
             busy = true;
         }
         let has_committed = busy;
+        let has_saved_growth = has_committed && process.saves_growth;
         // No two machines run one node, and the operator says so when the node asks.
         if process.node.may_be_copy() {
             if !self.may_reuse_first_log {
@@ -268,6 +271,7 @@ impl Machine {
                 let commit =
                     cx.recorder.step("the start of a commit", || cx.node.poll_commit(local, wall_ms));
                 process.commit = commit.map(|commit| (now + sync, commit));
+                process.saves_growth = process.commit.is_some() && cx.node.outgrown_by().is_some();
                 busy |= process.commit.is_some();
             }
             let keepers = cx.node.roles().keepers() & team.everyone();
@@ -282,7 +286,7 @@ impl Machine {
                 break;
             }
         }
-        if (has_committed || process.commit.is_none())
+        if (has_saved_growth || process.commit.is_none())
             && let Some(newcomers) = process.node.outgrown_by()
         {
             let nodes =
@@ -356,8 +360,15 @@ impl Machine {
             recorder: &mut self.recorder,
         });
         let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); node.type_bytes().len()]);
-        self.process =
-            Some(Process { node, commit: None, socket: Vec::new(), idle_wakes: (0, 0), counted, coded });
+        self.process = Some(Process {
+            node,
+            commit: None,
+            saves_growth: false,
+            socket: Vec::new(),
+            idle_wakes: (0, 0),
+            counted,
+            coded,
+        });
     }
 
     /// Records what the node has counted since the last time.

@@ -101,13 +101,3 @@ fn a_write_is_still_refused_with_air_to_spare() {
 fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
     expect_break(Promise::Service, "slow-backlog-in-large-team");
 }
-
-#[test]
-fn a_newcomers_record_still_waits_beside_a_backlog() {
-    expect_break_within(
-        61012044..=61012044,
-        Promise::Service,
-        "at a neighbour",
-        "newcomer-waits-beside-backlog",
-    );
-}
