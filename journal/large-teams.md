@@ -18,7 +18,7 @@ a byte for every node, and two items of 130 bytes do not fit a home slot. Every 
 | A horizon just past the last distance that has nodes all along the way | Chosen. A compact team still counts only to 15. |
 
 Teams of up to 32 keep their form. The reports of `hops-total-32`, `hops-patchy-32` and `all-total-32` were the same byte for byte.
-So a full relay in a line of 12 to 32 nodes still cannot tell an absent node from a far one. The new form would mend that too.
+Later they took the new form too, wherever a distance is over 14.
 
 A large team's Report has no figure for each node. A window of places in turn would give figures older than the report's age.
 
@@ -39,15 +39,15 @@ late records that had none without the limit. A link now counts for as long as i
 - 128 real processes in a grid, for 30 s with two writers: no violation, at most 25 MB each. The 500 ms were not judged: 2 of 882 were late, at a load of 200.
 - `relay-line` on real processes for 30 s, with one relay killed and two wiped: no violation, and it settled in 104 s. 4 of 10,800 were late, at a load of over 100.
 
-## Cost by neighbourhood: built, and not in the product
+## Cost by neighbourhood
 
-Every teammate still has a home slot everywhere, and timers are set for 32 neighbours that all write. Three changes wait on the branch `crowd`:
+Every teammate had a home slot everywhere, and timers were set for 32 neighbours that all write. Three changes came first:
 
 1. A silence in a crowd must be rarer before it passes for a hidden node.
 2. Nodes that are far apart share home slots.
 3. Beacons and summaries are timed for the nodes within two hops, and for the origins that have news.
 
-| delivered, % | product | 1 and 2 | all three | with the longer round | goal |
+| delivered, % | before | 1 and 2 | all three | with the longer round | goal |
 | --- | --- | --- | --- | --- | --- |
 | `hops-total-32` | 5.1 | 43.8 | 57.5 | 54.0, and 54.3 and 40.4 on seeds 12 and 13 | 55 |
 | `hops-patchy-32` | 2.8 | | | 44.6 | |
@@ -70,9 +70,79 @@ Shared slots made more poses late when 32 writers start together. These are the 
 The guess that unknown nodes' slots were the cause was wrong. Two other guesses gained next to nothing: the urgent budget for 10 nodes (56.0 to 56.4 on `hops-total-32`), and
 the pacer for 16 (49.0 to 49.3 on `relay-line`).
 
+## Where the air went after that
+
+The traces of `rille_core::wire` and `rille_core::node::transmit` give each item and frame. Shares are of one channel, so they add up to more where far nodes send at once.
+
+| | useful | duplicate | lost, collided | headers, overhead | urgent | feedback | largest control items, B/s a node |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hops-total-32` | 1.53 | 0.54 | 0.27 | 0.47 | 0.19 | 0.35 | Table 475, Summary 471, Has 194 |
+| `relay-line`, 2 minutes | 2.54 | 1.91 | 0.84 | 0.75 | 0.10 | 0.29 | Table 293, Summary 181, Hearsay 181 |
+| `all-total-32` | 0.32 | 0.04 | 0.04 | 0.30 | 0.06 | 0.13 | Summary 294, Has 97 |
+| `throng`, 20 s | 0.11 | 0.03 | 0.02 | 0.39 | 0.23 | 0.20 | Has 362, Summary 207 |
+| `fleet`, 12 s | 1.96 | 1.19 | 0.77 | 1.35 | 0.33 | 0.70 | Summary 1,538, Has 1,005, Hearsay 849, Table 708 |
+
+## Phases
+
+A line's bound takes every third node to send at once. Winners that are drawn at random fill only about 82% of that, and most bodies began with a rival's home slot.
+So a large team's round now has nine cells in three phases, and a node's phase is its distance from the team's first node, modulo 3. A colouring that neighbours
+agree on was not built: it leaves seams, and the worst seam limits a line.
+
+| delivered, % | random winners | phases |
+| --- | --- | --- |
+| `hops-total-32` | 50.9 | 64.7 |
+| `relay-line`, 2 minutes | 42.0 | 66.5 |
+
+That step also has the pacer count the crowd, tables of three hops, and distances beyond 14. Those were not measured apart. Tables of two hops gave 64.0 for 65.1 on the line, and 82.1 for 86.9 in a grid of 32.
+A favour of 300 for 30 gained nothing. With outages phases gain nothing either: `hops-patchy-32` has 41.9, and had 44.6 in an earlier build without them.
+
+### Serial radios
+
+On the default radio the whole team shares one channel, however far apart it is. Shared slots overfilled that. `chain` has 12 nodes, and the other line is `hops-total-24` without collisions, on seeds 1 to 3.
+
+| | `chain`: late in 10,000 | line: delivered, late, median claim |
+| --- | --- | --- |
+| Before | 0.7 | 7.1, 0, 4.4 s |
+| Shared slots and phases | 2.7 | 4.9, 42, 2.5 s |
+| Open slots, as in a small team | 3.8 | |
+| One election between guarded slots | 0 | 2.5, 0, 19 s (seed 11) |
+| All shared slots kept free | 0.7 | 5.6, 0, 15 s |
+| The unshared grid, and the team for the crowd (chosen) | 1.4 | 6.9, 0, 4.8 s |
+
+The first and last figures for `chain` are 4 and 8 of 58,093, with 48.5% and 49.7% delivered. A team of over 32 keeps its shared slots, and so does one whose jitter hides that the radio is serial.
+
+## Summaries in a crowd
+
+`all-total-32` left a tenth of the air idle, and its repairs took several rounds of summaries. Most summaries were of claim messages: 32 runs grow with each claim.
+The delay for maps now follows the root of crowd × origins. That for claim messages follows the cube of the crowd, up to 1.25 s, unless a hole holds them up.
+
+| delivered, % | before | after |
+| --- | --- | --- |
+| `all-total-32` | 65.5, with a median claim of 0.33 s | 78.2, with 0.38 s |
+| `throng`, 40 s | 32.6 | 48.2 |
+
+The root with a plain slower timer for claims gave 74.1. The fourth root gave no more than the root.
+
+## A throng
+
+Most late poses of `throng` are from its first second. Each node sent 80 echoes to meet 31 others. It now repeats one only when a frame shows it lost, and tells no links meanwhile.
+Eight seeds of `large-team-meets` have 134 late, and 217 with the old echoes. Leaving out the lags gained nothing.
+
+| on 40 s of `throng` | useful air | outcome |
+| --- | --- | --- |
+| Send no replaced version | 0.13 to 0.16 | Chosen. |
+| A round of 135 ms, for 116 | 0.16 to 0.20 | 71% delivered for 54%, but 22 late for 3, without the first second's. |
+| A sixth of the air for help | 0.16 to 0.17 | Delivered no more: origins sent frames of their own instead. |
+| Acknowledge only the poses that are behind | 0.16 to 0.17 | 58.2 for 53.9 on one seed, and 40.6 for 43.6 on another. Not worth its 70 lines. |
+
+## Limits by neighbourhood
+
+Admission added up the whole team's demand. In a line of 48 that each write 3 kB/s for one hop, 7.0 of 16.5 MB were accepted. Now teammates beyond `hops` + 1 do not count, and 15.5 MB are,
+with 4 late of 101,738 for 8 of 46,197. That needs `hops` on every time-sensitive type.
+
 ## What stands in the way
 
-- In `relay-line`, duplicates take 2.1 parts of air for 2.5 useful ones. How much of that is a line's unavoidable overhearing is not known.
-- Through full relays, 19 in a row, 4.7 MB crossed in four minutes on 100 Mbps. The likely cause is that acknowledgements take up to 2 s for each hop.
-- `fleet` takes over 160 s to simulate for 10 s, with no function above 4%. It has not been played to its end.
-- Admission still adds up the whole team's time-sensitive demand, whatever the `hops`. Hearsay is still told for each node and run.
+- **`throng`.** Thirty frames a round cost 39% of the air before they carry anything, poses and their help 20%, and feedback 19%. Two thirds of the maps' bytes arrive.
+  Most of those that are not delivered are probably in unfinished records, of which each of 30 origins has one. Finishing records one by one was not tried, nor were combined poses, which would allow a longer round.
+- Through full relays, 19 in a row, 4.7 MB crossed in four minutes on 100 Mbps. The likely cause is that acknowledgements take up to 2 s for each hop. Hearsay is still told for each node and run.
+- A slow radio's round is still that of up to 32 nodes that meet, however far apart they are. `slow-claims-in-large-team` is unchanged.
