@@ -3,7 +3,7 @@
 //! Entering one out of order would void bases that the hole's deltas need. So it is listed apart, until its turn comes.
 //!
 //! Invariants, which `check_early` asserts as far as state shows them:
-//! - An early value changes only reads, wants and the versions of new writes. It supersedes nothing, and no subscription,
+//! - An early value changes only what applications are shown, and the versions of new writes. It supersedes nothing, and no token,
 //!   acknowledgement, digest or wait counts it.
 //! - Its place comes from a holder, and is never guessed.
 //! - It is shown once its bytes, its bases and its entry are durable, so a crash takes nothing back.
@@ -65,6 +65,12 @@ impl Early {
 
     pub fn shown_after(&self, last: Option<ValueName>) -> impl Iterator<Item = (&ValueName, &Current)> {
         self.shown.range((last.map_or(Unbounded, Excluded), Unbounded))
+    }
+
+    /// The value that reads give in place of a lower `version` of its key and origin.
+    pub fn above(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> Option<Current> {
+        let name = (!self.shown.is_empty()).then(|| (kind, key.to_owned(), origin))?;
+        self.shown.get(&name).copied().filter(|early| early.version > version)
     }
 
     /// Whether any value of a type is shown.

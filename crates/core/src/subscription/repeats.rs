@@ -6,7 +6,6 @@
 use rille_types::{NodeId, TypeId};
 
 use super::Floors;
-use crate::store::values::tombstone::tombstone_key;
 use crate::store::{Current, Store};
 
 /// The values of a deleted key that are owed again, in the order of their origins, from `first` on.
@@ -17,8 +16,11 @@ pub fn owed(
     first: NodeId,
     is_passed: impl Fn(&Current) -> bool,
 ) -> Vec<(NodeId, Current)> {
-    let values = store.values_of_deleted(kind, &tombstone_key(key)).into_iter().filter(is_passed);
-    values
+    // An early value may have been given in place of an older one.
+    let is_early = |value: &Current| store.early.at(value.place()).is_some();
+    let (page, _) = store.page_with_early(kind, key, |other| other == key);
+    (page.into_iter().flat_map(|keyed| keyed.values))
+        .filter(|value| is_passed(value) || is_early(value))
         .map(|value| (store[value.run].name.origin, value))
         .filter(|(origin, value)| *origin >= first && floors.admit(kind, *origin, key, value.version))
         .collect()

@@ -20,7 +20,7 @@ use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
 use crate::store::{Current, Span, Store};
 use crate::wire::{Ancestry, RunName};
-use crate::{Deferred, Event, Mark, Record, RecordId, Token};
+use crate::{Deferred, Event, Floor, Mark, Record, RecordId, Token};
 
 /// How many steps one run gets before the others have a turn.
 const TURN_STEPS: u32 = 256;
@@ -254,6 +254,16 @@ impl RunCursor {
                 _ if !is_latest => Some((place, record)),
                 Some(record) if deleted_key(&record.key).is_some() => {
                     self.follow_deletion(store, deferred, floors, (no, offset), record)
+                }
+                // Reads have shown that one, so it comes at this place, and not again at its own.
+                Some(Record { id: RecordId { kind, origin, .. }, key, version, .. })
+                    if let Some(early) = store.early.above(kind, &key, origin, version) =>
+                {
+                    let is_due = floors.admit(kind, origin, &key, early.version);
+                    is_due.then(|| store.fetch(early)).flatten().map(|content| {
+                        floors.present(Floor { kind, key, origin, version: early.version });
+                        (place, Some(deferred.record(store[early.run].id_at(early.end), content)))
+                    })
                 }
                 Some(Record { id, ref key, version, .. })
                     if floors.admit(id.kind, id.origin, key, version) =>

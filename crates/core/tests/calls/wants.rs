@@ -224,6 +224,23 @@ fn subscriptions_and_waits_know_nothing_of_an_early_value() {
 }
 
 #[test]
+fn a_subscription_gives_no_value_below_an_early_one_that_reads_have_shown() {
+    let mut team = slow_team(2, None);
+    team.write(0, LATEST, "tile", b"old");
+    team.run(SOON);
+    team.get_early(b"new");
+    let (subscription, _) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+    let given = [0, DRAINED].map(|seconds| {
+        team.run(seconds);
+        let records = team.drain(1, subscription).into_iter().filter_map(|event| event.record);
+        let (tiles, others): (Vec<_>, Vec<_>) = records.partition(|record| record.key == "tile");
+        (Vec::from_iter(tiles.into_iter().map(|tile| Some(tile.payload.into()))), others.len())
+    });
+    assert_eq!([&given[0].0, &given[1].0], [&records(["new"]), &vec![]]);
+    assert_eq!(given[0].1 + given[1].1, 100);
+}
+
+#[test]
 fn a_held_value_is_not_sent_for_a_want() {
     let mut team = slow_team(3, None);
     team.group(&[0, 1]);
