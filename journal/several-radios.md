@@ -32,6 +32,10 @@ A link with air of its own became a third kind, since it needs none of unicast's
 Distances first counted every radio, and no summary went to a neighbour that could not be sent its run. A modem that reached everybody then hid the mesh's ways: such records
 stopped at their origin, or were never acknowledged. Summaries now cross any radio, and those types go to every carrier. A distance for each set of radios would spare that air.
 
+## Which radio is the way
+At first it was the one with the highest rate. In the swarm, a unicast radio of 2.7 Mbit/s with small frames then took four listeners' records, while a broadcast of 1 Mbit/s stood idle.
+Headers, frame overhead and copies now count. Delay and outages do not, so a shared unicast radio with a long delay can still be chosen wrongly.
+
 ## Figures
 From the simulator, on seed 1 alone. The teams of three ran for 20 s.
 

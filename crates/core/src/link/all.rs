@@ -15,9 +15,10 @@ use std::sync::Arc;
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::{Arrival, Layout, Links};
+use crate::intervals::Intervals;
 use crate::rate::Rate;
 use crate::schema::Schema;
-use crate::wire::{Echo, Envelope, Preamble};
+use crate::wire::{Echo, Envelope, Preamble, SEAL_BYTES};
 
 /// It dereferences to the view, and is indexed by a radio's place among the team's.
 pub struct AllLinks {
@@ -165,8 +166,7 @@ impl AllLinks {
 fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
     // A radio that measures its rate does so only while it has bulk, so it must get that first.
     let merit = |links: &&Links| {
-        let rate =
-            links.neighbours.contains(node).then_some((links.intervals.top_rate, Reverse(links.radio)));
+        let rate = links.neighbours.contains(node).then(|| (links.bulk_rate(kind), Reverse(links.radio)));
         (
             rate,
             links.heard.contains(node),
@@ -180,6 +180,18 @@ fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
 }
 
 impl Links {
+    /// The most at which a type's bytes can reach each of its recipients among the neighbours.
+    fn bulk_rate(&self, kind: TypeId) -> Rate {
+        let Intervals { top_rate, frame_bytes, broadcast, is_dedicated, .. } = self.intervals;
+        let recipients = self.neighbours & self.schema[kind].to.unwrap_or(NodeSet::ANYBODY);
+        let air = match () {
+            () if is_dedicated => top_rate.packet_time(frame_bytes),
+            () if broadcast => top_rate.airtime(frame_bytes),
+            () => top_rate.airtime(frame_bytes) * recipients.len().max(1) as u32,
+        };
+        Rate::of_bytes(frame_bytes - SEAL_BYTES, air)
+    }
+
     /// Forgets a boot that another radio has shown to be over.
     fn end_session(&mut self, node: NodeId) {
         self.peers[node.index()].session = None;

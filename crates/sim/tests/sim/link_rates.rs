@@ -181,3 +181,11 @@ fn a_stream_is_admitted_by_the_slow_radio_that_its_readers_depend_on() {
         );
     }
 }
+
+#[test]
+fn a_unicast_radio_of_a_higher_rate_is_no_way_if_its_copies_take_longer() {
+    let body = r#"duration = "20s"
+        radios.other = { rate_bps = 2_000_000, mtu = 250, broadcast = false }
+        load = [{ type = "finding", nodes = ["a"], backlog = 100, bytes = 6000 }]"#;
+    assert!(longest_delay(&play(&scenario("abcde", body)), "finding") < 10.0);
+}
