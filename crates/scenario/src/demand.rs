@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_radio::IP_UDP_HEADER_BYTES;
-use rille_types::{Policy, Time, TypeId};
+use rille_types::{Policy, TeamRadio, Time, TypeId};
 
 use crate::{Load, Scenario};
 
@@ -87,13 +87,28 @@ impl Scenario {
             loads.iter().filter(|load| is_urgent(load.kind) && priority(load.kind) >= priority(kind));
         let (mut mean, mut variance, mut longest) = (0.0, 0.0, 0.0f64);
         for load in rivals {
-            let cost = self.airtime(*load.bytes.end() as f64) * self.copies() * self.usual_tries();
+            let bytes = *load.bytes.end() as f64;
+            let air = self.further_air(load.kind, bytes).fold(self.airtime(bytes) * self.copies(), f64::max);
+            let cost = air * self.usual_tries();
             let records = self.thinned_rate(load) * WINDOW;
             mean += records * cost;
             variance += if load.periodic { load.nodes.len() as f64 / 4.0 } else { records } * cost * cost;
             longest = longest.max(cost);
         }
         is_urgent(kind) && mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW
+    }
+
+    /// The seconds in which `bytes` are sent to everybody once, on each further radio that a type may depend on.
+    fn further_air(&self, kind: TypeId, bytes: f64) -> impl Iterator<Item = f64> {
+        let is_on_first = self.team.radios().next().is_some_and(|first| first.carries(kind));
+        let may_depend = !is_on_first || self.team.types[kind.index()].policy == Policy::All;
+        let carriers = self.team.radios().skip(1).filter(move |radio| may_depend && radio.carries(kind));
+        carriers.map(move |TeamRadio { figures, nodes, is_dedicated, index, .. }| {
+            let frames = (bytes / (figures.mtu as f64 - HEADER_BYTES)).ceil().max(1.0);
+            let copies = if figures.broadcast || is_dedicated { 1 } else { nodes.len() - 1 };
+            let overhead = frames * self.radios[index].settings.frame_overhead.as_secs_f64();
+            (overhead + (bytes + frames * HEADER_BYTES) * 8.0 / figures.rate_bps as f64) * copies as f64
+        })
     }
 
     /// The records a second that all writers of `load` have to send.

@@ -263,9 +263,10 @@ impl Load {
             false => (DEADLINE, DEADLINE, 1.0),
         };
         let tries = self.copies + (self.tries - self.copies) * weight;
-        let cheapest = self.prices.get(kind).map_or(1.0, |(_, price)| price.min(1.0));
-        let least = self.intervals.base_rate.bytes_time(size).mul_f64(cheapest);
-        let air = self.air(*kind, size).mul_f64(tries);
+        // A record that is too large only for a slower radio is still in time for the other neighbours.
+        let price = self.prices.get(kind).map_or(1.0, |(_, price)| *price);
+        let least = self.intervals.base_rate.bytes_time(size).mul_f64(price.min(1.0));
+        let air = self.air(*kind, size).mul_f64(tries / price.max(1.0));
         let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
