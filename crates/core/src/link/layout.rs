@@ -54,7 +54,10 @@ impl Links {
         let teammates = self.schema.team.everyone() - NodeSet::of(self.me);
         teammates
             .iter()
-            .filter(|node| now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE)
+            .filter(|node| {
+                self.heard.contains(*node)
+                    || now < self.last_heard(*node).unwrap_or(self.born) + USUAL_ABSENCE
+            })
             .collect()
     }
 

@@ -12,6 +12,7 @@ mod all;
 pub mod clock;
 mod crowd;
 mod distance;
+mod doze;
 mod duplicate_node;
 mod greet;
 mod health;
@@ -170,6 +171,7 @@ impl Links {
         for node in heard.iter() {
             let session = self.session(node);
             assert_eq!(neighbours.contains(node), session.hears.contains(self.me), "{node:?}");
+            session.doze.check_invariants();
             let made = session.anchor.earliest(session.stamp.0 as i64);
             assert!(made <= session.heard_at.0 as i64, "a frame of {node:?} is dated after its arrival");
         }

@@ -134,13 +134,12 @@ impl Links {
 
     /// A time such that `node` made its newest frame after it could have heard all that this node had sent by then.
     pub fn answered_until(&self, node: NodeId) -> Time {
-        let session = self.session(node);
-        Time(session.anchor.earliest(session.stamp.0 as i64).max(0) as u64)
+        self.session(node).answered_until()
     }
 
     /// How long it takes for a frame to reach `node`, and for one of its frames to come back.
     pub fn round_trip_to(&self, node: NodeId) -> Duration {
-        self.session(node).heard_at - self.answered_until(node)
+        self.session(node).round_trip()
     }
 
     /// Those of `senders` whose links to `listener` are far worse than its best.

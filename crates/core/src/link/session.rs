@@ -6,6 +6,7 @@ use rille_types::{BootId, NodeSet, Radio, Time};
 
 use super::Kinds;
 use super::clock::{Anchor, LagMeter};
+use super::doze::Doze;
 use crate::intervals::ms;
 use crate::rate::Rate;
 use crate::wire::{Echo, Envelope, Preamble};
@@ -46,6 +47,7 @@ pub struct Session {
     pub(super) direct_stamp: Time,
     count: u8,
     pub(super) lag: LagMeter,
+    pub(super) doze: Doze,
     pub opened_at: Time,
     pub heard_at: Time,
     /// When it promised its next frame, and when its silence means that the link is down.
@@ -83,6 +85,7 @@ impl Session {
             direct_stamp: envelope.stamp,
             count: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
+            doze: Doze::new(now),
             opened_at: now,
             heard_at: now,
             expected_by: now,
@@ -144,6 +147,15 @@ impl Session {
         self.expected_by = now + preamble.pace;
         self.heard_until = now + preamble.pace.mul_f64(patience) + wait + airtime * 2;
         wait
+    }
+
+    /// A time such that its newest frame was made after it could have heard all that this node had sent by then.
+    pub(super) fn answered_until(&self) -> Time {
+        Time(self.anchor.earliest(self.stamp.0 as i64).max(0) as u64)
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.heard_at - self.answered_until()
     }
 
     /// About how much too early the anchor puts its stamps.

@@ -147,6 +147,7 @@ impl Node {
         if self.links[radio].set_full(from, full) {
             self.bulk.meet_again(from);
         }
+        self.links[radio].take_idleness(from, items);
         self.links.merge(from);
         let channel = self.radios[radio].channel(now);
         self.urgent.take_feedback(&self.links[radio], envelope, items, channel);

@@ -153,8 +153,10 @@ impl Node {
                 (0..outlets).map(|outlet| self.demand(now, radio, outlet)).collect();
             let grant = self.radios[radio].scheduler.poll(now, &self.links[radio], &demands, &traffic)?;
             let offers = self.offers_for(now, radio, &grant);
-            if grant.reason != Reason::Bulk || offers.is_some() {
-                return Some(self.transmit(now, radio, &grant, &traffic, offers));
+            if (grant.reason != Reason::Bulk || offers.is_some())
+                && let Some(frame) = self.transmit(now, radio, &grant, &traffic, offers)
+            {
+                return Some(frame);
             }
         }
     }

@@ -9,7 +9,7 @@ use crate::bulk::Offers;
 use crate::intervals::Class;
 use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use crate::urgent::Filled;
-use crate::wire::{Draft, Envelope, Item, TICK_MICROS};
+use crate::wire::{Draft, Envelope, Feedback, Item, TICK_MICROS};
 
 /// The most that a frame without bulk carries of claim messages and summaries, and any of the type table
 /// ahead of its parts.
@@ -20,7 +20,7 @@ const FEEDBACK_BYTES: usize = 32;
 const SLACK_BYTES: usize = 32;
 
 impl Node {
-    /// Makes the frame of a grant. `offers`: the bulk that is to fill it.
+    /// Makes the frame of a grant, unless its link dozes. `offers`: the bulk that is to fill it.
     pub(super) fn transmit(
         &mut self,
         now: Time,
@@ -28,7 +28,7 @@ impl Node {
         grant: &Grant,
         traffic: &Traffic,
         offers: Option<Offers>,
-    ) -> Transmit {
+    ) -> Option<Transmit> {
         let outlet = self.radios[radio].first_outlet + grant.outlet;
         let mut draft = self.radios[radio].scheduler.draft(now, &self.links[radio], grant, traffic);
         if self.links[radio].intervals.stamp_micros < TICK_MICROS {
@@ -42,8 +42,18 @@ impl Node {
         }
         draft
             .reserve(self.outbox.reserved_room(outlet, offers.is_some() || self.is_whole_home(radio, grant)));
-        self.radios[radio].scheduler.fill(now, &self.links[radio], grant, &mut draft);
-        let filled = self.fill_pressing(now, radio, grant, &mut draft);
+        let is_idle_beacon = grant.reason == Reason::Beacon
+            && traffic.pace == self.links[radio].intervals.idle_beacon
+            && draft.bytes.control == 0;
+        // Such a frame leaves only if some of the rest, below, waits for a ride.
+        let is_dozing = is_idle_beacon && self.links[radio].doze(now, grant.to);
+        let filled = if is_dozing {
+            draft.push(&Item::Feedback(Feedback::Withheld));
+            Filled::default()
+        } else {
+            self.radios[radio].scheduler.fill(now, &self.links[radio], grant, &mut draft);
+            self.fill_pressing(now, radio, grant, &mut draft)
+        };
         // A first meeting needs the air for its greetings.
         let needs_way = grant.needs_way || grant.to.is_none() && self.links[radio].is_holding_up(now);
         if needs_way && self.urgent.ask_for_way(now, &self.links[radio], &mut draft) {
@@ -80,6 +90,15 @@ impl Node {
             (!grant.is_doubtful).then(|| self.fill_bulk(now, radio, grant, offers, &mut draft));
         self.outbox.note_frame(outlet, &filled, has_more_reports);
 
+        let is_bare = is_idle_beacon && draft.bytes.urgent == 0 && draft.size() == essential;
+        if let Some(node) = grant.to.filter(|_| is_dozing && is_bare) {
+            self.radios[radio].scheduler.medium.skip_beacon(now, grant.outlet, traffic.pace);
+            self.links.merge(node);
+            return None;
+        }
+        if let Some(idle) = self.links[radio].note_idleness(now, grant.to, is_bare) {
+            draft.push(&idle);
+        }
         let bytes = draft.bytes;
         let (frame, stamp) = self.seal(now, radio, grant.to, draft);
         let optional_bytes = frame.len() - essential;
@@ -97,7 +116,7 @@ impl Node {
         self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
-        Transmit { radio, to: grant.to, frame, bytes }
+        Some(Transmit { radio, to: grant.to, frame, bytes })
     }
 
     /// Seals a frame, and keeps its copy if it needs one. Returns its stamp too.

@@ -306,6 +306,11 @@ impl Medium {
         self.slowdown.factor().recip()
     }
 
+    /// Notes that an outlet's beacon was left out, so that the next is due after `pace`.
+    pub fn skip_beacon(&mut self, now: Time, outlet: usize, pace: Duration) {
+        (self.outlets[outlet].last_sent, self.outlets[outlet].promised) = (Some(now), now + pace);
+    }
+
     /// When an outlet will have been silent for `silence`.
     pub fn after(&self, outlet: usize, silence: Duration) -> Time {
         self.outlets[outlet].after(silence)

@@ -15,6 +15,7 @@ const ASK_BYTES: usize = 7;
 const FEEDBACK_BYTES: usize = 24;
 
 /// What a frame's parts ask of those that follow.
+#[derive(Default)]
 pub struct Filled {
     /// Whether pressing parts did not fit.
     pub has_more: bool,

@@ -303,6 +303,7 @@ impl<'a> Item<'a> {
             | ItemKind::Clock
             | ItemKind::Receipt
             | ItemKind::Lag
+            | ItemKind::Idle
             | ItemKind::Pause
             | ItemKind::Speed
             | ItemKind::Direct => Self::Schedule(Schedule::decode(input, kind, number)?),

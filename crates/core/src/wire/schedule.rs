@@ -24,6 +24,10 @@ pub enum Schedule {
         ticks: u32,
     },
     Receipt(FrameReceipt),
+    /// The sender has long had nothing to say, and perhaps knows the same of the addressee.
+    Idle {
+        is_mutual: bool,
+    },
     /// The [step](crate::rate::Rate::step) of the rate at which the frames of `node` come, and how long the last waited.
     Speed {
         node: NodeId,
@@ -167,6 +171,7 @@ impl Schedule {
             Self::Direct(Direct { to, kind, count }) => {
                 out.extend([ItemKind::Direct.numbered(*kind as u8), to.0, *count])
             }
+            Self::Idle { is_mutual } => out.push(ItemKind::Idle.tag(&[*is_mutual])),
             Self::Lag { node, ticks } => {
                 out.extend([ItemKind::Lag.tag(&[]), node.0]);
                 out.extend(&ticks.to_le_bytes()[..3]);
@@ -218,6 +223,7 @@ impl Schedule {
                 let kind = [More, Last, Quick, Slow][usize::from(flags)];
                 Self::Direct(Direct { to: take_node(input)?, kind, count: input.byte()? })
             }
+            ItemKind::Idle => Self::Idle { is_mutual: flags == 1 },
             ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },
             ItemKind::Clock => {
                 let bits = number(input.bytes(6)?);

@@ -41,6 +41,7 @@ kinds! {
     Receipt = 0x4a, flags: 1;
     Surroundings = 0x54, flags: 0;
     SlotTable = 0x55, flags: 0;
+    Idle = 0x56, flags: 1;
     Lag = 0x4c, flags: 0;
     Pause = 0x4d, flags: 0;
     Hearing = 0x4e, flags: 0;
