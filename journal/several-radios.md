@@ -54,7 +54,32 @@ Of 485 cases of `--focus radios` that ended, 5 had late records, and 4 had waits
 Three of the four had one cause: a node that overheard bytes took them to have reached all who hear their sender *on any radio*. It then left them to the origin as repairs, while the origin left them to it by lot.
 The fourth was the swarm's: it compared groups that only a modem joined, which was up a quarter of the time and full. Such a radio now ends with the first one's links.
 
-Findings miss their goal of 5 s. The likely cause, not traced, is that a repair on the modem waits 3.8 s for a summary and then for the other listeners'.
+Findings missed their goal of 5 s because a repair on the modem waited 3.8 s for a summary. That delay suits a round in which everybody tells of every run, and a lone record needs only one run told.
+On seeds 1 to 3 with poses at 1 Hz, their p95 was 7.9 to 8.6 s, and 4.7 to 5.0 s with a wait of 0.95 s. The modem was no busier. Not waiting for the other listeners' summaries gained nothing.
+
+## How soon `"auto"` is up to speed
+Its share of the declared rate's goodput in the first 5 s, and in the next 5 s, for three nodes on seeds 1 to 3:
+
+| rate, kbit/s | broadcast | unicast | duplex |
+| --- | --- | --- | --- |
+| 50 | 56, 69% | 42, 24% | 80, 89% |
+| 250 | 70, 93% | 96, 98% | 97, 100% |
+| 6,000 | 80, 94% | 82, 102% | 94, 101% |
+| 20,000 | 88, 117% | 82, 101% | 90, 101% |
+
+At 50 kbit/s it misses the goal of 90%, and poses are late. Slots, frames and beacons stay those of 1 Mbit/s, so the guide says to declare a slow rate.
+With broadcast, 4 poses were late at 250 kbit/s, and the radio dropped 200 to 440 frames a run at 20,000.
+
+## Admitting time-sensitive records
+They went by the first radio's air. Two writers of a stream that only a modem carried had 1.6% of their records delivered, and findings stood still.
+A meter and a report for each radio would make a write wait for several announcements. A type is priced by one radio instead, and all prices count against one limit, which errs towards refusing.
+
+## An idle link
+An idle pair on a gateway sent 274 bytes a second with their IP headers, even with short headers of their own. Now each end sends a frame every 25 s.
+
+A longer promised pace was not built, since bulletins, probes and inquiries wait for a ride in a beacon. So each beacon is still made, and left out if none of those is in it.
+The price is that a cable which is cut while idle is noticed only once it is needed. Shared radios keep their beacons, which carry the slots and find newcomers.
+So does a link whose other end is away.
 
 ## Fast unicast beside broadcast
 [Trains](trains.md) has the design that replaced this. Without any, `dock` delivers 2.9%. A prototype tried a neighbour with one bare frame behind a broadcast, and sent trains of eight frames, each answered.

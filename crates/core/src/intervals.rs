@@ -15,6 +15,9 @@ const ECHO_BYTES: usize = 20;
 /// On a slow radio frames are kept this short, or a warning would wait too long behind a few.
 const LONGEST_FRAME: Duration = ms(20);
 
+/// Below this size, a short header saves over 1% of a frame. What it saves in larger ones was measured to become idle air.
+const SMALL_FRAME_BYTES: usize = 800;
+
 /// A link whose rate is not declared starts at this share of the nominal one. At all of it, one of 128 kbit/s had seconds of queue
 /// before it was measured.
 const FIRST_SHARE: f64 = 0.125;
@@ -24,6 +27,8 @@ const SUMMARY_ROUNDS: u32 = 28;
 /// The least and the most that it waits. News of claim messages is this many times quicker.
 const SUMMARY_DELAYS: [Duration; 2] = [ms(250), ms(20_000)];
 const CLAIMS_HASTE: u32 = 16;
+/// News of a record in small frames waits no less, so that one summary covers all of a few kB.
+const LEAST_HASTY_DELAY: Duration = ms(500);
 /// Bytes are in flight for this many summary delays, which covers both tellings and their wait for a frame.
 const FLIGHT_DELAYS: f64 = 2.6;
 
@@ -130,6 +135,11 @@ impl Intervals {
         intervals
     }
 
+    /// Whether a few bytes are a share of a frame that is worth saving.
+    pub fn has_small_frames(&self) -> bool {
+        self.frame_bytes < SMALL_FRAME_BYTES
+    }
+
     /// The largest UDP payload on a shared link that has been measured at `rate`.
     pub fn frame_bytes_at(&self, rate: Rate) -> usize {
         self.frame_bytes.min(if self.is_timed {
@@ -172,6 +182,10 @@ impl Intervals {
     pub fn summary_delay(&self, class: Class, is_steady: bool) -> Duration {
         match class {
             Class::Claims => self.claims_delay,
+            // In small frames nearly every record needs a repair.
+            Class::MissionCritical if !is_steady && self.has_small_frames() => {
+                (self.summary_delay / 12).max(LEAST_HASTY_DELAY).min(self.summary_delay / 2)
+            }
             Class::MissionCritical if !is_steady => self.summary_delay / 2,
             Class::MissionCritical | Class::Key => self.summary_delay,
         }

@@ -191,7 +191,9 @@ impl Links {
             let session = peer.session.as_ref().filter(|session| session.boot == newest.boot);
             let has_heard = session.is_some() && self.neighbours.contains(node);
             let echo = Echo {
-                ask: session.is_none_or(|session| session.needs_echo(now, self.intervals.echo_round)),
+                ask: session.is_none_or(|session| {
+                    session.needs_echo(now, self.intervals.echo_round, self.intervals.full_frame)
+                }),
                 ask_types: session.is_some_and(|session| !session.kinds.is_known()),
                 greeting: if has_heard {
                     Greeting { top: 0, has_met: false, ..greeting(node, newest.boot) }

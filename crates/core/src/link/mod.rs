@@ -22,6 +22,7 @@ mod loss;
 mod quality;
 mod session;
 mod surroundings;
+mod terse;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -371,7 +372,8 @@ impl Links {
         if !was_heard {
             (self.met_at, session.heard_since) = (now, now);
         }
-        let renew = session.needs_echo(now, self.intervals.echo_round) || !session.kinds.is_known();
+        let renew = session.needs_echo(now, self.intervals.echo_round, self.intervals.full_frame)
+            || !session.kinds.is_known();
         self.heard.insert(from);
         if preamble.hears.contains(self.me) {
             if !self.neighbours.contains(from) {

@@ -15,6 +15,8 @@ use crate::wire::{Echo, Envelope, Preamble};
 /// It is renewed this often when it is this loose, and far sooner when it is looser.
 const ECHO_RENEWAL: Duration = Duration::from_secs(30);
 const USUAL_SLACK: Duration = ms(40);
+/// No echo gives a bound that is tighter than its frames and their wait, which take about this many full ones.
+const SLACK_FRAMES: u32 = 3;
 /// The first pause between echoes is one round of them, and no less than this. Each is four times the last.
 const LEAST_PAUSE: Duration = ms(10);
 /// The last pause is this many rounds, which holds a team's lasting echoes to a small share of the air.
@@ -163,9 +165,10 @@ impl Session {
         self.spoke_at.0 as i64 - self.anchor.earliest(self.stamp.0 as i64)
     }
 
-    /// `round`: the air that it takes every node to echo every other.
-    pub(super) fn needs_echo(&self, now: Time, round: Duration) -> bool {
-        let looseness = self.slack_micros().max(1) as f64 / USUAL_SLACK.as_micros() as f64;
+    /// `round`: the air that it takes every node to echo every other. `frame`: that of the longest frame.
+    pub(super) fn needs_echo(&self, now: Time, round: Duration, frame: Duration) -> bool {
+        let looseness =
+            self.slack_micros().max(1) as f64 / USUAL_SLACK.max(frame * SLACK_FRAMES).as_micros() as f64;
         let since = now - self.echoed_at;
         // On a crowded channel every anchor is loose, and more echoes only add to the crowd.
         let pause = round.max(LEAST_PAUSE) * (1 << (2 * self.echoes.min(6)));
@@ -202,6 +205,6 @@ mod tests {
         };
         let mut session = Session::open(at(4000), envelope, preamble, &echo, Kinds::Same, Time::ZERO);
         (0..20).for_each(|_| session.take_echo(at(4000), envelope, &echo, Time::ZERO));
-        assert!(session.needs_echo(at(4050), ms(10)));
+        assert!(session.needs_echo(at(4050), ms(10), ms(10)));
     }
 }

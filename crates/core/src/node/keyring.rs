@@ -44,8 +44,16 @@ impl Keyring {
     }
 
     /// Decrypts a frame into `body`. Also returns the place of its key.
-    pub fn open(&self, frame: &[u8], body: &mut Vec<u8>) -> Option<(usize, Envelope)> {
-        self.0.iter().enumerate().find_map(|(place, key)| Some((place, key.sealer.open(frame, body)?)))
+    pub fn open(
+        &self,
+        frame: &[u8],
+        expected: Option<Envelope>,
+        body: &mut Vec<u8>,
+    ) -> Option<(usize, Envelope)> {
+        self.0
+            .iter()
+            .enumerate()
+            .find_map(|(place, key)| Some((place, key.sealer.open(frame, expected, body)?)))
     }
 
     /// Notes which keys the sender of a frame has.

@@ -63,6 +63,7 @@ impl RadioState {
             queue: medium.queue(now),
             lasting_queue: medium.lasting_queue(now),
             capacity: medium.capacity(),
+            is_slow: medium.is_slow(),
             is_idle: medium.is_idle(now),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
         }

@@ -1,6 +1,6 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::Node;
 use crate::bulk::Context;
@@ -36,7 +36,13 @@ impl Node {
         frame: &[u8],
     ) -> Option<Sender> {
         let mut body = std::mem::take(&mut self.scratch);
-        let opened = self.radios[radio].keyring.open(frame, &mut body);
+        let terse_sender = Envelope::terse_sender(frame);
+        let mut open = |expected| self.radios[radio].keyring.open(frame, expected, &mut body);
+        let opened = match terse_sender {
+            Some(node) => self.links[radio].expected(arrived, node).find_map(|it| open(Some(it))),
+            None => open(None),
+        };
+        let unheard = (self.links[radio].members | NodeSet::of(self.store.me)) - self.links[radio].heard;
         let sender = match opened.and_then(|(key, envelope)| Some((key, envelope, wire::parse(&body)?))) {
             Some((_, envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
@@ -58,6 +64,8 @@ impl Node {
                 self.take_frame((now, arrived), radio, envelope, preamble, &items, frame.len())
                     .inspect(|sender| self.radios[radio].keyring.hear(now, *sender, key, &items))
             }
+            // It may be of a boot that this one has yet to meet, and so is no sign of another key.
+            None if terse_sender.is_some_and(|node| unheard.contains(node)) => None,
             _ => {
                 self.counters.frames_rejected += 1;
                 None

@@ -31,8 +31,12 @@ impl Node {
     ) -> Option<Transmit> {
         let outlet = self.radios[radio].first_outlet + grant.outlet;
         let mut draft = self.radios[radio].scheduler.draft(now, &self.links[radio], grant, traffic);
+        let listeners = grant.audience - (self.store.retired - self.links[radio].usual(now));
+        let count = self.radios[radio].scheduler.medium.count(grant.outlet);
         if self.links[radio].intervals.stamp_micros < TICK_MICROS {
             draft.allow_fine_stamp();
+        } else if self.links[radio].may_be_terse(now, listeners, count) {
+            draft.shorten_header();
         }
         if let Some(both) = self.radios[radio].keyring.both() {
             draft.push(&both);

@@ -14,8 +14,9 @@ use crate::link::Links;
 use crate::rate::{PACKET_HEADER_BYTES, Rate};
 use crate::wire::{Congestion, Draft, Item, Preamble, Schedule};
 
-/// How often a neighbour is told the lag of its frames.
+/// How often a neighbour is told the lag of its frames, but no more than once in the time of so many bytes.
 const LAG_GAP: Duration = ms(1000);
+const LAG_GAP_BYTES: usize = 50_000;
 /// How often it is told their rate.
 const SPEED_GAP: Duration = ms(100);
 /// A receipt is repeated for this long, since the frame that first had it may be lost.
@@ -110,11 +111,12 @@ impl Medium {
             let session = links.session(other);
             other != node && !session.hears.contains(node) && DROWNED.contains(&(now - session.expected_by))
         };
+        let frame = self.intervals.full_frame.as_secs_f64();
         let pause = match () {
             () if self.is_guarded && standing > SLOT_ERROR && links.heard.iter().any(is_drowned) => {
                 standing + DRAIN_MARGIN
             }
-            () if self.intervals.broadcast && standing > self.queue_target() * 2.0 => {
+            () if self.intervals.broadcast && standing > self.queue_target().max(frame) * 2.0 => {
                 standing - self.queue_target()
             }
             () => return None,
@@ -125,8 +127,9 @@ impl Medium {
     /// Tells one neighbour the lag of its frames: a new one at once, and the others in turn.
     fn fill_lag(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
         let (told_at, last) = self.lag_told;
+        let gap = LAG_GAP.max(self.intervals.base_rate.bytes_time(LAG_GAP_BYTES));
         let is_due = |node: &NodeId| {
-            (now >= told_at + LAG_GAP || now < links.session(*node).opened_at + LAG_GAP / 4)
+            (now >= told_at + gap || now < links.session(*node).opened_at + LAG_GAP / 4)
                 && !links.is_calling(now, *node)
         };
         let mut due = (links.neighbours & audience).iter().filter(is_due);

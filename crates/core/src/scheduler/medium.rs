@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, PerNode, Time};
+use rille_types::{DEADLINE, NodeId, NodeSet, PerNode, Time};
 
 use super::delay::Delay;
 use super::gauge::Gauge;
@@ -26,6 +26,8 @@ const WAY_MARGIN: Duration = ms(80);
 
 /// A bid follows this power of its link's rate, so a link of a twentieth of the rate gets a tenth of the air.
 const SPEED_POWER: f64 = 0.3;
+/// With fewer rounds than this in the deadline, a denial often comes too late to be answered.
+const SLOW_ROUNDS: u32 = 4;
 
 pub struct Medium {
     pub(super) me: NodeId,
@@ -286,6 +288,11 @@ impl Medium {
         self.grid.round()
     }
 
+    /// Whether frames are so long that home slots fill each round, and few rounds fit the deadline.
+    pub fn is_slow(&self) -> bool {
+        self.grid.is_all_homes() && self.round() * SLOW_ROUNDS > DEADLINE
+    }
+
     /// How long frames wait in the radios.
     pub fn queue(&self, now: Time) -> Duration {
         Duration::from_secs_f64(self.delay.queue(now))
@@ -314,6 +321,11 @@ impl Medium {
     /// When an outlet will have been silent for `silence`.
     pub fn after(&self, outlet: usize, silence: Duration) -> Time {
         self.outlets[outlet].after(silence)
+    }
+
+    /// The count of an outlet's next frame.
+    pub fn count(&self, outlet: usize) -> u8 {
+        self.outlets[outlet].count
     }
 
     /// When an outlet last sent bulk.

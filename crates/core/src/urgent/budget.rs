@@ -56,6 +56,8 @@ pub struct Channel {
     pub is_bulk_in_the_way: bool,
     /// Whether no bulk waits, and frames do not either.
     pub is_idle: bool,
+    /// Whether home slots fill each round, and few rounds fit the deadline.
+    pub is_slow: bool,
 }
 
 /// A share of the air, of which a node may take its equal part, and also what those that it hears leave unused.
@@ -130,6 +132,7 @@ impl Budget {
                 capacity: 1.0,
                 is_bulk_in_the_way: true,
                 is_idle: false,
+                is_slow: false,
             },
         }
     }
@@ -216,6 +219,7 @@ impl Budget {
     /// From when there is air to help a neighbour that has missed so many of the origin's tries.
     pub fn help_at(&self, misses: u32) -> Time {
         match misses {
+            _ if self.channel.is_slow => Time::ZERO,
             ..=1 => self.help.solvent_at(),
             2 => self.help.solvent_at() - CREDIT,
             _ => Time::ZERO,

@@ -126,6 +126,8 @@ pub struct Held {
     pub arrived: Time,
     /// When a copy was first sent or heard.
     pub aired: Time,
+    /// How many copies of it this node has sent or heard.
+    pub copies: u8,
     /// The same for all versions of a key.
     pub line: u64,
     pub superseded: bool,
@@ -330,7 +332,7 @@ impl Feed {
     pub fn note_sent(&mut self, seq: u64, links: &Links, listeners: NodeSet, now: Time) {
         listeners.iter().for_each(|node| self.sent[links.slot(node)] = now);
         if let Some(part) = self.get_mut(seq) {
-            part.aired = part.aired.min(now);
+            (part.aired, part.copies) = (part.aired.min(now), part.copies.saturating_add(1));
             listeners.iter().for_each(|node| part.sent[links.slot(node)] = now);
         }
     }

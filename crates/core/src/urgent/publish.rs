@@ -282,6 +282,7 @@ impl Urgent {
                 expires: record.expires.unwrap_or(now),
                 arrived: now,
                 aired: Time::NEVER,
+                copies: 0,
                 line: first,
                 superseded: false,
                 saved: true,

@@ -143,6 +143,7 @@ impl Urgent {
             expires: self.expires(kind, born),
             arrived: now,
             aired: now,
+            copies: 0,
             line: part.first(),
             superseded: part.superseded,
             saved: false,

@@ -2,7 +2,8 @@
 //! find no room there get frames as bulk does.
 //!
 //! - A neighbour of the origin is *helped* once it has said that it lacks a record, and may not speak again in time
-//!   (P6). The helpers' tries cross other links than the origin's, and so fail independently.
+//!   (P6). The helpers' tries cross other links than the origin's, and so fail independently. On a slow radio
+//!   they also go *blind*, to a neighbour that has yet to speak.
 //! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then. So does
 //!   one that the origin may not hear, once a record is too old for help.
 //! - An origin gets the lasting values of its earlier boots in the same way, and passes them on like a teammate's.
@@ -29,6 +30,10 @@ const HELP_GAP: f64 = 0.15;
 /// The same round a faint link, where every record needs help and the first copy mostly arrives. `journal/faint-links.md` has the runs.
 const FAINT_HELPERS: usize = 3;
 const FAINT_HELP_GAP: f64 = 0.4;
+/// On a slow radio they do not wait for a denial in this last part of the deadline, while all copies so far fail this often.
+/// The next helper has mostly not heard the last, and adds one more. `journal/slow-radios.md` has the runs.
+const BLIND_LEAD: Duration = ms(200);
+const BLIND_RISK: f64 = 0.03;
 /// Helpers offer this many parts at most. The origin sends a longer backlog itself.
 const HELP_WINDOW: usize = 3;
 /// Those out of the origin's range get one version of a busy key in this time, from one of this many relays.
@@ -112,6 +117,11 @@ impl Urgent {
                 .last(),
         };
         let covers = feed.covers[links.slot(node)];
+        if let Some(part) = oldest.filter(|part| now + BLIND_LEAD > last_call(part))
+            && self.needs_blind_copy(now, links, feed, part, node)
+        {
+            pick(Pick::new(Purpose::Help, index, feed.position(part.seq), now));
+        }
         let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
         let mut lead = round.mul_f64(HELP_ROUNDS);
         let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
@@ -154,6 +164,14 @@ impl Urgent {
                 + links.rate(NodeSet::of(node)).bytes_time(held.bytes.len()) * 2;
             pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[links.slot(node)] + gap)));
         }
+    }
+
+    /// Whether a part has had too few copies for a listener that has not acknowledged it, and whose denial would come too late.
+    fn needs_blind_copy(&self, now: Time, links: &Links, feed: &Feed, part: &Held, node: NodeId) -> bool {
+        self.budgets[links.radio].channel.is_slow
+            && links.intervals.full_frame < BLIND_LEAD
+            && (part.count == 1 && part.is_live(now) && feed.is_needed(part.seq, node))
+            && (part.copies < 2 || links.losses.share(node).powi(part.copies.into()) > BLIND_RISK)
     }
 
     /// For a node beyond the origin's range. A version that has been begun is finished before the next of its key, or a

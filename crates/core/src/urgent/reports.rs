@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, PerNode, Time};
+use rille_types::{DEADLINE, NodeId, NodeSet, PerNode, Time};
 
 use super::load::MOST_SHARE;
 use crate::Waiting;
@@ -31,12 +31,16 @@ const FRESH_GAP: Duration = ms(400);
 /// News is told for this long, at this gap: three times, in case of loss.
 const NEWS_TIME: Duration = ms(300);
 const NEWS_GAP: Duration = ms(100);
+/// The bytes of a pose and a warning, with their retransmissions.
+const RIPPLE_BYTES: usize = 250;
 
 pub struct TeamReports {
     me: NodeId,
     /// The gaps between a node's own reports, and between those of a teammate that it passes on.
     period: Duration,
     relay_period: Duration,
+    /// What one small record adds to a demand. On a slow radio each would otherwise be news.
+    ripple: f64,
     entries: Vec<Option<ReportEntry>>,
     /// The nodes for which a report has a figure of their own. A large team's has none, and the most for any stands in.
     listed: NodeSet,
@@ -75,6 +79,7 @@ impl TeamReports {
             .div_f64(REPORT_SHARE);
         Self {
             me,
+            ripple: intervals.base_rate.airtime(RIPPLE_BYTES).div_duration_f64(DEADLINE),
             listed,
             far: NodeSet::EMPTY,
             period: round.max(LEAST_PERIOD),
@@ -246,7 +251,7 @@ impl TeamReports {
 
     /// If eight nodes' demands are off by this much, the team's is off by a quarter of what it may take.
     fn least_news(&self) -> f64 {
-        MOST_SHARE / 4.0 / self.entries.len().min(8) as f64
+        (MOST_SHARE / 4.0 / self.entries.len().min(8) as f64).max(self.ripple)
     }
 
     fn entry(&mut self, node: NodeId) -> &mut ReportEntry {

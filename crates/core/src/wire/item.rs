@@ -301,6 +301,7 @@ impl<'a> Item<'a> {
             ItemKind::Table
             | ItemKind::SlotTable
             | ItemKind::Clock
+            | ItemKind::Home
             | ItemKind::Receipt
             | ItemKind::Lag
             | ItemKind::Idle

@@ -91,6 +91,17 @@ impl Draft {
         self.bytes.header += 1;
     }
 
+    /// Leaves the boot and most of the stamp out of the header.
+    pub fn shorten_header(&mut self) {
+        let saved = std::mem::replace(&mut self.header_bytes, seal::SHORT_HEADER_BYTES) - self.header_bytes;
+        self.buffer.drain(..saved);
+        self.bytes.header -= saved as u64;
+    }
+
+    pub fn is_terse(&self) -> bool {
+        self.header_bytes == seal::SHORT_HEADER_BYTES
+    }
+
     /// The bytes that the frame has so far, with its tag.
     pub fn size(&self) -> usize {
         self.buffer.len() + seal::TAG_BYTES

@@ -15,6 +15,8 @@ pub const CLOCK_TICK_MICROS: i64 = 64;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Schedule {
     Clock(Clock),
+    /// Marks a home frame that leaves the clock out.
+    Home,
     /// Entries of the election's table, in the order of their nodes.
     Table(Vec<TableEntry>),
     /// The least that the sender's stamp has led those of `node`'s frames by at their arrival, less their airtime.
@@ -164,6 +166,7 @@ impl Schedule {
                     out.extend(has_slots.then(|| entry.slot.unwrap_or(entry.node.0)));
                 }
             }
+            Self::Home => out.push(ItemKind::Home.tag(&[])),
             Self::Pause { node, millis } => out.extend([ItemKind::Pause.tag(&[]), node.0, *millis]),
             Self::Speed { node, step, wait_millis } => {
                 out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
@@ -214,6 +217,7 @@ impl Schedule {
                 micros: if flags == 1 { take_subtick(input)? } else { 0 },
                 held_millis: input.byte()?,
             }),
+            ItemKind::Home => Self::Home,
             ItemKind::Pause => Self::Pause { node: take_node(input)?, millis: input.byte()? },
             ItemKind::Speed => {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }

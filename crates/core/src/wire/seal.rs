@@ -26,8 +26,12 @@ pub const TICK_MICROS: u64 = 128;
 /// The highest stamp, which is 4.4 years.
 pub const LAST_STAMP: Time = Time(((1 << 40) - 1) * TICK_MICROS);
 
-/// In a frame's first byte, beside the sender: its stamp is fine.
-const FINE: u8 = 0x80;
+/// In a frame's first byte, beside the sender: the second is a fine stamp's microseconds, or has [`SHORT`].
+const UNUSUAL: u8 = 0x80;
+/// The header lacks the boot, and has only the low bits of the stamp's ticks. They last for 18 minutes.
+const SHORT: u8 = 0x80;
+const SHORT_TICKS: u64 = 1 << 23;
+pub(super) const SHORT_HEADER_BYTES: usize = 4;
 
 /// The clear header of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +44,41 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    /// The sender of a frame, if its header is short.
+    pub fn terse_sender(frame: &[u8]) -> Option<NodeId> {
+        let &[first, second] = frame.first_chunk()?;
+        (first & UNUSUAL != 0 && second & SHORT != 0).then_some(NodeId(first & !UNUSUAL))
+    }
+
+    /// Fills a header of any of the three lengths.
+    fn write(&self, header: &mut [u8]) {
+        let (ticks, micros) =
+            ((self.stamp.0 / TICK_MICROS).to_le_bytes(), (self.stamp.0 % TICK_MICROS) as u8);
+        assert!(micros == 0 || header.len() > HEADER_BYTES, "the header has no room for a fine stamp");
+        header[0] = self.sender.0 | if header.len() == HEADER_BYTES { 0 } else { UNUSUAL };
+        if header.len() == SHORT_HEADER_BYTES {
+            return header[1..].copy_from_slice(&[ticks[2] | SHORT, ticks[1], ticks[0]]);
+        }
+        header[1] = micros;
+        let (boot, stamp) = header.last_chunk_mut::<11>().expect("a full header").split_at_mut(6);
+        boot.copy_from_slice(&self.boot.0);
+        stamp.copy_from_slice(&ticks[..5]);
+    }
+
+    fn read(input: &mut Take, expected: Option<Self>) -> Option<Self> {
+        if let Some(sender) = Self::terse_sender(input.0) {
+            let (low, Self { boot, stamp, .. }) = (u32::from_be_bytes(input.array()?), expected?);
+            let least = (stamp.0 / TICK_MICROS).saturating_sub(SHORT_TICKS / 2);
+            let ticks = least + u64::from(low).wrapping_sub(least) % SHORT_TICKS;
+            return Some(Self { sender, boot, stamp: Time(ticks * TICK_MICROS) });
+        }
+        let first = input.byte()?;
+        let micros = if first & UNUSUAL == 0 { 0 } else { take_subtick(input)? };
+        let (boot, [a, b, c, d, e]) = (input.boot()?, input.array()?);
+        let stamp = Time(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) * TICK_MICROS + u64::from(micros));
+        Some(Self { sender: NodeId(first & !UNUSUAL), boot, stamp })
+    }
+
     /// The stamp takes 47 of its 48 bits.
     fn nonce(&self) -> Nonce {
         let mut nonce = [0; 12];
@@ -81,17 +120,7 @@ impl Sealer {
     pub fn seal(&self, envelope: Envelope, draft: Draft) -> Vec<u8> {
         let mut frame = draft.buffer;
         let (header, body) = frame.split_at_mut(draft.header_bytes);
-        let (ticks, micros) = (envelope.stamp.0 / TICK_MICROS, (envelope.stamp.0 % TICK_MICROS) as u8);
-        header[0] = envelope.sender.0;
-        header[1..7].copy_from_slice(&envelope.boot.0);
-        header[7..HEADER_BYTES].copy_from_slice(&ticks.to_le_bytes()[..5]);
-        match header.get_mut(HEADER_BYTES) {
-            Some(subtick) => {
-                *subtick = micros;
-                header[0] |= FINE;
-            }
-            None => assert_eq!(micros, 0, "the header has no room for a fine stamp"),
-        }
+        envelope.write(header);
         let key = self.key_of(envelope.sender);
         let tag = key.seal_in_place_separate_tag(envelope.nonce(), Aad::from(header), body);
         frame.extend_from_slice(tag.expect("frames are short").as_ref());
@@ -99,18 +128,15 @@ impl Sealer {
     }
 
     /// Decrypts the body into `body`, if the frame is of this version and was made with the team's key.
-    pub fn open(&self, frame: &[u8], body: &mut Vec<u8>) -> Option<Envelope> {
+    /// A short header is completed from the `expected` one.
+    pub fn open(&self, frame: &[u8], expected: Option<Envelope>, body: &mut Vec<u8>) -> Option<Envelope> {
         let mut input = Take(frame);
-        let (first, boot) = (input.byte()?, input.boot()?);
-        let [a, b, c, d, e] = input.array()?;
-        let micros = if first & FINE == 0 { 0 } else { take_subtick(&mut input)? };
-        let stamp = Time(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) * TICK_MICROS + u64::from(micros));
-        let sender = NodeId(first & !FINE);
-        let (envelope, header) = (Envelope { sender, boot, stamp }, &frame[..frame.len() - input.0.len()]);
+        let envelope = Envelope::read(&mut input, expected)?;
+        let header = &frame[..frame.len() - input.0.len()];
         let (sealed, tag) = input.0.split_last_chunk::<TAG_BYTES>()?;
         body.clear();
         body.extend_from_slice(sealed);
-        let key = self.key_of(sender);
+        let key = self.key_of(envelope.sender);
         key.open_in_place_separate_tag(envelope.nonce(), Aad::from(header), (*tag).into(), body, 0..).ok()?;
         Some(envelope)
     }
@@ -129,6 +155,27 @@ mod tests {
     use crate::wire::Preamble;
 
     #[test]
+    fn a_short_header_is_read_only_with_its_boot_and_a_stamp_within_minutes() {
+        let (sealer, minutes) =
+            (Sealer::new(&TeamKey([7; 32]), FIRST_RADIO), |count: u64| Time(count * 60_000_000));
+        let preamble =
+            Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };
+        for minute in [0, 17, 18, 2_000_000] {
+            let sent = Envelope { sender: NodeId(127), boot: BootId::from_u64(1), stamp: minutes(minute) };
+            let mut draft = Draft::new(preamble, 200);
+            draft.shorten_header();
+            let frame = sealer.seal(sent, draft);
+            let open = |expected| sealer.open(&frame, expected, &mut Vec::new());
+            assert_eq!(frame.len(), SHORT_HEADER_BYTES + 3 + TAG_BYTES);
+            assert_eq!(open(Some(Envelope { stamp: minutes(minute + 8), ..sent })), Some(sent));
+            assert_eq!(open(Some(Envelope { stamp: minutes(minute.saturating_sub(8)), ..sent })), Some(sent));
+            assert_eq!(open(Some(Envelope { stamp: minutes(minute + 10), ..sent })), None);
+            assert_eq!(open(Some(Envelope { boot: BootId::from_u64(2), ..sent })), None);
+            assert_eq!(open(None), None);
+        }
+    }
+
+    #[test]
     fn every_radio_sender_and_microsecond_has_a_key_stream_of_its_own() {
         let sealers = [FIRST_RADIO, "cable", "modem"].map(|radio| Sealer::new(&TeamKey([7; 32]), radio));
         let preamble =
@@ -145,7 +192,10 @@ mod tests {
                 }
                 let (header_bytes, size) = (draft.header_bytes, draft.bytes.total());
                 let frame = sealer.seal(envelope, draft);
-                assert_eq!((sealer.open(&frame, &mut body), frame.len() as u64), (Some(envelope), size));
+                assert_eq!(
+                    (sealer.open(&frame, None, &mut body), frame.len() as u64),
+                    (Some(envelope), size)
+                );
                 assert!(ciphertexts.insert(frame[header_bytes..frame.len() - TAG_BYTES].to_vec()));
             }
         }

@@ -38,6 +38,7 @@ kinds! {
     // Links and the scheduler
     Table = 0x40, flags: 3;
     Clock = 0x70, flags: 3;
+    Home = 0x48, flags: 0;
     Receipt = 0x4a, flags: 1;
     Surroundings = 0x54, flags: 0;
     SlotTable = 0x55, flags: 0;

@@ -24,6 +24,7 @@ mod reunion;
 mod scenarios;
 mod search;
 mod shares;
+mod slow_radios;
 mod status;
 mod steps;
 mod still_late;

@@ -16,6 +16,9 @@ use crate::wire::Bid;
 
 /// In the cells of its phase, a node's bid counts this many times. At 300, a line of 32 delivered no more.
 const PHASE_FAVOUR: f64 = 30.0;
+/// Where a cell holds one frame, its owner keeps it with this fraction of a due. It speaks there anyway, so another winner's frame
+/// would queue.
+const HOME_CLAIM: f64 = 4.0;
 
 pub struct Election {
     /// For each node, itself and the nodes that it has a link to, and itself and its rivals.
@@ -25,6 +28,8 @@ pub struct Election {
     dues: Vec<f64>,
     /// For each phase, the nodes that its cells favour.
     phases: [NodeSet; PHASES as usize],
+    /// How many times its due counts for a node's own cell.
+    home_claim: f64,
 }
 
 impl Election {
@@ -65,7 +70,14 @@ impl Election {
             }
             shares[node] * grid.cells as f64
         };
-        Self { dues: nodes.iter().map(due).collect(), circles, rivals, phases: Default::default() }
+        let home_claim = if grid.is_all_homes() { HOME_CLAIM } else { 1.0 };
+        Self {
+            dues: nodes.iter().map(due).collect(),
+            circles,
+            rivals,
+            phases: Default::default(),
+            home_claim,
+        }
     }
 
     pub fn rivals(&self, node: NodeId) -> NodeSet {
@@ -87,7 +99,7 @@ impl Election {
             let rank = match () {
                 () if due == 0.0 && favoured.contains(node) => 1e8 * (1.0 + draw),
                 () if due == 0.0 => 1e9 * (1.0 + draw),
-                () if owners.contains(node) && draw < due => draw / due - 1.0,
+                () if owners.contains(node) && draw < due * self.home_claim => draw / due - self.home_claim,
                 () if favoured.contains(node) => -draw.ln() / due / PHASE_FAVOUR,
                 () => -draw.ln() / (due - 1.0).max(due / 100.0),
             };

@@ -112,6 +112,11 @@ impl Grid {
         self.round().div_duration_f64(intervals.full_frame) * tuning.bid_rounds / self.stretch()
     }
 
+    /// Whether a home slot takes most of its cell, as on the slowest radios.
+    pub fn is_all_homes(&self) -> bool {
+        self.home * 4 > self.cell * 3
+    }
+
     pub fn round(&self) -> Duration {
         Duration::from_micros(self.round_micros() as u64)
     }

@@ -30,6 +30,8 @@ const SERIAL_QUEUE: f64 = 0.7;
 const DOUBT_PAUSE: Duration = ms(20);
 /// A node stays pressed for this long after time-sensitive parts did not fit its frame.
 const PRESSED_TIME: Duration = ms(1000);
+/// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
+const CLOCK_ROUNDS: u32 = 16;
 
 pub struct Slotted {
     slots: Slots,
@@ -40,8 +42,9 @@ pub struct Slotted {
     served_at: Time,
     /// When a home frame last had room for reports, however short its slot was.
     reports_at: Time,
-    /// When the home slot was last used.
+    /// When the home slot was last used, and when its frame last had the clock.
     home_at: Time,
+    clock_told_at: Time,
     /// Whether the others know that this node has bulk to send.
     has_bid: bool,
 }
@@ -55,6 +58,7 @@ impl Slotted {
             served_at: now,
             reports_at: now,
             home_at: Time::ZERO,
+            clock_told_at: Time::ZERO,
             has_bid: false,
         }
     }
@@ -89,7 +93,11 @@ impl Slotted {
     pub fn fill(&mut self, now: Time, medium: &Medium, links: &Links, grant: &Grant, draft: &mut Draft) {
         let bid = medium.bid(now, links);
         self.slots.note_bid(medium.me, bid);
-        if grant.is_home {
+        let is_clock_known = draft.is_terse() && now < self.clock_told_at + medium.round() * CLOCK_ROUNDS;
+        if grant.is_home && is_clock_known && !self.slots.has_table() {
+            draft.push(&Item::Schedule(Schedule::Home));
+        } else if grant.is_home {
+            self.clock_told_at = now;
             self.slots.fill(now, bid, medium.is_brief(now) || links.is_thronged(now), draft);
         }
         if grant.is_home || !self.slots.has_table() {
@@ -122,7 +130,8 @@ impl Slotted {
             self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
         }
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
-        self.slots.note_air(from, is_plain.then_some(air), clock_in(heard).is_some());
+        let is_bare_home = heard.items.contains(&Item::Schedule(Schedule::Home));
+        self.slots.note_air(from, is_plain.then_some(air), is_bare_home || clock_in(heard).is_some());
         self.slots.note_bid(from, heard.bid());
     }
 

@@ -109,6 +109,7 @@ impl Retry<'_> {
         let (frames_from, gap) = (self.frames_from(), self.gap());
         let worth_at = Some(frames_from.max(self.sent() + gap))
             .filter(|at| missing.safe > 0.0 && *at < race.last_call + need.channel.latency / 2)
+            .filter(|_| !self.is_left_to_helpers())
             .unwrap_or(Time::NEVER);
         let is_needed = is_denied || race.has_missed() && self.ride != Ride::None;
         let reason = if is_needed { Purpose::Repeat } else { Purpose::Guess };
@@ -132,6 +133,13 @@ impl Retry<'_> {
                 rides_at.max(if is_cheap { need.budget.ride_at(reason) } else { open_at }),
             )
         }
+    }
+
+    /// Whether it only rides. On a slow radio a frame of its own would delay all that follow, and helpers need none.
+    fn is_left_to_helpers(&self) -> bool {
+        let Self { need, part, race, .. } = *self;
+        let is_usual = part.count == 1 && !need.is_backlog && !race.has_missed() && !need.is_meeting();
+        need.channel.is_slow && !need.channel.is_idle && is_usual && !need.helpers.is_empty()
     }
 
     fn sent(&self) -> Time {

@@ -12,7 +12,7 @@ pub fn reread(body: &[u8]) -> bool {
     let (sealer, size) = (Sealer::new(&TeamKey([7; 32]), "any"), draft.bytes.total());
     let envelope = Envelope { sender: NodeId(127), boot: BootId::from_u64(1), stamp: Time::ZERO };
     let (frame, mut again) = (sealer.seal(envelope, draft), Vec::new());
-    assert_eq!((sealer.open(&frame, &mut again), frame.len() as u64), (Some(envelope), size));
+    assert_eq!((sealer.open(&frame, None, &mut again), frame.len() as u64), (Some(envelope), size));
     assert_eq!(parse(&again), Some((preamble, items)));
     true
 }

@@ -29,7 +29,7 @@ fn on_a_radio_of_a_gigabit_stamps_lie_between_ticks_and_none_is_used_twice() {
         team.write(0, crate::team::ALL, "map", &noise(1, 2_000_000));
         play(&mut team, 10_000, |_, _, frame| {
             assert!(frame.len() <= 1500 - 28 && headers.insert(frame[..13].to_vec()));
-            fine += usize::from(frame[12] > 0);
+            fine += usize::from(frame[1] > 0);
             true
         });
         assert!(fine * 2 > headers.len(), "{fine} of {}", headers.len());
