@@ -140,6 +140,8 @@ Eight seeds of `large-team-meets` have 134 late, and 217 with the old echoes. Le
 Admission added up the whole team's demand. In a line of 48 that each write 3 kB/s for one hop, 7.0 of 16.5 MB were accepted. Now teammates beyond `hops` + 1 do not count, and 15.5 MB are,
 with 4 late of 101,738 for 8 of 46,197. That needs `hops` on every time-sensitive type.
 
+Help, questions and retellings are rationed among the crowd. That gained little: 93.1% for 92.2% in a line of 64 with a restart, on one seed.
+
 ## What stands in the way
 
 - **`throng`.** Thirty frames a round cost 39% of the air before they carry anything, poses and their help 20%, and feedback 19%. Two thirds of the maps' bytes arrive.

@@ -22,6 +22,11 @@ impl Links {
             .then_some(self.intervals.crowd as usize)
     }
 
+    /// The part of the team that it is. Air that is rationed among the whole team costs a node only so much.
+    pub fn crowd_part(&self) -> f64 {
+        self.crowd().map_or(1.0, |crowd| crowd as f64 / self.peers.len() as f64)
+    }
+
     /// Counts the crowd. `origins`: how many summaries have news of.
     pub fn follow_crowd(&mut self, now: Time, origins: u32, is_one_channel: bool) {
         if self.crowd().is_none() {

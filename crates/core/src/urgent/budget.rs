@@ -94,7 +94,8 @@ impl AirShare {
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
     intervals: Intervals,
-    team_size: f64,
+    /// How many nodes share the air.
+    pub sharers: f64,
     /// For other origins' parts, and for old values.
     spare: AirShare,
     help: Bucket,
@@ -114,7 +115,7 @@ impl Budget {
     pub fn new(team: &Team, intervals: &Intervals, now: Time) -> Self {
         Self {
             intervals: intervals.clone(),
-            team_size: team.nodes.len() as f64,
+            sharers: team.nodes.len() as f64,
             spare: AirShare::new(SPARE_SHARE, SPARE_BURST, now),
             help: Bucket::new(HELP_SHARE, HELP_SHARE * BURST, now),
             guesses: Bucket::new(GUESS_SHARE, GUESS_BURST, now),
@@ -212,8 +213,8 @@ impl Budget {
     pub fn pay_holdings(&mut self, now: Time, bytes: usize) {
         let [fixed, each] = FREE_HOLDINGS_BYTES;
         let air =
-            self.intervals.base_rate.bytes_time(bytes.saturating_sub(fixed + each * self.team_size as usize));
-        self.holdings.spend(now, air.as_secs_f64() * self.team_size);
+            self.intervals.base_rate.bytes_time(bytes.saturating_sub(fixed + each * self.sharers as usize));
+        self.holdings.spend(now, air.as_secs_f64() * self.sharers);
     }
 
     /// From when there is air to help a neighbour that has missed so many of the origin's tries.
@@ -253,11 +254,11 @@ impl Budget {
             Purpose::Late => self.late.pay(now, air, origins as f64),
             Purpose::Help => {
                 if self.help_at(2) <= now {
-                    self.help.spend(now, air * self.team_size);
+                    self.help.spend(now, air * self.sharers);
                 }
-                self.spare.equal.spend(now, air * self.team_size);
+                self.spare.equal.spend(now, air * self.sharers);
             }
-            Purpose::Spare => self.spare.pay(now, air, self.team_size),
+            Purpose::Spare => self.spare.pay(now, air, self.sharers),
             Purpose::Fresh | Purpose::Repeat | Purpose::Guess | Purpose::Backlog => {}
         }
     }

@@ -88,6 +88,9 @@ impl Urgent {
     pub fn take_feedback(&mut self, links: &Links, envelope: Envelope, items: &[Item], channel: Channel) {
         let (from, session) = (envelope.sender, links.session(envelope.sender));
         self.budgets[links.radio].follow(session.heard_at, channel, links.has_hidden(session.heard_at));
+        if let Some(crowd) = links.crowd() {
+            self.budgets[links.radio].sharers = crowd as f64;
+        }
         if links.radio == self.main {
             self.load.capacity = channel.capacity;
         }

@@ -133,7 +133,7 @@ impl Bulk {
             asked.iter().for_each(|node| self.names.retell_run(node, no));
             let copies = self.teller.follow_up(cx.now, no, listeners, asked);
             let airtime = cx.links.rate(listeners).bytes_time(SUMMARY_BYTES * (copies + asked.len()));
-            self.follow_ups.air.spend(cx.now, airtime.as_secs_f64());
+            self.follow_ups.air.spend(cx.now, airtime.as_secs_f64() * cx.radio.crowd_part());
         }
     }
 

@@ -183,9 +183,8 @@ impl Bulk {
         for (no, from) in missed {
             let is_retelling = from == 0 && self.names.has_alias(no);
             if is_retelling && !self.teller.reaching(nodes).any(|outlet| outlet.pending.contains_key(&no)) {
-                self.teller
-                    .retellings
-                    .spend(cx.now, cx.links.rate(nodes).bytes_time(SUMMARY_BYTES).as_secs_f64());
+                let air = cx.links.rate(nodes).bytes_time(SUMMARY_BYTES).as_secs_f64();
+                self.teller.retellings.spend(cx.now, air * cx.radio.crowd_part());
             }
             let due = if is_retelling { soon.max(self.teller.retellings.solvent_at()) } else { soon };
             self.teller.plan(nodes, no, due, false, |telling| {
