@@ -57,3 +57,20 @@ fn relays_do_not_wait_for_an_origin_whose_link_is_far_worse() {
     let times = [1, 2, 3, 4, 5, 6, 7, 8].map(settle);
     assert!(times.iter().sum::<f64>() / 8.0 < 70.0, "{times:?}");
 }
+
+#[test]
+fn idle_nodes_on_a_slow_radio_meet_within_six_seconds() {
+    let body = r#"
+        duration = "80s"
+        radio = { broadcast = false, rate_bps = 100_000, loss = 0 }
+        topology = [
+          { lines = [["a", "b", "c", "d", "e", "f", "g", "h"]] },
+          { at = "60s", lines = [["a", "c", "e", "g", "b", "d", "f", "h"]] },
+        ]"#;
+    let mut simulation = start(&scenario("abcdefgh", body));
+    simulation.run_until(seconds(66));
+    for pair in [0, 2, 4, 6, 1, 3, 5, 7].map(rille_types::NodeId).windows(2) {
+        let peers = simulation.status(pair[0]).unwrap().peers;
+        assert!(peers.iter().any(|peer| peer.node == pair[1] && peer.last_heard.is_some()), "{pair:?}");
+    }
+}

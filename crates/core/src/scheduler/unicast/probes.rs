@@ -28,6 +28,10 @@ const REFUND: f64 = 0.6;
 /// The same if no record waited. It is more, so that a team meets within seconds, before its records need that.
 const IDLE_REFUND: f64 = 0.8;
 
+/// On a slow radio, probes that no record waits for may take up to this share of the air, to try every teammate in this time.
+const MOST_IDLE_SHARE: f64 = 0.15;
+const IDLE_ROUND: Duration = Duration::from_secs(12);
+
 /// Whose record waits for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Awaited {
@@ -81,7 +85,11 @@ impl PresenceProbes {
     ) {
         let team_size = self.deposits.len() as f64;
         let (share, refund) = match awaited {
-            Awaited::No => (self.tuning.idle_probe_share / team_size, IDLE_REFUND),
+            Awaited::No => {
+                let round =
+                    air.mul_f64(VAIN_TRIES * team_size * (team_size - 1.0)).div_duration_f64(IDLE_ROUND);
+                (round.min(MOST_IDLE_SHARE).max(self.tuning.idle_probe_share) / team_size, IDLE_REFUND)
+            }
             Awaited::There => (self.tuning.probe_share / team_size, REFUND),
             Awaited::Here => (self.tuning.probe_share / writers, REFUND),
         };
