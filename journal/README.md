@@ -91,6 +91,8 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [simulator](simulator.md), [checker](checker.md), [carrier-sense-radio](carrier-sense-radio.md) | How is a shift played in virtual time, and judged? |
 | [several-radios](several-radios.md) | How does a node use several radios, and measure each link's rate? |
 | [trains](trains.md) | How does a broadcast radio use a fast link to one neighbour? |
+| [hubs](hubs.md) | How do many writers share a radio without broadcast? |
+| [fast-links](fast-links.md) | What limits a cable, and a good link beside a slow one? |
 | [serial](serial.md) | How is a serial modem driven? |
 | [slow-radios](slow-radios.md) | What limits a team at 50 kbit/s and below? |
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |

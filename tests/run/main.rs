@@ -299,3 +299,11 @@ fn what_cannot_work_is_refused_at_the_start() {
         assert!(!status.success() && stderr.contains(cause), "{args:?} said: {stderr}");
     }
 }
+
+#[test]
+fn poses_of_many_writers_share_frames_without_broadcast() {
+    let hub = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/run/hub.toml");
+    let report = rille_check::Report::from_json(&Sandbox::new().succeed(&["run", hub, "--json"])).unwrap();
+    let account = &report.air.account;
+    assert!(report.violations.is_empty() && account.urgent > account.frame_overhead * 0.45, "{report}");
+}

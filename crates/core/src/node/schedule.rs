@@ -144,6 +144,7 @@ impl Node {
         let traffic = Traffic {
             pace: self.pace(now, radio),
             origins: self.urgent.writers(now, &self.links[radio]),
+            is_crowded: self.urgent.is_crowded(radio),
             last_written: self.urgent.last_written(&self.links[radio]),
         };
         self.links[radio].writers = traffic.origins;

@@ -43,6 +43,10 @@ pub struct Unacknowledged {
     pub sent: Time,
     /// The frames that the parts fill which have not been sent.
     pub unsent_frames: f64,
+    /// Whether the addressee passes them on as this node's hub.
+    pub is_for_hub: bool,
+    /// Whether this node is a hub, and has yet to send some of other writers'.
+    pub has_forwarded: bool,
 }
 
 /// What the node knows of the time-sensitive traffic.
@@ -54,6 +58,8 @@ pub struct Traffic {
     pub origins: usize,
     /// When this node wrote its newest.
     pub last_written: Option<Time>,
+    /// Whether busy values take most of a radio without broadcast.
+    pub is_crowded: bool,
 }
 
 /// Why a frame leaves, most pressing first. Most are the fields of [`Demand`].

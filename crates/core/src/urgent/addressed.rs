@@ -27,8 +27,8 @@ const WINDOW: usize = 256;
 impl Urgent {
     /// The records that `node` has not acknowledged and can still get in time.
     pub fn unacknowledged(&self, now: Time, links: &Links, node: NodeId) -> Option<Unacknowledged> {
-        let mut found: Option<Unacknowledged> = None;
-        for (_, feed) in self.feeds_for(links, node) {
+        let (hubs, mut found) = (&self.hubs[links.radio], None::<Unacknowledged>);
+        for (_, feed) in self.feeds_for(now, links, node).filter(|(_, feed)| hubs.is_duty(now, feed, node)) {
             let Some(newest) = newest_awaited(now, feed, node) else { continue };
             let awaited = feed.lacking(node).rev().take(WINDOW);
             let awaited =
@@ -43,9 +43,18 @@ impl Urgent {
                     at => sent = sent.min(at),
                 }
             }
-            let found = found.get_or_insert(Unacknowledged { born, sent, unsent_frames: 0.0 });
+            let found = found.get_or_insert(Unacknowledged {
+                born,
+                sent,
+                unsent_frames: 0.0,
+                is_for_hub: hubs.is_hub(now, node),
+                has_forwarded: false,
+            });
+            found.has_forwarded |= !feed.is_own && unsent > 0;
             (found.born, found.sent) = (found.born.min(born), found.sent.min(sent));
-            found.unsent_frames += unsent.div_ceil(links.intervals.frame_bytes) as f64;
+            // Those that it forwards share a frame.
+            found.unsent_frames +=
+                if feed.is_own { unsent.div_ceil(links.intervals.frame_bytes) as f64 } else { 0.0 };
         }
         found
     }
@@ -72,16 +81,18 @@ impl Urgent {
             && self.load.is_surging(now, feed.kind)
     }
 
-    /// This node's feeds of the types that `node` has, or may have.
-    fn feeds_for(&self, links: &Links, node: NodeId) -> impl Iterator<Item = (usize, &Feed)> {
+    /// This node's feeds, and those that it forwards, of the types that `node` has, or may have.
+    fn feeds_for(&self, now: Time, links: &Links, node: NodeId) -> impl Iterator<Item = (usize, &Feed)> {
         let session = links.peer(node).session.as_ref().filter(|session| session.kinds.is_known());
-        self.own_feeds(links)
+        let hubs = &self.hubs[links.radio];
+        self.feeds_on(links)
+            .filter(move |(_, feed)| feed.is_own || hubs.is_duty(now, feed, node))
             .filter(move |(_, feed)| session.is_none_or(|session| session.kinds.shares(feed.kind)))
     }
 
     /// Finds the parts for a node that is heard, or is calling.
     pub(super) fn pick_addressed(&self, now: Time, links: &Links, node: NodeId, pick: &mut impl FnMut(Pick)) {
-        for (index, feed) in self.feeds_for(links, node) {
+        for (index, feed) in self.feeds_for(now, links, node) {
             let lack = Lack { urgent: self, now, links, node, index, feed };
             match feed.is_latest {
                 true => lack.pick_values(pick),
@@ -150,8 +161,13 @@ impl Lack<'_> {
     fn pick_values(&self, pick: &mut impl FnMut(Pick)) {
         let Self { urgent, now, node, feed, .. } = *self;
         let is_recent = |part: &Held| now < part.arrived + DEADLINE;
-        let recent: Vec<_> =
-            feed.lacking(node).rev().take_while(|(_, part)| is_recent(part)).take(WINDOW).collect();
+        let is_duty = urgent.hubs[self.links.radio].is_duty(now, feed, node);
+        let recent: Vec<_> = feed
+            .lacking(node)
+            .rev()
+            .take_while(|(_, part)| is_duty && is_recent(part))
+            .take(WINDOW)
+            .collect();
         for parts in recent.chunk_by(|(_, a), (_, b)| a.seq - a.index == b.seq - b.index) {
             let first = parts[0].1;
             if first.is_live(now) || parts.len() as u64 * NEARLY_WHOLE <= first.count && now < first.expires {

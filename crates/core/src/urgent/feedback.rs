@@ -117,6 +117,7 @@ impl Urgent {
             let named = links.receipt_in(session.heard_at, items);
             covers = named.map_or(Time::ZERO, |(_, sent)| Time(sent.0 + TICK_MICROS).min(session.heard_at));
         }
+        self.hubs[links.radio].hear(session.heard_at, from, feedback.clone());
         let mut is_answer = false;
         for item in feedback.clone() {
             if let Feedback::Ask(_) = item {

@@ -42,6 +42,7 @@ impl Urgent {
         self.questions[links.radio].ask_for_exact(audience, draft);
         self.questions[links.radio].has_news = false;
         self.ask_origins_again(links);
+        self.fill_hubs(now, links, audience, draft);
         let reach = self.reach(now, links, audience);
         let mut picks = Vec::new();
         let is_due = |pick: &Pick| {

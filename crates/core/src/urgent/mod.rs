@@ -24,6 +24,7 @@ mod flow;
 mod hold;
 mod holdings;
 mod hops;
+mod hubs;
 mod inquiries;
 mod lateness;
 mod level;
@@ -65,6 +66,7 @@ use self::feedback::Questions;
 pub use self::fill::Filled;
 use self::floors::FloorFlags;
 pub use self::hold::ValueHold;
+use self::hubs::Hubs;
 use self::inquiries::PastInquiries;
 use self::lateness::Lateness;
 use self::level::UrgentLevel;
@@ -112,6 +114,7 @@ pub struct Urgent {
     /// For each radio.
     questions: Vec<Questions>,
     budgets: Vec<Budget>,
+    hubs: Vec<Hubs>,
     load: Load,
     lateness: Lateness,
     level: UrgentLevel,
@@ -152,6 +155,7 @@ impl Urgent {
             inquiries: PastInquiries::default(),
             undated: Vec::new(),
             confirmations: Confirmations::default(),
+            hubs: radios().map(|_| Hubs::default()).collect(),
             questions: radios().map(|_| Questions::default()).collect(),
             budgets: radios().map(|radio| Budget::new(&schema.team, &radio.intervals, now)).collect(),
             part_rooms: schema
@@ -180,6 +184,7 @@ impl Urgent {
             assert!(a < b, "feeds are out of order: {a:?}, {b:?}");
         }
         self.feeds.iter().for_each(Feed::check_invariants);
+        self.hubs.iter().for_each(|hubs| hubs.check_invariants(self.me));
         self.boots.check_invariants();
         self.dating.check_invariants();
         self.check_hold();

@@ -46,7 +46,8 @@ impl Urgent {
         let index = self.open_feed(kind, origin, boot);
         let Some(held) = self.hold(now, index, session, envelope, part) else { return false };
         let is_in_reach = |node: &_| self.is_in_reach(links, envelope.sender, *node);
-        let listeners = links.earshot(envelope.sender).iter().filter(is_in_reach).collect();
+        let left_to_hub = self.hubs[links.radio].asked_for(now, envelope.sender);
+        let listeners = (links.earshot(envelope.sender) - left_to_hub).iter().filter(is_in_reach).collect();
         let feed = &mut self.feeds[index];
         feed.note_hops_left(part.seq, hops_left);
         // Only a late frame or a loose anchor makes it look expired. If it were taken, no better copy would come.

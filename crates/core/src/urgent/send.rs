@@ -44,8 +44,9 @@ pub struct Due {
 impl Urgent {
     /// When a part is worth a frame for `audience`.
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
-        let soon =
-            self.confirmations_due(audience & links.neighbours & links.talkers()).min(self.release_due());
+        let is_left = !(audience & self.hubs[links.radio].left(now)).is_empty();
+        let release = if is_left { Time::NEVER } else { self.release_due() };
+        let soon = self.confirmations_due(audience & links.neighbours & links.talkers()).min(release);
         let is_asked = self.questions[links.radio].is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
@@ -111,6 +112,11 @@ impl Urgent {
         } else {
             0
         }
+    }
+
+    /// Whether busy values take most of a radio without broadcast.
+    pub fn is_crowded(&self, radio: usize) -> bool {
+        self.hubs[radio].is_crowded
     }
 
     /// Whether this node has written a record that can still arrive in time.

@@ -316,6 +316,7 @@ impl<'a> Item<'a> {
             | ItemKind::More
             | ItemKind::Ask
             | ItemKind::Unsure
+            | ItemKind::Forward
             | ItemKind::Report
             | ItemKind::Expired => Self::Feedback(Feedback::decode(input, kind, flags)?),
             ItemKind::Save => Self::Save { kind: TypeId(input.byte()?), seq: input.varint()? },

@@ -64,6 +64,7 @@ kinds! {
     Hole = 0x66, flags: 1;
     Date = 0x68, flags: 1;
     AskDate = 0x6a, flags: 0;
+    Forward = 0x6c, flags: 1;
 
     // Runs
     Void = 0x78, flags: 1;

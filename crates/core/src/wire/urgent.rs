@@ -281,6 +281,10 @@ pub enum Feedback {
     Ask(NodeSet),
     /// A [`Frontier::Near`] of each of these nodes could stand for several numbers, so they are to give exact ones.
     Unsure(NodeSet),
+    /// The addressee is to be the sender's hub for these listeners.
+    Forward(NodeSet),
+    /// The sender is the addressee's hub for these.
+    Forwarding(NodeSet),
     /// This frame was made after that of `node` with this stamp, which asked. It is rounded down to a tick on the wire.
     Answer {
         node: NodeId,
@@ -437,6 +441,10 @@ impl Feedback {
                 out.push(ItemKind::Ask.tag(&[]));
                 put_nodes(out, *nodes);
             }
+            Self::Forward(nodes) | Self::Forwarding(nodes) => {
+                out.push(ItemKind::Forward.tag(&[matches!(self, Self::Forwarding(_))]));
+                put_nodes(out, *nodes);
+            }
             Self::Unsure(nodes) => {
                 out.push(ItemKind::Unsure.tag(&[]));
                 put_nodes(out, *nodes);
@@ -475,6 +483,8 @@ impl Feedback {
             ItemKind::Withheld => Self::Withheld,
             ItemKind::More => Self::More,
             ItemKind::Ask => Self::Ask(take_nodes(input)?),
+            ItemKind::Forward if flag => Self::Forwarding(take_nodes(input)?),
+            ItemKind::Forward => Self::Forward(take_nodes(input)?),
             ItemKind::Unsure => Self::Unsure(take_nodes(input)?),
             ItemKind::Answer => Self::Answer { node: take_node(input)?, stamp: Time(take_micros(input)?) },
             _ => return None,

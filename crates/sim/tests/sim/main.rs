@@ -9,6 +9,7 @@ mod deadline;
 mod drain;
 mod faded;
 mod fairness;
+mod hubs;
 mod idle_links;
 mod large_teams;
 mod link_rates;

@@ -49,6 +49,10 @@ const BUSY_WAY_WAIT: f64 = 0.15;
 const STUCK_TIME: f64 = 0.15;
 /// If this many neighbours, and most of all, are heard and miss frames at once, those are taken to wait in this node's radio.
 const JAM_WITNESSES: usize = 3;
+/// The gap between a writer's frames for its hub, which needs most of the deadline for its own.
+const HUB_GAP: Duration = Duration::from_millis(80);
+/// The gap between the hub's frames for one listener. Each is answered, which leaves time for another try.
+const FORWARD_GAP: Duration = Duration::from_millis(250);
 /// Beside faster links with bulk, a slow one waits for this many times its frame's air.
 const SLOW_TURNS: u32 = 8;
 
@@ -129,6 +133,8 @@ impl Unicast {
                 is_retry
                     || matches!(reason, Reason::Overflow | Reason::LastCall)
                     || awaited == Awaited::Here && (has_record && is_sparse || demand.record <= now)
+                    // The writers must soon learn of a listener that their hub has lost.
+                    || demand.unacknowledged.is_some_and(|records| records.has_forwarded)
                     || is_check && asking.outlet.backlog > 0
             }
         };
@@ -253,10 +259,13 @@ impl AskingPeer<'_> {
         // A fast sender would otherwise use up a narrowed window before it is answered.
         let is_fast = medium.rate_from(self.links, self.node).packet_time(intervals.frame_bytes) < FAST_FRAME;
         let window = if is_fast { medium.window(now, self.links) } else { medium.tuning.window };
+        // Every node tells every other of each claim, which took a quarter of the air that a hub needed.
+        let report_gap =
+            if self.traffic.is_crowded { intervals.claims_gap * 2 } else { intervals.claims_gap };
         let report = match peer.unacknowledged.as_secs_f64() >= window / 2.0 {
             // The teammate's window needs a frame to stay open.
             true => now,
-            false => demand.report.max(outlet.after(intervals.claims_gap)).max(backed_off).max(paused),
+            false => demand.report.max(outlet.after(report_gap)).max(backed_off).max(paused),
         };
         [
             (demand.overflow, Reason::Overflow),
@@ -282,9 +291,13 @@ impl AskingPeer<'_> {
     fn record_at(&self) -> Time {
         let Self { medium, peer, demand, .. } = *self;
         let round = peer.record_air.mul_f64(self.unicast.writers.expected() * medium.outlets.len() as f64);
-        let gap = round
-            .div_f64(medium.tuning.value_share)
-            .min(medium.tries(self.links.losses.risk(self.node)).gap());
+        let gap = match demand.unacknowledged {
+            Some(records) if records.is_for_hub => HUB_GAP,
+            Some(records) if records.has_forwarded => FORWARD_GAP,
+            _ => round
+                .div_f64(medium.tuning.value_share)
+                .min(medium.tries(self.links.losses.risk(self.node)).gap()),
+        };
         demand.record.min(demand.value).max(peer.last_record + gap)
     }
 

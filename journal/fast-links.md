@@ -1,0 +1,17 @@
+# A cable, and a good link beside a slow one
+
+All figures are from real processes in network namespaces, on 32 cores under a load of 60 to 130. Each is from one run, unless several are given.
+
+## A good link beside a slow one
+| case | alone | beside the slow link | in 0.5.0 |
+| --- | --- | --- | --- |
+| One shared channel, unicast at 20 and 1 Mbps: 15 MB take | 16.8 s | 22.4 s, of which the slow link has 4.4 | 5.5 MB in 60 s |
+| A mesh that routes, with a shaper for each link, Mbit/s | 17.1 | 13.2; 13.7 if the far rover writes | 0.9 |
+| A second radio of 50 kbps as `[radios.NAME]`, kbit/s | 832 | 828 | |
+| A gateway of 64 kbps and 1.3 s likewise | 832 | 824 | |
+| A dock of 50 Mbps likewise, Mbit/s | | 37.8 | |
+| That second radio as a further `interface` of the first, with unicast, kbit/s | | 208 | |
+| The same with multicast | 832 | **40** | 35 |
+
+The goal is 85% of what the slow link's airtime leaves. The shared channel has 93%. The routed mesh has 80%: its links do not share air, but a node must assume that they do, and gives
+the slow one's frames their time. Several interfaces of one multicast radio all get the same frames, so the slowest sets the pace. Such a team needs `[radios.NAME]`.
