@@ -70,6 +70,11 @@ A neighbour counts only while a radio that carries the type reaches it. Otherwis
 In `messages` seed 83000965 a node copied its own tombstone for a neighbour while its disk had read errors. Entering the copy could not read the original, took that for damage, and made the copy current.
 Its subscriber got the deletion again, and the later value only when the disk had recovered. The table's checksum now shows that it is a copy.
 
+## A removal that damage has taken
+
+In `disks` seed 83004202 a node opened a damaged log with a deleted value's entry beside its tombstone's. Entering the tombstone again would have removed it, but had not come to that.
+A damaged start now drops such entries as it loads the table.
+
 ## Tests
 
 `a_node_soon_gets_a_deletion_that_it_has_skipped_for_a_second_one` and `a_deletion_does_not_wait_for_a_backlog_of_its_type` in

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 
+use super::tombstone::{deleted_key, plain_key};
 use crate::store::record::is_obsolete;
 use crate::store::table::{self, Current};
 use crate::store::{Store, StoreEvent};
@@ -40,7 +41,17 @@ impl Store {
                 table::checked_values(&self.log, self.type_prefix(kind), "")
             {
                 self.versions.hear(origin, value.version);
-                if is_obsolete(key) || self.get(value.run).is_none() || self.is_void(value) {
+                // Damage may have taken an entry's removal, and left the tombstone's entry.
+                let removes = |(other, tombstone): (&str, Current)| {
+                    deleted_key(other).is_some()
+                        && !self.is_void(tombstone)
+                        && self.deletes(tombstone, key, value)
+                };
+                if is_obsolete(key)
+                    || self.get(value.run).is_none()
+                    || self.is_void(value)
+                    || self.log.opened_damaged() && self.entries_of_key(kind, plain_key(key)).any(removes)
+                {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
