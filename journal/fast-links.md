@@ -15,3 +15,13 @@ All figures are from real processes in network namespaces, on 32 cores under a l
 
 The goal is 85% of what the slow link's airtime leaves. The shared channel has 93%. The routed mesh has 80%: its links do not share air, but a node must assume that they do, and gives
 the slow one's frames their time. Several interfaces of one multicast radio all get the same frames, so the slowest sets the pace. Such a team needs `[radios.NAME]`.
+
+## A cable
+Two nodes with a declared 1 Gbps moved 109 to 147 Mbit/s in the dev profile, and the sender took 55 to 70 µs for each frame.
+
+| cause | change |
+| --- | --- |
+| Each frame in flight was a span of its own, and each survey passed them all: thousands, until the next summary. | Frames of under 1 ms are due on a grid of 16 ms, so their spans merge. |
+| The sender woke for every frame. | It sleeps until it has 1 ms to send. |
+| A sender that could not keep up never left its loop, so calls and arriving frames waited. | A turn sends 64 frames at most. |
+| Seven frames that a host had held up passed for a slow link, and the rate then recovered over seconds: 141 Mbit/s. | Such frames must have waited 0.5 ms each, and taken 10 ms together. That alone gave 155 to 291, so their wait must also grow. |

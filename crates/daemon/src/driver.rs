@@ -133,9 +133,10 @@ impl Driver {
         let turn = |boot: &mut Boot, now| {
             link.look_after(now);
             let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(&mut boot.node));
-            while let Some(transmit) = boot.node.poll_frame(clock.now()) {
-                link.send(now, &transmit);
-            }
+            // A link may be faster than the node, which then stays due.
+            let frames = std::iter::from_fn(|| boot.node.poll_frame(clock.now())).take(FRAMES_PER_TURN);
+            let more_frames =
+                frames.inspect(|frame| link.send(now, frame)).count() == FRAMES_PER_TURN || more_frames;
             if let Some(commit) = boot.node.poll_commit(clock.now(), clock.wall_ms()) {
                 commits.start(commit, boot.node.coders());
             }

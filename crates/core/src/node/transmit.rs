@@ -182,8 +182,9 @@ impl Node {
         offers: Option<Offers>,
         draft: &mut Draft,
     ) -> bool {
-        let (listeners, latency) =
-            (grant.audience & self.links[radio].served(), self.radios[radio].scheduler.medium.latency());
+        let listeners = grant.audience & self.links[radio].served();
+        let latency =
+            self.radios[radio].scheduler.medium.bulk_latency(now, self.links[radio].rate(listeners));
         if listeners.is_empty() {
             return false;
         }

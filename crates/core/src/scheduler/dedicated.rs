@@ -14,6 +14,8 @@ use crate::wire::{Item, Schedule};
 
 /// Frames are handed over this far ahead, which covers a late wake-up.
 const LEAD: Duration = ms(2);
+/// A sender that is so far ahead sleeps until it has this much to send, since waking costs more than a fast frame does.
+const BATCH: Duration = ms(1);
 /// A queue that is no longer than this is left alone.
 pub const USUAL_WAIT: Duration = ms(5);
 /// The least wait for an acknowledgement. It leaves time for six tries within P6's limit.
@@ -58,7 +60,14 @@ impl Dedicated {
             (outlet.promised.min(outlet.about(traffic.pace)), Reason::Beacon),
             (if is_there { demand.bulk.max(self.paused_until[node]) } else { Time::NEVER }, Reason::Bulk),
         ];
-        let ready = now.max(self.free_at[node] - LEAD);
+        let ready = match self.free_at[node] - LEAD {
+            full_until if full_until > now => {
+                full_until
+                    + BATCH
+                        .saturating_sub(links.rate(outlet.audience).packet_time(medium.intervals.frame_bytes))
+            }
+            _ => now,
+        };
         let (at, reason) = wants.into_iter().map(|(at, reason)| (at.max(ready), reason)).min()?;
         Some(Timer { at, reason, last_turn: self.free_at[node], outlet: index, is_home: false })
     }

@@ -15,7 +15,11 @@ use crate::rate::Rate;
 const LEAST_BYTES: usize = 200;
 /// So many slow frames in a row lower the rate. On a shared channel one of them will have followed the last without a rival's between.
 const SLOW_FRAMES: u32 = 6;
-/// So do this many that came singly, if this many other frames have meanwhile waited for under a quarter of their time.
+/// Hosts hold frames up for moments too, which made a cable of 1 Gbps pass for 30 Mbps. So a frame of a row has waited this long,
+/// and a row whose mean counts has lasted this long.
+const LEAST_QUEUE: Duration = Duration::from_micros(500);
+const LEAST_ROW: Duration = ms(10);
+/// The rate also falls after this many slow frames that came singly, if this many other frames have meanwhile waited for under a quarter of their time.
 const SINGLE_FRAMES: u32 = 16;
 const PROMPT_FRAMES: u32 = 4;
 /// There a frame is slow below this share of the rate, which one retransmission or one rival's frame does not explain.
@@ -55,6 +59,8 @@ struct SlowFrames {
     best: Option<(Rate, Duration)>,
     /// The last of them that have each waited behind the one before: how many, their bytes and their time.
     row: (u32, usize, Duration),
+    /// How long the first of that row took.
+    first_transit: Duration,
     /// The other frames that have come promptly meanwhile.
     prompt: u32,
 }
@@ -93,18 +99,23 @@ impl Gauge {
         let gap = arrived - std::mem::replace(&mut self.arrived, arrived);
         let time = transit.min(gap.saturating_sub(overhead.unwrap_or_default()).max(gap / 4));
         let shown = Rate::of_bytes(bytes, time);
-        let has_queued = gap * if is_interleaved { QUEUED_FRAMES } else { 1 } < transit;
+        let has_queued =
+            gap * if is_interleaved { QUEUED_FRAMES } else { 1 } < transit && transit > LEAST_QUEUE;
         let is_slow = shown < self.rate.times(SLOW_SHARE) && (time > SLOW_TIME || !is_interleaved)
             || has_queued && overhead.is_none();
         if !has_queued {
             self.slow.row = Default::default();
         }
         if is_slow && is_large {
-            let SlowFrames { count, best, row, prompt } = &mut self.slow;
+            let SlowFrames { count, best, row, first_transit, prompt } = &mut self.slow;
+            // Behind a slow link the wait grows. Frames that have waited for this host seem ever quicker.
+            if row.0 == 0 || overhead.is_none() && transit < *first_transit {
+                (*row, *first_transit) = (Default::default(), transit);
+            }
             (*count, *best) = (*count + 1, (*best).max(Some((shown, time))));
             *row = (row.0 + 1, row.1 + bytes, row.2 + time);
             let best = best.map_or(shown, |(rate, _)| rate);
-            if row.0 > SLOW_FRAMES {
+            if row.0 > SLOW_FRAMES && (row.2 > LEAST_ROW || overhead.is_some()) {
                 let mean = Rate::of_bytes(row.1, row.2).min(self.rate.times(NEWS_FACTOR));
                 (self.rate, self.slow) =
                     (if overhead.is_some() { best } else { mean }, SlowFrames::default());
@@ -157,6 +168,24 @@ mod tests {
             );
         }
         gauge.rate.bits_a_second()
+    }
+
+    #[test]
+    fn frames_that_have_waited_for_the_listeners_host_show_no_slow_link() {
+        let mut gauge = Gauge::new(Rate::MOST);
+        for frame in 0..100 {
+            let (arrived, transit) = (Time(frame * 400), Duration::from_micros(12_000 - frame * 100));
+            let passage = Passage {
+                arrived,
+                bytes: 1250,
+                is_large: true,
+                is_interleaved: false,
+                transit,
+                overhead: None,
+            };
+            gauge.hear(passage, [Rate::LEAST, Rate::MOST]);
+        }
+        assert_eq!(gauge.rate, Rate::MOST);
     }
 
     #[test]

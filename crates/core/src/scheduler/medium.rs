@@ -24,6 +24,10 @@ const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
 
+/// Frames that are shorter than this are taken to arrive in groups, on a grid of so many microseconds. A summary covers 250 ms.
+const GROUPED_FRAME: Duration = ms(1);
+const GROUP_MICROS: u64 = 16_000;
+
 /// A bid follows this power of its link's rate, so a link of a twentieth of the rate gets a tenth of the air.
 const SPEED_POWER: f64 = 0.3;
 /// With fewer rounds than this in the deadline, a denial often comes too late to be answered.
@@ -276,6 +280,14 @@ impl Medium {
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub fn latency(&self) -> Duration {
         self.delay.long_wait() + self.flight_time() * 2 + self.intervals.full_frame + ms(1)
+    }
+
+    /// The same for bulk that leaves now at `rate`. Bytes that are due together are kept as one span, and each survey passes
+    /// every span in flight. A span for each frame took three quarters of a fast sender's time.
+    pub fn bulk_latency(&self, now: Time, rate: Rate) -> Duration {
+        let due = now + self.latency();
+        let is_grouped = rate.packet_time(self.intervals.frame_bytes) < GROUPED_FRAME;
+        (if is_grouped { Time(due.0.next_multiple_of(GROUP_MICROS)) } else { due }) - now
     }
 
     /// The steady time that a frame takes beside that of its bytes.
