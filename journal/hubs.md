@@ -41,7 +41,7 @@ In `kestrel-unicast`, frames for poses take 53 s of the 174 in which links are u
 | change, alone | delivered | slowest pose, ms | verdict |
 | --- | --- | --- | --- |
 | None | 4.5 | 389 | |
-| A teammate that a whole majority has lost is tried at once as seldom as after 30 s | 4.9 | 404 | Seeds 2 and 3 went from 3.25 and 2.81 to 3.31 and 3.06. |
+| A teammate that a whole majority has lost is tried at once as seldom as after 30 s | 4.9 | 404 | Chosen. Seeds 2 and 3 went from 3.25 and 2.81 to 3.31 and 3.06. |
 | It is tried every 360 ms, whatever the losses | 5.2 | 445 | One try is too few on a lossy link. |
 | It is left to call | 5.8 | 408 | A listener that comes back into range of one writer would miss warnings. |
 | Absent teammates count less for the queue's target | 5.3 | 443 | `uni-splits` had 146 late in two seeds, against 94. |

@@ -346,10 +346,7 @@ impl AskingPeer<'_> {
                 let absent = (medium.outlets.len() - links.neighbours.len()).max(1) as f64;
                 let probers = unicast.writers.expected() * unicast.writers.own_duty().max(LEAST_DUTY);
                 let cheap = outlet.own_air.mul_f64(VAIN_TRIES * absent * probers / tuning.spare_share);
-                tries
-                    .gap()
-                    .mul_f64(1.0 + FAR_STRETCH * (self.silence().as_secs_f64() / FAR_TIME).min(1.0))
-                    .min(cheap.max(tries.most().gap()))
+                tries.gap().mul_f64(1.0 + FAR_STRETCH * self.farness()).min(cheap.max(tries.most().gap()))
             }
         };
         let open_at =
@@ -372,6 +369,17 @@ impl AskingPeer<'_> {
             None if self.links.is_pressed(self.now, self.node) => Awaited::There,
             None => Awaited::No,
         }
+    }
+
+    /// How sure it is, from 0 to 1, that a silent teammate will not be back at once. One that a whole majority has lost
+    /// is off, or has free air for its own tries.
+    fn farness(&self) -> f64 {
+        let Self { medium, links, node, .. } = *self;
+        let is_gone = (links.neighbours.len() + 1) * 2 > medium.outlets.len() + 1
+            && links.neighbours.len() > 1
+            && !(links.heard | links.layout.beyond).contains(node)
+            && !self.is_cut_off;
+        if is_gone { 1.0 } else { (self.silence().as_secs_f64() / FAR_TIME).min(1.0) }
     }
 
     /// How likely a try is to save a record from being late.
