@@ -1,8 +1,5 @@
 # How soon a write is replicated
 
-This is commit a5975bef, and is taken out again. With it, swarm seed 95 had a late record: a burst of losses without broadcast outlasted twelve tries, and the air for probes ran out 300 ms after the write.
-A test of files also met a race, since one recipient now saved its chunks long before the other. Mend both, and then restore it.
-
 ## The problem
 
 On an idle link, a write took 330 to 530 ms until its wait ended, where a claim took 7 to 99. All of that was three pauses that save air and wear:

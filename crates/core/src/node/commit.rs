@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use rille_log::{Commit, Committed};
-use rille_types::Time;
+use rille_types::{NodeId, NodeSet, Time};
 
 use super::Node;
 use super::write::Accepted;
@@ -38,6 +38,8 @@ pub struct Commits {
     rested_at: Time,
     /// News that must not be told before what is staged now is durable.
     notices: Vec<Notice>,
+    /// The neighbours that have [prompted](super::prompts) for it.
+    prompters: NodeSet,
     running: Option<Running>,
 }
 
@@ -47,6 +49,7 @@ struct Running {
     urgent: urgent::AfterCommit,
     writes: Vec<Accepted>,
     notices: Vec<Notice>,
+    prompters: NodeSet,
 }
 
 impl Commits {
@@ -64,6 +67,12 @@ impl Commits {
         // The end of a running commit sets the rest, and asks again.
         let rest = if self.running.is_some() { LONGEST_REST } else { self.rested_at - now };
         self.within(now, delay(class).max(rest));
+    }
+
+    /// Has a commit start as soon as for a claim, after which `node` is told what this one has.
+    pub fn take_prompt(&mut self, now: Time, node: NodeId) {
+        self.prompters.insert(node);
+        self.in_time_for(now, Class::Claims);
     }
 
     /// The writes in the running commit.
@@ -94,6 +103,7 @@ impl Node {
             urgent: self.urgent.begin_commit(now, &mut self.store),
             writes,
             notices: std::mem::take(&mut self.commits.notices),
+            prompters: std::mem::take(&mut self.commits.prompters),
         });
         self.counters.commits += 1;
         Some(self.store.begin_commit(wall_ms))
@@ -115,7 +125,7 @@ impl Node {
     /// After an error, fail every open call, drop the node and open it again as a new boot.
     pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
         self.store.finish_commit(outcome)?;
-        let Running { started, ranges, urgent, writes, notices } =
+        let Running { started, ranges, urgent, writes, notices, prompters } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
         self.store.note_living(now, &ranges);
@@ -130,6 +140,9 @@ impl Node {
         self.notices.extend(notices);
         self.runs_grew(now, &grown);
         self.check_waits(&grown);
+        for node in prompters.iter().filter(|node| self.bulk.tell_at_once(now, &self.store, *node)) {
+            self.prompts.unanswered.insert(node);
+        }
         if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
         }

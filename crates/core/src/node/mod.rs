@@ -11,6 +11,7 @@ mod keyring;
 mod memory;
 mod pieces;
 mod prices;
+mod prompts;
 mod radio;
 mod read;
 mod receive;
@@ -35,6 +36,7 @@ use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
+use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
@@ -110,6 +112,7 @@ pub struct Node {
     writer: Writer,
     commits: Commits,
     waits: Waits,
+    prompts: Prompts,
     wants: wants::OpenWants,
     outbox: Outbox,
     tidying: Tidying,
@@ -162,6 +165,7 @@ impl Node {
             urgent,
             commits: Commits::default(),
             waits: Waits::default(),
+            prompts: Prompts::new(now),
             wants: wants::OpenWants::new(now),
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
@@ -249,6 +253,7 @@ impl Node {
                 self.outbox.note_claims();
             } else if self.store.is_current(no) && self.schema.is_bulk(self.store[no].name.kind) {
                 self.outbox.note_write(now);
+                self.prompts.was_idle = self.radios.iter().all(|radio| radio.scheduler.medium.is_idle(now));
             }
         }
         self.run_claims(now, runs);

@@ -196,6 +196,7 @@ impl Node {
             }
             Item::Hearing { shares, hops } => self.links[radio].take_report(from, shares, hops),
             Item::Bulletin(bulletin) => self.take_bulletin(now, radio, envelope, bulletin),
+            Item::Prompt => self.commits.take_prompt(now, from),
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links[radio], envelope, &part) {
                     self.links[radio].doubt(now, from);

@@ -203,6 +203,10 @@ impl Node {
             report = if waiting.has_claims { Time::ZERO } else { summary.min(claims_summary) };
             bulk = if waiting.overflow_frames() > 0 { Time::ZERO } else { waiting.quiet_until };
         }
+        let is_prompting = self.prompts.is_due(waiting.audience & links.served());
+        // With broadcast all listeners answer a prompt, so each waits for its home slot.
+        let is_prompted = to.is_some_and(|node| self.prompts.unanswered.contains(node));
+        let answer = if is_prompted { answer.min(report) } else { answer };
         let left = if waiting.has_more_urgent {
             urgent.fresh.min(urgent.soon).min(urgent.repeat).min(urgent.hasty)
         } else {
@@ -215,7 +219,8 @@ impl Node {
             repeat: urgent.repeat.min(greeting).min(answer),
             value: urgent.soon,
             report,
-            bulk,
+            bulk: if is_prompting { Time::ZERO } else { bulk },
+            is_prompting,
             is_asked: urgent.is_asked,
             is_surging: self.urgent.is_surging(now),
             is_bursting: self.urgent.is_bursting(now, links),
@@ -245,6 +250,7 @@ impl Node {
         let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
+            _ if self.prompts.is_due(listeners) => now,
             0 => now + self.links[radio].intervals.fast_beacon,
             _ if is_plenty => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),

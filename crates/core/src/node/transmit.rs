@@ -219,6 +219,10 @@ impl Node {
             );
         }
         let has_more_reports = self.bulk.due(outlet).0 + self.links[radio].intervals.fast_beacon <= now;
+        self.prompts.unanswered -= listeners;
+        if takes_bulk && (!has_offers || draft.room() >= REPORT_BYTES) {
+            self.prompts.fill(now, listeners, self.links[radio].airtime(listeners, FEEDBACK_BYTES), draft);
+        }
         if has_offers {
             self.outbox.note_bulk(outlet, has_more_reports && draft.bytes.bulk == 0);
         }

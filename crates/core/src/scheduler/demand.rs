@@ -30,6 +30,8 @@ pub struct Demand {
     pub is_surging: bool,
     /// Whether it has a burst of records, for which bulk makes way.
     pub is_bursting: bool,
+    /// Whether an application waits for its bulk to be acknowledged.
+    pub is_prompting: bool,
     /// Only without broadcast.
     pub unacknowledged: Option<Unacknowledged>,
 }

@@ -210,6 +210,7 @@ fn a_grant_leaves_the_scheduler_due() {
         is_asked: false,
         is_surging: false,
         is_bursting: false,
+        is_prompting: false,
         unacknowledged: None,
     };
     let (now, traffic) =

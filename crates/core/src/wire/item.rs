@@ -113,6 +113,8 @@ pub enum Item<'a> {
     },
     /// The sender has two keys, whose ids differ in these bits. It says so in every frame.
     BothKeys(u32),
+    /// Asks the listeners to save what they have of the sender's runs, and to say so at once.
+    Prompt,
     Introduction(Introduction<'a>),
     Bulletin(BulletinItem<'a>),
     /// Asks neighbours to say when the sender has all that they hold now.
@@ -256,6 +258,7 @@ impl<'a> Item<'a> {
                 put_nodes(out, terms.excused);
                 out.extend(terms.boot.iter().flat_map(|boot| boot.0));
             }
+            Self::Prompt => out.push(ItemKind::Prompt.tag(&[])),
             Self::Full { mission_critical } => out.push(ItemKind::Full.tag(&[*mission_critical])),
             Self::BothKeys(ids) => {
                 out.push(ItemKind::BothKeys.tag(&[]));
@@ -412,6 +415,7 @@ impl<'a> Item<'a> {
             ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
+            ItemKind::Prompt => Self::Prompt,
             ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })
     }

@@ -75,6 +75,7 @@ kinds! {
     AskBoots = 0x84, flags: 0;
     Boots = 0x85, flags: 0;
     Full = 0x86, flags: 1;
+    Prompt = 0x81, flags: 0;
 
     // Keys
     BothKeys = 0x8f, flags: 0;

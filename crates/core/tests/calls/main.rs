@@ -29,6 +29,7 @@ mod messages;
 mod newcomers;
 mod overload;
 mod piles;
+mod prompts;
 mod reading;
 mod recipients;
 mod refill;

@@ -16,6 +16,7 @@ use crate::bulk::send::mix::LEAST_BYTES;
 use crate::bulk::{Bulk, Context};
 use crate::intervals::{Class, ms};
 use crate::link::AllLinks;
+use crate::store::Store;
 use crate::wire::{Draft, Extent, Item, Summary};
 
 /// The most that a summary takes without its ranges, and that each range takes in practice.
@@ -224,6 +225,14 @@ impl Bulk {
         for (no, _) in self.teller.limits.extract_if(.., has_risen).collect::<Vec<_>>() {
             self.teller.plan(cx.told(), no, cx.now, false, |telling| telling.fresh = true);
         }
+    }
+
+    /// Brings forward what `origin` has yet to be told of its own runs. Returns whether there is any such news.
+    pub fn tell_at_once(&mut self, now: Time, store: &Store, origin: NodeId) -> bool {
+        let pending = self.teller.reaching(NodeSet::of(origin)).flat_map(|outlet| outlet.pending.keys());
+        let runs: Vec<_> = pending.copied().filter(|no| store[*no].name.origin == origin).collect();
+        runs.iter().for_each(|no| self.teller.plan(NodeSet::of(origin), *no, now, true, |_| ()));
+        !runs.is_empty()
     }
 
     /// Plans to tell all about a run, soon.

@@ -106,11 +106,15 @@ impl Node {
         if id.seq == 0 || id.seq >> 46 != 0 || id.boot == self.store.boot && self.store.locate(id).is_none() {
             return Err(Refusal::Invalid("this node has not given out that receipt".into()));
         }
-        let call = self.next_call();
+        let (is_chunk, call) = (def.files, self.next_call());
         self.waits.named.extend(named.map(|node| (call, node)));
         self.place_wait(call, receipt);
         self.follow_store(now);
         self.check_new_wait(call);
+        // The waits for a file's chunks only pace them, over a window of seconds.
+        if self.waits.places.contains_key(&call) && !is_chunk {
+            self.prompts.note_wait(now, self.waited_for(call) & self.links.neighbours, named.is_some());
+        }
         Ok(call)
     }
 
@@ -141,6 +145,9 @@ impl Node {
     fn end_wait(&mut self, call: CallId, notice: Notice) {
         self.waits.forget(call);
         self.notices.push_back(notice);
+        if self.waits.places.is_empty() {
+            self.prompts.cancel();
+        }
     }
 
     /// Forgets a wait whose caller has gone.

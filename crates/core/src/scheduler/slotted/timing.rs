@@ -89,6 +89,7 @@ impl Asking<'_> {
             Reason::Bulk if !is_home => bytes.max(self.least_bytes()),
             _ => bytes,
         };
+        let bytes = if self.needs_no_slot() { medium.intervals.frame_bytes } else { bytes };
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.
             true => !is_home || !links.is_greeting(now) && demand.last_call > now,
@@ -179,6 +180,11 @@ impl Asking<'_> {
         slots.next_home(from.max(*home_at + slots.grid.round().mul_f64(rounds.clamp(0.5, MOST_HOME_ROUNDS))))
     }
 
+    /// Whether bulk leaves without an election. Nobody has bid, and the radio keeps the frame apart from home frames.
+    fn needs_no_slot(&self) -> bool {
+        self.demand.is_prompting && !self.medium.is_guarded && self.medium.is_idle(self.now)
+    }
+
     /// The next frame outside the home slot.
     fn in_slots(&self) -> (Time, Reason) {
         let Self { medium, slotted, now, links, outlet, demand, .. } = *self;
@@ -205,11 +211,8 @@ impl Asking<'_> {
             Reason::Overflow => (fit(due, least_air, false), reason),
             _ => (fit(due, medium.airtime(rate, SHORT_BYTES), true), reason),
         });
-        let bulk = fit(
-            demand.bulk.max(self.bulk_at(0.0)).max(self.room_at(SPARE_FRAMES)),
-            least_air + self.trim(),
-            false,
-        );
+        let bulk = demand.bulk.max(self.bulk_at(0.0)).max(self.room_at(SPARE_FRAMES));
+        let bulk = if self.needs_no_slot() { bulk } else { fit(bulk, least_air + self.trim(), false) };
         let greeting = slots.next_foreign_home(now.max(self.backed_off()));
         let greeting = greeting.max(self.retry_at());
         soonest(now, pressing.into_iter().chain([(bulk, Reason::Bulk), (greeting, Reason::Repeat)]))
