@@ -31,6 +31,9 @@ const USUAL_SILENCE: f64 = 0.15;
 const NEAR_WEIGHT: f64 = 2.0;
 const LISTENER_WEIGHT: f64 = 0.3;
 const IDLE_WEIGHT: f64 = 0.01;
+/// The same for a near teammate that has been heard since the record was written, so that P6 is known to cover it.
+/// `journal/prompts.md` has the runs.
+const PRESENT_WEIGHT: f64 = 20.0;
 /// A link that has been down for this many seconds is seldom back, so the gap between its tries grows by this share.
 const FAR_TIME: f64 = 30.0;
 const FAR_STRETCH: f64 = 0.5;
@@ -384,7 +387,9 @@ impl AskingPeer<'_> {
 
     /// How likely a try is to save a record from being late.
     fn weight(&self) -> f64 {
+        let written = self.demand.unacknowledged.map(|records| records.born);
         match self.awaited() {
+            Awaited::Here if self.is_near() && self.links.last_heard(self.node) > written => PRESENT_WEIGHT,
             Awaited::Here if self.is_near() => NEAR_WEIGHT,
             Awaited::Here => 1.0,
             Awaited::There => LISTENER_WEIGHT,
