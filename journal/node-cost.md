@@ -3,7 +3,7 @@
 The goals were 0.4 times 0.5.0's processor time, 7 GB a day to the device, and 150 and 5 simulated seconds a second on `kestrel` and `throng`.
 **None is met.** This entry says where the cost is, and what was tried.
 
-## Figures
+## The first figures
 
 Both programs have fat LTO, and the newer is from before teams could have 128 nodes. The machine has 32 cores, and its load was 120 to 137.
 The nodes ran side by side, in 50 s of `kestrel-short` without sleeps. The simulators ran in turn, on one thread.
@@ -39,8 +39,23 @@ work. I take that for cold caches: a rover's main thread wakes 85 times a second
 | Reading frames every 30 ms, in an earlier prototype | 11% less for a rover and 20% for a lander, and 12 ms more at the urgent p99. | No |
 
 The commit thread and gRPC alone take 0.39 of today's time. So the goal needs fewer events, and each way to that costs something that users get:
-frames read by the slot clock and deliveries gathered with them are later, and poses without an fsync break P1. A build that is guided by a profile
-would cost nothing, and suits a flat profile on cold caches. It was not tried, for want of a matching `llvm-profdata`.
+frames read by the slot clock and deliveries gathered with them are later, and poses without an fsync break P1.
+
+A rover makes 17 commits a second, of which 10 are for its poses. About 2.5 save teammates' poses, since with broadcast every listener saves a record whose writer waits,
+and about 3.5 are for claims. If only the next two in the round saved such a record at once, I estimate 4% less time and wear. That was not built.
+
+### A build that is guided by a profile
+
+This suits a flat profile on cold caches, and costs users nothing. Thin LTO, trained on the same 50 s and a simulated minute, one run side by side at load 62:
+
+| % of a core | rover | lander | runner |
+| --- | --- | --- | --- |
+| 0.5.0, fat LTO | 2.66 | 1.54 | 5.87 |
+| With the changes under [The simulator](#the-simulator) | 3.02 | 1.78 | 6.09 |
+| The same, guided | 2.31 | 1.41 | 4.95 |
+
+A profile fits one compiler and one state of the sources, so none is checked in: `scripts/train` makes it. LLVM's continuous mode, which would survive the runner's SIGKILL,
+left a truncated profile in a small trial, so the script stops the nodes itself.
 
 ## Wear
 
@@ -63,6 +78,19 @@ Without sleeps a node writes 170 kB/s:
 | `O_DIRECT` in sectors of 512 bytes | It would take 42 kB/s off the figure. Flash programs a page of 4 KiB or more for each all the same, and the node would read its newest records from the device. |
 | Syncing the stamp and the proof every 10 s | 7% less in an earlier prototype. A backup from the last seconds before a power cut could then be restored unnoticed, which is a fixed bug. |
 
+A model in Python then wrote a node's 39 kB/s in 12 commits a second, with the proof and the stamp once a second, to journalled ext4 on a loop device:
+
+| way | GB a day |
+| --- | --- |
+| Over filler, as now | 13.0 |
+| The same in 10 commits | 12.5 |
+| Appended | 26.7 |
+| Own writes to a reused ring, and everything appended once a second | 10.3 |
+| Over filler, with `O_DIRECT` in sectors | 9.3 |
+| Over a file that costs nothing to prepare, which is the bound with whole blocks | 9.0 |
+
+Nine tenths of the log's bytes are those of runs, so smaller table entries would gain little. The goal needs both writes in sectors and late acknowledgements.
+
 ## The simulator
 
 In `kestrel`, asking for the next frame takes 40%, of which demands and the scheduler are half. Taking frames in takes 21%, and the allocator 8%.
@@ -70,3 +98,18 @@ So even free demands and a free scheduler would give 1.25 times the speed. They 
 
 Keeping a listener's good senders as a set, and guessing a part's place in its feed, took `throng` from 0.74, 0.81 and 0.69 to 0.90, 0.81 and 0.91, and `kestrel` from
 47, 46 and 47 to 46, 50 and 49 (thin LTO, load 50 to 85).
+
+The next changes were counted with Callgrind, in millions of instructions, each on top of the one before (thin LTO). The reports of both runs, of five minutes of `kestrel`
+and of nine swarm seeds stayed the same to the byte.
+
+| change | 60 s of `kestrel` | 4 s of `throng` |
+| --- | --- | --- |
+| Before | 2,235 | 15,433 |
+| Senders' keys and feeds' bounds are kept, and a poll neither allocates nor counts anew for each listener | 2,121 | 13,219 |
+| No poll after an application has only read, and shares are worked out only when bids change. These two were not counted apart. | 1,941 | 9,399 |
+
+In turn at load 110, ten minutes of `kestrel` went from 33, 49 and 54 simulated seconds a second to 48, 57 and 50, and 12 s of `throng` from 0.78, 0.85 and 0.89 to 0.95, 1.41 and 1.14.
+Huge pages for the heap were slower in one run of each.
+
+No function now has more than 5% of either. The busiest lines are first looks at something, such as a feed's acknowledgements, so I take them for cache misses:
+each frame visits every node, and no node runs twice in a row. In the swarm, the invariants take a quarter of the time, most of it for looking at every run after every step.
