@@ -227,11 +227,15 @@ impl Urgent {
         }
         picks.sort_unstable();
         // Greetings that fail have spare parts make way, though only those can then bring the records in time.
-        let is_stuck = self.budgets[links.radio].open_at(Purpose::Spare) > now
-            && links.strangers(now, node).contains(feed.origin)
-            && !links.is_thronged(now);
+        // So do the tries of an origin that the listener has ceased to hear in a burst of losses.
+        let is_paused = self.budgets[links.radio].open_at(Purpose::Spare) > now && !links.is_thronged(now);
+        let is_trying = links.intervals.broadcast
+            && links.heard.contains(feed.origin)
+            && links.session(feed.origin).hears.contains(node);
+        let is_greeting = is_paused && links.strangers(now, node).contains(feed.origin);
         for (waits_since, part) in picks.into_iter().take(WINDOW) {
             if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
+                let is_stuck = is_greeting || is_paused && is_trying && feed.parts[part].is_young(now);
                 let is_help = is_stuck && feed.parts[part].bytes.len() <= links.intervals.frame_bytes / 4;
                 let purpose = if is_help { Purpose::Help } else { Purpose::Spare };
                 pick(Pick { waits_since, ..Pick::new(purpose, index, part, now) });
