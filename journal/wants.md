@@ -46,6 +46,11 @@ Lowering the bid of holders whose run is incomplete helped a little, but would l
 - Versions of a busy key pile up beyond the hole, and cannot be voided. A node pauses its wants at a sixteenth of its budget.
 - A neighbour of the asker went on reading the older value, with `in_step` true. Places were first told unasked only behind a hole that stood. The next section replaced that.
 
+## A fetch on an idle link
+
+On loopback at 20 Mbps a fetch of a value that the neighbour had just written took 577 ms, whatever its size. The list and the last place each waited a beacon for a frame, and a value that
+came in its turn waited 250 ms for its commit. Those two items now get frames as claim messages do, wanted bytes are not gathered, and an asker commits at once. Other places still ride with bytes.
+
 ## Neighbours of an asker
 
 | option | verdict |

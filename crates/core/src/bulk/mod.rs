@@ -405,7 +405,7 @@ impl Bulk {
     /// When news for the outlet is worth a frame, and when news of claims is.
     pub fn due(&self, outlet: usize) -> (Time, Time) {
         let listeners = self.teller.audience(outlet) & self.neighbours;
-        match self.lineage.has_news(listeners) {
+        match self.lineage.has_news(listeners) || self.wants.is_pressing(listeners) {
             _ if listeners.is_empty() => (Time::NEVER, Time::NEVER),
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),

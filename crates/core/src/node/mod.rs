@@ -45,6 +45,7 @@ use self::tidy::Tidying;
 use self::waits::Waits;
 use self::write::Writer;
 use crate::bulk::{Bulk, Context};
+use crate::intervals::Class;
 use crate::link::AllLinks;
 use crate::schema::Schema;
 use crate::store::values::EntryBudget;
@@ -280,7 +281,7 @@ impl Node {
             }
         }
         if let Some(class) = self.store.staged_class() {
-            self.commits.in_time_for(now, class);
+            self.commits.in_time_for(now, if self.wants.is_fresh(now) { Class::Claims } else { class });
         }
         if self.urgent.has_staged()
             || self.store.ceiling.is_low()

@@ -238,7 +238,8 @@ impl Node {
         let listeners = grant.audience & self.links[radio].served();
         let (bulk, cx) = self.bulk_on(now, radio);
         let offers = bulk.offers(&cx, listeners, false);
-        if let Some(value) = self.bulk.wants.bid(&self.links[radio]) {
+        let wanted_bid = self.bulk.wants.bid(&self.links[radio]);
+        if let Some(value) = wanted_bid {
             self.radios[radio].scheduler.medium.raise_value(value, &self.links[radio]);
         }
         let frame = self.links[radio].intervals.frame_bytes as u64;
@@ -252,7 +253,7 @@ impl Node {
         let due = match size {
             _ if self.prompts.is_due(listeners) => now,
             0 => now + self.links[radio].intervals.fast_beacon,
-            _ if is_plenty => now,
+            _ if is_plenty || wanted_bid.is_some() => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),
             _ => gathered_at,
         };

@@ -18,6 +18,8 @@ const MOST_BYTES: usize = 4096;
 const REOPENING: Duration = Duration::from_secs(10);
 /// A list that has only shrunk waits this long, since one fetch often follows another.
 const LINGER: Duration = Duration::from_millis(500);
+/// For this long after a want is opened, received bytes are saved at once. By then its list has reached the neighbours.
+const FRESH: Duration = Duration::from_millis(250);
 /// The gap between two lists is at least this many times the airtime of the first.
 const AIR_PARTS: u32 = 20;
 
@@ -28,6 +30,8 @@ pub struct OpenWants {
     /// From when the team is to be told of a change, and from when it may be.
     due: Time,
     rested_at: Time,
+    /// When the last one was opened.
+    opened_at: Time,
 }
 
 struct WantStream {
@@ -48,7 +52,12 @@ type WantRank = (u64, Option<NodeId>);
 impl OpenWants {
     pub fn new(now: Time) -> Self {
         let checksums = [crc32fast::hash(&encode_wants(&[])); 2];
-        Self { streams: BTreeMap::new(), checksums, due: now + REOPENING, rested_at: now }
+        Self { streams: BTreeMap::new(), checksums, due: now + REOPENING, rested_at: now, opened_at: now }
+    }
+
+    /// Whether a new want may wait for bytes that came by themselves, and whose place nobody will tell.
+    pub fn is_fresh(&self, now: Time) -> bool {
+        !self.streams.is_empty() && now < self.opened_at + FRESH
     }
 
     /// One entry for each type. Older wants come first.
@@ -104,7 +113,9 @@ impl Node {
             )));
         }
         (self.wants.checksums[0], self.wants.due) = (crc32fast::hash(&bytes), now);
+        self.wants.opened_at = now;
         self.follow_wants(now);
+        self.follow_store(now);
         Ok(id)
     }
 
@@ -195,9 +206,9 @@ impl Node {
         if told != (if is_asking { open } else { empty }) && self.wants.due.max(self.wants.rested_at) <= now {
             let list = if is_asking { self.wants.list() } else { Vec::new() };
             let airtime = self.links.intervals.base_rate.bytes_time(encode_wants(&list).len());
-            self.wants.rested_at = now + self.links.intervals.fast_beacon.max(airtime * AIR_PARTS);
+            self.wants.rested_at = now + self.links.intervals.claims_gap.max(airtime * AIR_PARTS);
             let (bulk, cx) = self.bulk(now);
-            bulk.wants.lists.publish(&cx, list);
+            bulk.wants.publish(&cx, list);
         }
         let (bulk, cx) = self.bulk(now);
         bulk.tend_wants(&cx, &changes);

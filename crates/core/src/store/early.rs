@@ -36,6 +36,8 @@ pub struct Early {
     /// Those whose entries wait for the next commit, and for the running one.
     staged: Vec<Place>,
     committing: Vec<Place>,
+    /// Whether a wanted record that is whole in its turn waits for the next commit.
+    is_awaited: bool,
     /// The newest of the others.
     shown: BTreeMap<ValueName, Current>,
     /// The bytes of all that are not shown.
@@ -46,7 +48,7 @@ pub struct Early {
 
 impl Early {
     pub fn wants_commit(&self) -> bool {
-        !self.staged.is_empty()
+        !self.staged.is_empty() || self.is_awaited
     }
 
     /// Whether no entry for `place` waits for a commit.
@@ -89,7 +91,7 @@ impl Early {
     }
 
     pub(super) fn begin_commit(&mut self) {
-        self.committing = std::mem::take(&mut self.staged);
+        (self.committing, self.is_awaited) = (std::mem::take(&mut self.staged), false);
     }
 
     pub(super) fn note_change(&mut self, kind: TypeId, key: &str) {
@@ -134,6 +136,7 @@ impl Store {
     /// Only the node that `is_asked` takes a tombstone, since one copy serves the team.
     pub fn read_early(&mut self, place @ Place { run, start, end }: Place, is_asked: bool) -> bool {
         let RunName { kind, origin, .. } = self[run].name;
+        self.early.is_awaited |= is_asked && (self[run].durable() + 1..=self[run].prefix()).contains(&end);
         if end <= self[run].prefix() || start < self[run].applied || self.early.by_place.contains_key(&place)
         {
             return true;
@@ -148,6 +151,7 @@ impl Store {
         if deleted_key(&content.key).is_some() {
             if is_asked && !self.has_entered(kind, &content.key, origin, content.version) {
                 self.append_to_proxy(run, &content);
+                self.early.is_awaited = true;
             }
             return is_asked;
         }

@@ -95,6 +95,29 @@ fn keys_come_in_their_order_and_then_a_prefix_newest_first() {
 }
 
 #[test]
+fn a_fetch_on_an_idle_link_waits_for_no_beacon_and_no_lazy_commit() {
+    for (broadcast, bytes) in [(true, 10), (true, 20_000), (false, 10), (false, 20_000)] {
+        let mut team = Script::new(2, None);
+        (team.team.radio.rate_bps, team.team.radio.broadcast) = (20_000_000, broadcast);
+        (0..2).for_each(|node| team.restart(node));
+        team.run(30);
+        let fetch = |key: &str| {
+            team.write(0, LATEST, key, &vec![1; bytes]);
+            let (want, began) = (team.want(1, key), team.now);
+            while team.get(1, LATEST, key).is_none() {
+                team.step();
+            }
+            team.nodes[1].end_want(team.now, want);
+            (team.now - began).as_millis()
+        };
+        let times = ["a", "b", "c", "d", "e"].map(fetch);
+        // With broadcast, each of the two waits for its slot.
+        let most = if broadcast { 200 } else { 60 };
+        assert!(times.iter().all(|ms| *ms < most), "{times:?} ms for {bytes} bytes, broadcast = {broadcast}");
+    }
+}
+
+#[test]
 fn an_early_value_outlasts_a_crash_at_once_and_is_entered_in_its_turn() {
     let mut team = slow_team(2, None);
     team.slow_commits = true;

@@ -62,7 +62,7 @@ impl Bulk {
                 }
             }
             Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
-            Item::WantList(list) => self.wants.lists.take(cx, from, list),
+            Item::WantList(list) => self.wants.take_list(cx, from, list),
             Item::Place { run, range, asked } => self.take_place(cx, from, (run, range), *asked),
             Item::Boots(boots) => self.take_boots(cx, from, boots),
             Item::Unknown { node, alias } if *node == me => self.names.retell(from, *alias),

@@ -93,7 +93,7 @@ impl Lists {
     }
 
     /// Replaces this node's own list.
-    pub fn publish(&mut self, cx: &Context, wanted: Vec<Wanted>) {
+    pub(super) fn publish(&mut self, cx: &Context, wanted: Vec<Wanted>) {
         let (bytes, list) = (encode_wants(&wanted), self.0.entry(cx.store.me).or_default());
         let edition = Edition { number: list.edition.number + 1, checksum: crc32fast::hash(&bytes) };
         list.begin(cx.now, edition, LIFETIME);
@@ -184,8 +184,14 @@ impl Lists {
 
     /// The nodes for which an item is due.
     pub(super) fn untold(&self) -> NodeSet {
-        let of = |list: &List| list.unsent.values().fold(list.untold, |all, it| all | (*it - list.holders));
-        self.0.values().fold(NodeSet::EMPTY, |all, list| all | of(list))
+        self.0.values().fold(self.unsent(), |all, list| all | list.untold)
+    }
+
+    /// Those that are to be sent a piece.
+    pub(super) fn unsent(&self) -> NodeSet {
+        let lacking =
+            self.0.values().flat_map(|list| list.unsent.values().map(|nodes| *nodes - list.holders));
+        lacking.fold(NodeSet::EMPTY, |all, nodes| all | nodes)
     }
 
     pub(super) fn fill(&mut self, now: Time, listeners: NodeSet, draft: &mut Draft) {

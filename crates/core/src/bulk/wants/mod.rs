@@ -26,8 +26,10 @@ use self::search::Lookup;
 use self::send::Turns;
 use self::share::{EarlySweep, sharers};
 use super::{Bulk, Context};
+use crate::Wanted;
 use crate::intervals::ms;
 use crate::store::{Place, Store};
+use crate::wire::WantList;
 
 /// How often wants are looked after while anything is under way: a fifth of the least gap between reports.
 const BUSY_GAP: Duration = ms(25);
@@ -41,8 +43,9 @@ pub struct Wants {
     /// The neighbours that wait for this node to say so.
     receipts: BTreeMap<Place, NodeSet>,
     turns: Turns,
-    /// The nodes for which an item is due.
+    /// The nodes for which an item is due, and those of them for whose item an asker waits.
     untold: NodeSet,
+    awaiting: NodeSet,
     tended_at: Time,
     is_busy: bool,
 }
@@ -104,6 +107,26 @@ impl Wants {
     /// Whether a frame for `listeners` has something to carry.
     pub(super) fn is_due(&self, listeners: NodeSet) -> bool {
         !(self.untold & listeners).is_empty()
+    }
+
+    /// Whether that is worth a frame of its own, as soon as one for a claim.
+    pub(super) fn is_pressing(&self, listeners: NodeSet) -> bool {
+        !(self.awaiting & listeners).is_empty()
+    }
+
+    pub(super) fn take_list(&mut self, cx: &Context, from: NodeId, item: &WantList) {
+        self.lists.take(cx, from, item);
+        self.tend_at_once();
+    }
+
+    fn tend_at_once(&mut self) {
+        (self.is_busy, self.tended_at) = (true, Time::ZERO);
+    }
+
+    /// Replaces this node's own list.
+    pub fn publish(&mut self, cx: &Context, wanted: Vec<Wanted>) {
+        self.lists.publish(cx, wanted);
+        self.tend_at_once();
     }
 
     /// When to [tend](Bulk::tend_wants) them if nothing else happens.
@@ -179,6 +202,14 @@ impl Bulk {
     fn note_wants_due(&mut self, cx: &Context) {
         let sought = self.wants.askers.values().flat_map(|asker| &asker.sought);
         let polled: NodeSet = sought.filter(|it| it.poll.is_due(cx.now)).map(|sought| sought.to).collect();
+        // Any other place rides with the next value's bytes.
+        let wanting = self
+            .wants
+            .askers
+            .iter()
+            .filter(|(errand, it)| matches!(errand, Errand::Want(_)) && !it.lookup.has_found());
+        let lasts = wanting.filter_map(|(_, asker)| asker.sought.last().filter(|it| it.poll.is_due(cx.now)));
+        self.wants.awaiting = self.wants.lists.unsent() | lasts.map(|sought| sought.to).collect();
         let saved = self.wants.receipts.iter().filter(|(place, _)| cx.store.early.is_saved(**place));
         self.wants.untold = saved.fold(polled | self.wants.lists.untold(), |all, (_, nodes)| all | *nodes);
     }

@@ -55,7 +55,7 @@ impl Wants {
     /// Plans to tell `nodes` that this node has the value at `place`, or that it is damaged here.
     pub(in crate::bulk) fn answer(&mut self, place: Place, nodes: NodeSet) {
         *self.receipts.entry(place).or_default() |= nodes;
-        (self.is_busy, self.tended_at) = (true, Time::ZERO);
+        self.tend_at_once();
     }
 }
 
