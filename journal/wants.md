@@ -46,6 +46,11 @@ Lowering the bid of holders whose run is incomplete helped a little, but would l
 - Versions of a busy key pile up beyond the hole, and cannot be voided. A node pauses its wants at a sixteenth of its budget.
 - A neighbour of the asker went on reading the older value, with `in_step` true. Places were first told unasked only behind a hole that stood. The next section replaced that.
 
+## Cancelling a value that an absent node has
+
+An origin kept a replaced value until a teammate had its successor, which lies behind it. So a deleted 2 MB value still crossed whole if its only holder was away. That holder and the origin are two disks, so the origin
+now cuts it short too. If the successor is then lost, the comparison brings the value from its holder, as a copy.
+
 ## A fetch on an idle link
 
 On loopback at 20 Mbps a fetch of a value that the neighbour had just written took 577 ms, whatever its size. The list and the last place each waited a beacon for a frame, and a value that

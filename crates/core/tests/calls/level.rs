@@ -416,6 +416,32 @@ fn a_slower_node_is_not_sent_the_rest_of_a_large_value_that_a_small_one_has_repl
 }
 
 #[test]
+fn a_large_value_that_only_an_absent_node_has_is_cut_short_and_outlasts_its_origins_disk() {
+    for is_lost in [false, true] {
+        let (mut team, _) = sending_a_large_value(3, vec![(0, 2), (2, 0), (1, 2), (2, 1)]);
+        team.run(30);
+        team.cut.clear();
+        team.group(&[]);
+        team.run(60);
+        team.write(0, LATEST, "between", &[1; 300_000]);
+        team.write(0, LATEST, "key", b"small");
+        team.group(&[0, 2]);
+        let before = team.nodes[0].counters().sent.bulk;
+        while team.nodes[0].counters().sent.bulk < before + 100_000 {
+            team.step();
+        }
+        if is_lost {
+            team.replace_disk(0, rille_log::SimDisk::new(9));
+            team.group(&[0, 1, 2]);
+            team.run(150);
+        }
+        team.run(5);
+        let expected = Some(if is_lost { 2_000_000 } else { b"small".len() });
+        assert_eq!([0, 2].map(|node| team.get(node, LATEST, "key").map(|value| value.len())), [expected; 2]);
+    }
+}
+
+#[test]
 fn a_value_that_was_cut_short_is_not_replicated_until_its_successor_is() {
     let (mut team, receipt) = sending_a_large_value(2, Vec::new());
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();

@@ -8,7 +8,7 @@
 //! never finish any version.
 //!
 //! Neither rule keeps a record whose rest would take far longer than its successor, such as a deletion. Its origin cuts it short
-//! if no teammate can have it whole yet, and nobody spares it.
+//! if no teammate can have it whole yet, or one that is away keeps it safe, and nobody spares it.
 //!
 //! A record of an earlier boot counts as unsent if nobody has acknowledged any of it. If a teammate has it after all, that
 //! one keeps it until it has the successor, and repair brings it to the others if the successor is lost.
@@ -84,8 +84,19 @@ impl Store {
 
     /// Whether the rest of a record that has begun to cross is not to be sent.
     fn is_cut_short(&self, loser: Current, winner: Current) -> bool {
-        self.get(loser.run).is_some()
-            && self.outweighs(loser.end.saturating_sub(self.sent_until(loser).max(loser.start)), winner)
+        let Some(run) = self.get(loser.run) else { return false };
+        // Its holder and its successor's are then two disks, and a node that has skipped it gets a copy if the successor is lost.
+        let reached = match run.name.origin == self.me && self.is_replicated(loser) {
+            true => run.listeners.iter().map(|node| run.ack(node).to).max().unwrap_or(0),
+            false => self.sent_until(loser),
+        };
+        self.outweighs(loser.end.saturating_sub(reached.max(loser.start)), winner)
+    }
+
+    /// Whether a keeper has acknowledged all of a record, and has skipped none of it.
+    fn is_replicated(&self, record: Current) -> bool {
+        let has_it = |ack: Ack| ack.from <= record.start && record.end <= ack.to;
+        self.keepers(record.run).iter().any(|node| has_it(self[record.run].ack(node)))
     }
 
     /// Whether the `rest` of a superseded record would take far longer than its successor, with the bases of that.
@@ -134,10 +145,7 @@ impl Store {
                 self.log.delete(&key);
                 // A teammate acknowledges a void too.
                 let is_held = self.holds(winner.run, &(winner.start..winner.end));
-                let has_it = |ack: Ack| ack.from <= winner.start && winner.end <= ack.to;
-                match is_held
-                    && self.keepers(winner.run).iter().any(|node| has_it(self[winner.run].ack(node)))
-                {
+                match is_held && self.is_replicated(winner) {
                     // Damage has taken its run's name, and the bytes went with that.
                     _ if self.get(loser.run).is_none() => {}
                     true => self.drop_superseded(loser.run, loser.start..loser.end),
