@@ -46,6 +46,11 @@ Lowering the bid of holders whose run is incomplete helped a little, but would l
 - Versions of a busy key pile up beyond the hole, and cannot be voided. A node pauses its wants at a sixteenth of its budget.
 - A neighbour of the asker went on reading the older value, with `in_step` true. Places were first told unasked only behind a hole that stood. The next section replaced that.
 
+## Subscriptions beside an early value
+
+The design let a subscription give older values of a key whose early one reads had shown, and left it to the client's floors. The audit's clients without floors went back. Skipping the older value would leave the
+subscriber with neither for as long as the hole stands. So it gets the early value at the older one's place. A token that is resumed without floors gets that version once more, in its turn.
+
 ## Cancelling a value that an absent node has
 
 An origin kept a replaced value until a teammate had its successor, which lies behind it. So a deleted 2 MB value still crossed whole if its only holder was away. That holder and the origin are two disks, so the origin
