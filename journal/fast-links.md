@@ -25,3 +25,14 @@ Two nodes with a declared 1 Gbps moved 109 to 147 Mbit/s in the dev profile, and
 | The sender woke for every frame. | It sleeps until it has 1 ms to send. |
 | A sender that could not keep up never left its loop, so calls and arriving frames waited. | A turn sends 64 frames at most. |
 | Seven frames that a host had held up passed for a slow link, and the rate then recovered over seconds: 141 Mbit/s. | Such frames must have waited 0.5 ms each, and taken 10 ms together. That alone gave 155 to 291, so their wait must also grow. |
+
+With all four, in the release profile, 400 MB over a veth pair at a load of 80 to 95:
+
+| transport | Mbit/s | processor time for a frame, sender and listener |
+| --- | --- | --- |
+| Unicast with `shared = false` | 594, 625, 625 | 14 to 16 µs, and 12 to 14 |
+| Unicast | 297, 364, 592. 0.5.0 had 47 | 17, and 14 |
+| Multicast | 139, 203 | 29 to 32, and 17 |
+
+The goal of 500 is met with a core for each node, but not with one for both. Over half of the sender's time is the kernel's.
+Segmentation offload was not built: a shaper may pass such a batch as one frame, which would hide a slow link from the gauge. Multicast takes seconds to reach its rate; that is not traced.
