@@ -34,7 +34,13 @@ stopped at their origin, or were never acknowledged. Summaries now cross any rad
 
 ## Which radio is the way
 At first it was the one with the highest rate. In the swarm, a unicast radio of 2.7 Mbit/s with small frames then took four listeners' records, while a broadcast of 1 Mbit/s stood idle.
-Headers, frame overhead and copies now count. Delay and outages do not, so a shared unicast radio with a long delay can still be chosen wrongly.
+Headers, frame overhead and copies now count. Delay and outages do not, which leaves three stalls:
+
+| seed | cause | tried |
+| --- | --- | --- |
+| 13014 | A steady link of 20 Mbit/s with 1.2 s of delay takes 5 s for each round of repairs, while the mesh is idle. | Nothing. The choice would have to follow the backlog's size. |
+| 14099 | Such a link fails every 1.4 s, and keeps taking the way. | Letting a link go first only after four round trips ends it. That is not in the product yet. |
+| 1414, with that change | A fast radio comes and goes, and the one node without it waits. Not proved: listeners take every lane of a mix as sent to everybody, and leave it to the sole source, which does not. | Having no sole source with several radios. |
 
 ## Figures
 From the simulator, on seed 1 alone. The teams of three ran for 20 s.
@@ -55,7 +61,7 @@ Three of the four had one cause: a node that overheard bytes took them to have r
 The fourth was the swarm's: it compared groups that only a modem joined, which was up a quarter of the time and full. Such a radio now ends with the first one's links.
 
 Findings missed their goal of 5 s because a repair on the modem waited 3.8 s for a summary. That delay suits a round in which everybody tells of every run, and a lone record needs only one run told.
-On seeds 1 to 3 with poses at 1 Hz, their p95 was 7.9 to 8.6 s, and 4.7 to 5.0 s with a wait of 0.95 s. The modem was no busier. Not waiting for the other listeners' summaries gained nothing.
+On seeds 1 to 3 with poses at 1 Hz, their p95 was 7.9 to 8.6 s, and 4.7 to 5.0 s with a wait of 0.95 s. The modem was no busier. The scenario itself now gives 4.7 to 4.8 s on seeds 11 to 13, with claims at 0.55 s, 44 to 51% on Earth and none late. Not waiting for the other listeners' summaries gained nothing.
 
 ## How soon `"auto"` is up to speed
 Its share of the declared rate's goodput in the first 5 s, and in the next 5 s, for three nodes on seeds 1 to 3:

@@ -47,6 +47,9 @@ Each row adds to those above. Four nodes had seeds 21 to 23 or 24, and eight had
 | Helpers add blind copies in the last 200 ms | 62.5 | 10 | 18.4 | 38 |
 | A cell stays with its owner, unless that has under a quarter of its due | 68.1 | 0 | 19.6 | 30 |
 
+On seeds 31 to 35, four nodes went from 50.9 to 72.7%, and from 21 late to 4 of 15,771. Eight went from 11.5 to 19.3%, and from 530 late to 67 of 22,540.
+The last two rows of the table differ in the cut too: the fifth had the finer one from below.
+
 - **A frame outside the slots costs far more than its air.** It delays every later frame, so denials come late, more guesses follow, and the pacer empties home frames of their bulk.
   Fewer tries alone made records late because nothing took their place. A helper's copy rides in a frame that leaves anyway.
 - **Short headers need no agreement.** A boot sends full ones until it has had a session with every teammate, so of two that do not know each other, one can always be read.
