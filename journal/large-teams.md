@@ -142,8 +142,31 @@ with 4 late of 101,738 for 8 of 46,197. That needs `hops` on every time-sensitiv
 
 Help, questions and retellings are rationed among the crowd. That gained little: 93.1% for 92.2% in a line of 64 with a restart, on one seed.
 
+## Results
+
+| | goal | delivered, % | other figures |
+| --- | --- | --- | --- |
+| `hops-total-32`, seeds 11 to 13 | 55, and a median claim of 1.5 s | 64.4, 61.1, 54.1 | 0.87, 1.25 and 0.94 s. None late. |
+| `relay-line`, seed 12 | 70, and a p95 claim of 8 s | 83.9 | 7.8 s, and one claim pending. None late. Seed 11 had 73.9 and 7.0 s on the first build with phases. |
+| `all-total-32`, seeds 11 to 13 | 80 | 75.6, 78.9, 65.8 | None late. |
+| `throng`, seeds 11 and 12 | 60, and 10 late in a million | 37.5, 38.3 | 23 and 21 in a million. |
+| `fleet`, first 40 s | 85, and control within 25% of 32 nodes' | 80.1 | 4,750 B/s a node for 3,085. None late. The grid of 32 has 90.1 in the same time. |
+| `crowd` | | 41.5, from 16.9 | |
+
+The reports of `kestrel-short`, `patchy-short`, `tube-short` and their `-wifi` forms were the same byte for byte on two seeds, in a build without the changes for serial radios and limits.
+The swarm had no violation but lateness, in 100 default seeds (two late), 60 of `hops`, 60 of `roles` and 12 of `large`.
+
+128 real processes ran in a grid for five minutes, with six writers, two kills and a wipe. There was no violation, and a node took 2.1% of a core and at most 28 MB.
+The 500 ms were not judged: at a load of 60 to 90 the radio lagged by up to 203 ms, and 302 of 8,973 were late.
+
 ## What stands in the way
 
+- **A meeting can pass for a serial radio.** Nodes that have yet to greet each other seem hidden, and where all hear all, nothing corrects that. The likely result is that a throng's nodes keep different grids.
+  Ignoring a session's first frames gave `throng` 47.3 for 37.5, with 38 late for 26. That has had no other tests, and is not in the product.
+- **`all-total-32`.** A tenth of the air is idle although maps wait, for a cause that is not known. The frames of the 26 nodes that write nothing take about 17%.
+  The first build with the new timers had 78.2 and 81.3. What took 2.5 points from that was not found.
+- **`fleet`.** Summaries grow with the origins: 2,281 B/s a node in the first 12 s, for 747 among 32. Mixes average 175 bytes, so their labels take about 15% of what is sent.
+  Its 40 s took 22 minutes to simulate at a load of over 100, so it has not been played to its end.
 - **`throng`.** Thirty frames a round cost 39% of the air before they carry anything, poses and their help 20%, and feedback 19%. Two thirds of the maps' bytes arrive.
   Most of those that are not delivered are probably in unfinished records, of which each of 30 origins has one. Finishing records one by one was not tried, nor were combined poses, which would allow a longer round.
 - Through full relays, 19 in a row, 4.7 MB crossed in four minutes on 100 Mbps. The likely cause is that acknowledgements take up to 2 s for each hop. Hearsay is still told for each node and run.
