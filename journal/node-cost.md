@@ -54,6 +54,15 @@ This suits a flat profile on cold caches, and costs users nothing. Thin LTO, tra
 | With the changes under [The simulator](#the-simulator) | 3.02 | 1.78 | 6.09 |
 | The same, guided | 2.31 | 1.41 | 4.95 |
 
+With fat LTO, `scripts/train` and [prompts](prompts.md), side by side on three seeds that it was not trained on, at load 93 to 121:
+
+| | 0.5.0 | guided |
+| --- | --- | --- |
+| A rover, % of a core | 2.28, 2.18, 1.95 | 1.94, 1.86, 1.71 |
+| A lander | 1.22, 1.16, 1.02 | 1.08, 1.06, 0.95 |
+| The runner | 5.21, 4.86, 4.51 | 4.28, 4.02, 3.76 |
+| Delivered, % | 63.0, 65.7, 48.2 | 61.9, 65.0, 48.0 |
+
 A profile fits one compiler and one state of the sources, so none is checked in: `scripts/train` makes it. LLVM's continuous mode, which would survive the runner's SIGKILL,
 left a truncated profile in a small trial, so the script stops the nodes itself.
 

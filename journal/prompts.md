@@ -26,7 +26,8 @@ No answer rests on a prompt: it only moves a commit and a summary that would hav
   on which a test of damaged copies raced. Those waits only pace a window of seconds, and now prompt nobody.
 - The other was a late record in swarm seed 95, which prompts had only moved into a burst of losses. See below.
 - On top of commit 491e1a7a they did the same in seed 18: a link that loses 60% lost 35 frames in a row, and the listener ceased to name the origin.
-  Its neighbours then relayed as for a far node, one copy in 380 ms, and that copy did not arrive. That cause is not mended. They could go on helping while the origin still names the listener.
+  Its neighbours then relayed as for a far node. The first copy did not arrive, and by my reading the origin's plea for the way paused the others.
+  A young record now passes that pause while its origin still names the listener. The seed passed afterwards, but other commits had come between, so this change was not measured by itself.
 
 ## Probes in a burst of losses
 
