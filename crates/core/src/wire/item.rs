@@ -140,7 +140,7 @@ pub enum Item<'a> {
     Probe {
         probe: Probe,
         /// For how long listeners are to carry it.
-        seconds: u64,
+        life_ticks: u64,
     },
 }
 
@@ -274,7 +274,7 @@ impl<'a> Item<'a> {
                 out.extend(asked.map(|node| node.0));
             }
             Self::Value(item) => item.encode(out),
-            Self::Probe { probe, seconds } => probe.encode(*seconds, out),
+            Self::Probe { probe, life_ticks } => probe.encode(*life_ticks, out),
             Self::AskLevel { round } => out.extend([ItemKind::AskLevel.tag(&[]), *round]),
             Self::Level { node, round, behind, kinds } => {
                 out.extend([ItemKind::Level.tag(&[*behind]), node.0, *round]);
@@ -397,7 +397,9 @@ impl<'a> Item<'a> {
                 range: take_range(input, 0)?,
                 asked: if flags[0] { Some(take_node(input)?) } else { None },
             },
-            ItemKind::Probe => Probe::decode(input).map(|(probe, seconds)| Self::Probe { probe, seconds })?,
+            ItemKind::Probe => {
+                Probe::decode(input).map(|(probe, life_ticks)| Self::Probe { probe, life_ticks })?
+            }
             ItemKind::HoldAnswer
             | ItemKind::Standing
             | ItemKind::HoldQuestion

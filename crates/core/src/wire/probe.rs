@@ -67,7 +67,7 @@ impl Probe {
             == (other.origin, other.nodes, other.kind, &other.subject)
     }
 
-    pub(super) fn encode(&self, seconds: u64, out: &mut Vec<u8>) {
+    pub(super) fn encode(&self, life_ticks: u64, out: &mut Vec<u8>) {
         let answer = self.answer.map_or(0, |holds| ANSWERED + HOLDS * u8::from(holds));
         let subject = match &self.subject {
             Subject::Record { .. } => 0,
@@ -80,7 +80,7 @@ impl Probe {
         let flags = answer + subject + FOLLOWING * u8::from(self.following.is_some());
         out.extend([ItemKind::Probe.tag(&[]), flags, self.origin.0, self.kind.0]);
         put_nodes(out, self.nodes);
-        out.put_varint(seconds);
+        out.put_varint(life_ticks);
         match &self.subject {
             Subject::Record { boot, seq } => {
                 out.extend(boot.0);
@@ -102,7 +102,7 @@ impl Probe {
 
     pub(super) fn decode(input: &mut Take) -> Option<(Self, u64)> {
         let (flags, origin, kind) = (input.byte()?, take_node(input)?, TypeId(input.byte()?));
-        let (has, nodes, seconds) = (|flag: u8| flags & flag != 0, take_nodes(input)?, input.varint()?);
+        let (has, nodes, life_ticks) = (|flag: u8| flags & flag != 0, take_nodes(input)?, input.varint()?);
         let subject = match has(VALUE) {
             false => Subject::Record { boot: input.boot()?, seq: take_offset(input).filter(|seq| *seq > 0)? },
             true => Subject::Value {
@@ -117,7 +117,7 @@ impl Probe {
         let following = if has(FOLLOWING) { Some((input.boot()?, take_range(input, 0)?)) } else { None };
         Some((
             Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)), following },
-            seconds,
+            life_ticks,
         ))
     }
 }

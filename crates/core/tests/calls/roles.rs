@@ -276,6 +276,22 @@ fn an_observer_that_starts_at_the_present_keeps_its_past_and_fetches_nothing_for
 }
 
 #[test]
+fn a_wait_learns_of_a_gap_that_is_seven_hops_away() {
+    let mut team = team_of(&[&[Voter][..], &[Member; 6], &[Observer]].concat(), None);
+    team.line_up();
+    team.group(&Vec::from_iter(0..7));
+    let receipt = team.write(0, ALL, "", &vec![1; 1 << 20]);
+    team.run(10);
+    team.restart(7);
+    team.nodes[7].start_at_present().unwrap();
+    team.group(&Vec::from_iter(0..8));
+    team.run(20);
+    let wait = team.nodes[0].wait_received(team.now, receipt, NodeId(7)).unwrap();
+    team.run(10);
+    assert_eq!(team.notices[0], [Notice::Expired(wait)]);
+}
+
+#[test]
 fn an_observer_has_not_received_deltas_on_a_skipped_base_even_once_they_are_pruned() {
     let mut team = team_of(&[Voter, Observer, Member], BUDGET);
     team.team.types.iter_mut().for_each(|def| def.compress = true);

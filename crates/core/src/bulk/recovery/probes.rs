@@ -23,6 +23,8 @@ const MOST_PROBES: usize = 128;
 const DIRECT_LIFETIME: Duration = Duration::from_secs(5);
 /// Probes whose lifetimes differ by no more than this were sent at one time.
 const SAME_AGE: Duration = Duration::from_secs(3);
+/// The unit of a lifetime in a frame, in which [`LIFETIME`] takes three bytes. Each hop rounds down by up to this.
+const TICK_MS: u64 = 16;
 
 #[derive(Default)]
 pub struct Probes {
@@ -127,8 +129,9 @@ impl Probes {
 
     pub(in crate::bulk) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         for kept in self.kept.iter_mut().filter(|kept| !(kept.untold(cx) & listeners).is_empty()) {
-            let seconds = if kept.is_carried { (kept.until - cx.now).as_secs() } else { 0 };
-            if draft.push(&Item::Probe { probe: kept.probe.clone(), seconds }) {
+            let life_ticks =
+                if kept.is_carried { (kept.until - cx.now).as_millis() as u64 / TICK_MS } else { 0 };
+            if draft.push(&Item::Probe { probe: kept.probe.clone(), life_ticks }) {
                 kept.told = [kept.told[0] | listeners, kept.told[1] | (kept.told[0] & listeners)];
                 kept.told_at = cx.now;
             }
@@ -168,24 +171,27 @@ impl Bulk {
         kept.drain(..kept.len().saturating_sub(MOST_PROBES));
     }
 
-    /// `seconds`: for how long it is to be carried.
+    /// `life_ticks`: for how long it is to be carried.
     pub(in crate::bulk) fn take_probe(
         &mut self,
         cx: &mut Context,
         from: NodeId,
         probe: &Probe,
-        seconds: u64,
+        life_ticks: u64,
     ) {
         let (me, schema) = (cx.store.me, &cx.store.schema);
         let kind = cx.links.session(from).kinds.ours(schema, probe.kind).filter(|kind| schema.is_bulk(*kind));
         let is_of_team = schema.team.everyone().covers(probe.nodes | NodeSet::of(probe.origin));
         let Some(kind) = kind.filter(|_| is_of_team) else { return };
-        let (probe, life) = (Probe { kind, ..probe.clone() }, LIFETIME.min(Duration::from_secs(seconds)));
+        let (probe, life) = (
+            Probe { kind, ..probe.clone() },
+            LIFETIME.min(Duration::from_millis(life_ticks.saturating_mul(TICK_MS))),
+        );
         match probe.answer {
             Some(_) if probe.origin == me => {
                 // Its question need not spread any further.
                 self.probes.kept.retain(|kept| !kept.probe.is_like(&probe));
-                self.probes.is_unsaved |= seconds > 0;
+                self.probes.is_unsaved |= life_ticks > 0;
                 self.probes.answers.push(probe);
             }
             None if probe.nodes.contains(me) => {
@@ -197,7 +203,7 @@ impl Bulk {
                     self.keep_probe(cx, Kept::new(cx.now, answer, life), None);
                 }
             }
-            _ if seconds > 0 && probe.origin != me => {
+            _ if life_ticks > 0 && probe.origin != me => {
                 self.keep_probe(cx, Kept::new(cx.now, probe, life), Some(from))
             }
             _ => {}

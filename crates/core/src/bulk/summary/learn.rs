@@ -61,7 +61,7 @@ impl Bulk {
                     self.take_lack(cx, no, range, *terms, *signed);
                 }
             }
-            Item::Probe { probe, seconds } => self.take_probe(cx, from, probe, *seconds),
+            Item::Probe { probe, life_ticks } => self.take_probe(cx, from, probe, *life_ticks),
             Item::WantList(list) => self.wants.take_list(cx, from, list),
             Item::Place { run, range, asked } => self.take_place(cx, from, (run, range), *asked),
             Item::Boots(boots) => self.take_boots(cx, from, boots),
