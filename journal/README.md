@@ -97,7 +97,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [serial](serial.md) | How is a serial modem driven? |
 | [slow-radios](slow-radios.md) | What limits a team at 50 kbit/s and below? |
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
-| [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md) | What have random teams and faults found? |
+| [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |

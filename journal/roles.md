@@ -85,7 +85,10 @@ Five nodes in a changing line, with restarts and 20% loss, and then calm: in 63 
 | A lost probe for a far node was repeated after 30 s. | After 4, 8, 16 and 30 s. |
 | A wait asked only its neighbours for a lost acknowledgement. Further away it came with the tour, at one figure in 2 s. | The question goes on, to nodes that are nearer. A wait for any keeper asks the nearest in the same way. |
 
-With both, 4 of 561 runs took 24 to 30 s and none longer. The likely rest is that a dead link counts as a way for 20 s.
+A tester found a third: a probe's lifetime was rounded down to seconds at each hop, so beyond three hops a "no" looked older than its question, and was dropped. It is in ticks of 16 ms now, which take no more bytes.
+Links that delay a round trip by over 3 s in all can still do that.
+
+With the first two, 4 of 561 runs took 24 to 30 s and none longer. The likely rest is that a dead link counts as a way for 20 s.
 
 ## Teams that did not settle
 The independent record check ends each team in a line. It objected to nothing. Of 13 teams on 2a356186, 6 had not settled after 70 s, all with roles. Their disks showed why:
@@ -95,6 +98,8 @@ The independent record check ends each team in a line. It objected to nothing. O
 | 3 | A node had last heard a run's *origin* acknowledge none of it, and was then no neighbour. That an origin has its run is never passed on, so the debt stood for good, and with it the pruning. | The node asks, and any other answers. |
 | 1 | Figures for a far member were stale. The tour of all figures takes minutes with 60 runs. | Debts to far nodes in reach take the tour's turns, so it costs no more air. |
 | 4 | `wait_replicated` of a time-sensitive record that lives an hour, on a node whose only neighbours are guests. | None. The manual says that such a wait needs a voter or a member as a neighbour. |
+
+On 00108e6a the same 8 teams with roles had no debt left. Five still had such waits. In one, an observer's gap ended inside its stream's last record, which that checker calls a loss.
 
 ## A restored node that could not vote
 In the audit's first `--mixed` run, a restored node took 124 s to vote. It had a gap in no claim stream, so it was reading the messages of some 1,500 calls, in order, on a full channel.
