@@ -43,6 +43,9 @@ after the write, so that P6 was known to cover it. Such a teammate now has ten t
 The first two columns are too small to tell the last two rows apart. The last row also spends more on teammates that have just left. No delivered share moved by more than 0.6 points.
 A burst can still outlast all tries.
 
+In those runs the weight also ordered the probes. In seed 45, just after a meeting, three teammates then got nine probes before a fourth had its first, and a record was late.
+So it now counts only for the credit. The table was not measured again.
+
 ## Figures
 
 Real processes on loopback, 1 Mbps declared, a mission-critical record from Python. Each figure is the median of ten writes in ms, with both fsyncs. Thin LTO, load about 45.

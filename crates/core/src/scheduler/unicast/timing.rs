@@ -215,8 +215,8 @@ impl AskingPeer<'_> {
         let ((at, reason), last_sent) =
             (first.unwrap_or((Time::NEVER, Reason::Bulk)), self.outlet.after(Duration::ZERO));
         let last_turn = match reason {
-            // Each rises for as long as it waits, so none starves.
-            Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight()),
+            // Each rises for as long as it waits, so none starves. A present teammate has more credit, but no earlier turn.
+            Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight().min(NEAR_WEIGHT)),
             // A check costs two frames, so the teammates that need none go first for a while.
             Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + self.slowness() + DEADLINE,
             Reason::Bulk => self.outlet.last_bulk + self.slowness(),
