@@ -39,7 +39,7 @@ Headers, frame overhead and copies now count. Delay, loss and outages do not, wh
 | seed | cause | tried |
 | --- | --- | --- |
 | 13014 | A steady link of 20 Mbit/s with 1.2 s of delay takes 5 s for each round of repairs, while the mesh is idle. | Nothing. The choice would have to follow the backlog's size. |
-| | A link of 10 Mbit/s that loses 90% leaves a clean mesh idle: 0.25 to 0.48 Mbit/s. | Counting its loss gave 0.42 to 0.67, and is not in the product. |
+| | A link of 10 Mbit/s that loses 90% leaves a clean mesh idle: 0.25 to 0.48 Mbit/s. | Its loss now counts, which gives 0.42 to 0.67. The rest is not traced. |
 | 14099, 14824 | A fast link with delay fails about every second, and keeps taking the way. | Letting a link go first only after four round trips ends it. That is not in the product yet. |
 | 1414, with that change | A fast radio comes and goes, and the one node without it waits. Not proved: listeners take every lane of a mix as sent to everybody, and leave it to the sole source, which does not. | Having no sole source with several radios. |
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
-use super::{Arrival, Layout, Links};
+use super::{Arrival, GOOD_DELIVERY, Layout, Links};
 use crate::intervals::Intervals;
 use crate::rate::Rate;
 use crate::schema::Schema;
@@ -166,7 +166,10 @@ impl AllLinks {
 fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
     // A radio that measures its rate does so only while it has bulk, so it must get that first.
     let merit = |links: &&Links| {
-        let rate = links.neighbours.contains(node).then(|| (links.bulk_rate(kind), Reverse(links.radio)));
+        let rate = links
+            .neighbours
+            .contains(node)
+            .then(|| (links.bulk_rate(kind).times(links.both_ways(node)), Reverse(links.radio)));
         (
             rate,
             links.heard.contains(node),
@@ -180,6 +183,11 @@ fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
 }
 
 impl Links {
+    /// About the chance that a frame and its answer both cross. Usual losses count as none, or like radios would keep changing places.
+    fn both_ways(&self, neighbour: NodeId) -> f64 {
+        (self.delivery(self.me, neighbour) * self.delivery(neighbour, self.me) / GOOD_DELIVERY).min(1.0)
+    }
+
     /// The most at which a type's bytes can reach each of its recipients among the neighbours.
     fn bulk_rate(&self, kind: TypeId) -> Rate {
         let Intervals { top_rate, frame_bytes, broadcast, is_dedicated, .. } = self.intervals;
