@@ -53,6 +53,9 @@ impl Commands {
             ));
         }
         let after = self.shared.give_input(|boot, now| {
+            if boot.node.retired().contains(me) {
+                return Err(rille_core::Refusal::Retired);
+            }
             for party in [me, addressee] {
                 rille_commands::check_party(team, &boot.node, kind, party)?;
             }
