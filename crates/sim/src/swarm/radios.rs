@@ -26,7 +26,7 @@ impl Draw {
                 let carried: Vec<_> = kinds.iter().filter(|_| self.chance(0.5)).cloned().collect();
                 self.set("types", list(carried));
             }
-            let (rate_bps, has_outages) = (self.further_figures(), self.chance(0.6));
+            let (mut mean_bps, has_outages) = (self.further_figures(), self.chance(0.6));
             if has_outages {
                 self.table(&format!("[radios.r{radio}.outages]"));
                 let (scope, up, mean_up) =
@@ -34,8 +34,9 @@ impl Draw {
                 self.set("scope", format_args!("{scope:?}"));
                 self.set_share("up", up);
                 self.set("mean_up", time(mean_up));
+                mean_bps *= up;
             }
-            if is_compared && (has_outages || rate_bps < self.rate_bps) {
+            if is_compared && mean_bps < self.rate_bps {
                 self.end_like_first(&plain, radio, &nodes);
             }
         }

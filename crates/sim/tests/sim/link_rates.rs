@@ -183,6 +183,19 @@ fn a_stream_is_admitted_by_the_slow_radio_that_its_readers_depend_on() {
 }
 
 #[test]
+fn a_slow_radio_that_nobody_depends_on_has_no_write_refused() {
+    let written = ["", "radios.modem = { rate_bps = 100_000, mtu = 250, loss = 0.02 }"].map(|modem| {
+        let body = format!(
+            r#"duration = "40s"
+            {modem}
+            load = [{{ type = "warning", nodes = ["a", "b"], every = "25ms", bytes = 150, from = "5s" }}]"#
+        );
+        play(&scenario("abc", &body)).bytes["warning"].written
+    });
+    assert_eq!(written[0], written[1]);
+}
+
+#[test]
 fn a_unicast_radio_of_a_higher_rate_is_no_way_if_its_copies_take_longer() {
     let body = r#"duration = "20s"
         radios.other = { rate_bps = 2_000_000, mtu = 250, broadcast = false }
