@@ -79,3 +79,19 @@ The sweep reuses the wants' sending and telling, with no bid. A place is now ans
 
 I had guessed that the places would be the cost. It was the repairs: duplicates went from 4.3% of the air to 9.0%, and with mixes to 6.5%.
 Without broadcast nothing bids, so an asker that shared took air from its own standing want, and 200 tiles missed their minute. It now shares with a 64th of the air while values keep coming.
+
+## New seeds
+
+These ran on six builds, each with sharing and the exact rules of the checker. Half of the cases draw wants, and about a fifth show a value early.
+
+| focus | seeds | wrong | only late |
+| --- | --- | --- | --- |
+| `contacts`, the first range: from 81,000,001 | 200 | 0 | 0 |
+| `contacts` | 1,100 | 0 | 0 |
+| `disks` | 2,600 | 0 | 4 |
+| `room` | 500 | 0 | 0 |
+| `roles` | 440 | 1: in 84000017 the checker took a clock 127 years ahead for a later epoch | 2 |
+| `radios` | 180 | 0. Twenty more are not counted, since 81000135 took too long to finish. | 5 |
+
+Only the last 940 of `disks` had every change above. Of 18 runs of `wants` and `wants-tube` on seeds that nobody had tuned on, one missed a limit: the newest tile over three hops took 5.704 s against 5.7 (seed 8202).
+On real processes at a load of 65, `wants` met every limit. Its last want no longer times a fetch whose origin is off, since sharing has brought those tiles by then.
