@@ -24,6 +24,9 @@ impl Bulk {
                 }
             }
         }
+        assert!(!self.depots.covers(store.schema.team.everyone()), "every node is a depot");
+        self.fairness.check_invariants();
+        self.mix_cache.check_invariants();
         self.matching.check_invariants(store);
         self.wants.check_invariants(store);
     }

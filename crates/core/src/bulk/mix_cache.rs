@@ -2,6 +2,8 @@
 //!
 //! When one of the two arrives, as it must anyway, the mix gives the other for nothing. The cache is only a shortcut:
 //! whatever falls out of it, or is lost with the power, is still missing in the summaries and is sent again.
+//!
+//! Invariant: it has at most [`MOST_MIXES`], and each has bytes that may yet be of use.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -64,6 +66,14 @@ fn sketch(no: RunNo, range: &Range<u64>) -> u64 {
 }
 
 impl MixCache {
+    /// Mixes enter at the back and never change, so only the newest is looked at.
+    pub fn check_invariants(&self) {
+        assert!(self.0.len() <= MOST_MIXES, "{} mixes are kept", self.0.len());
+        if let Some((_, PendingMix { body, blocked, .. })) = self.0.back() {
+            assert!((1..=body.len()).contains(blocked), "{blocked} of {} bytes wait", body.len());
+        }
+    }
+
     /// Adds a mix. Returns the oldest, if that has to make room.
     pub fn put(&mut self, mix: PendingMix) -> Option<PendingMix> {
         let bits = resolved(&mix.terms).fold(0, |bits, (no, range)| bits | sketch(no, range));

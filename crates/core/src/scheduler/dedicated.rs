@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, PerNode, Time};
 
-use super::{Asked, Grant, Heard, Medium, Reason, Timer};
+use super::{Asked, Grant, Heard, Medium, Reason, Timer, soonest};
 use crate::intervals::ms;
 use crate::wire::{Item, Schedule};
 
@@ -43,10 +43,7 @@ impl Dedicated {
         let Asked { now, medium, links, traffic, .. } = asked;
         let (outlet, demand) = (&medium.outlets[index], &asked.demands[index]);
         let (node, backed_off) = (outlet.to?, outlet.after(outlet.own_air * BACKOFF + ms(1)));
-        let is_there = links.neighbours.contains(node)
-            && !links
-                .session(node)
-                .has_fallen_silent(now - medium.intervals.full_frame, links.losses.share(node));
+        let is_there = outlet.has_listener(now - medium.intervals.full_frame, links);
         let wants = [
             (demand.overflow, Reason::Overflow),
             (demand.record.min(demand.value), Reason::Record),
@@ -68,7 +65,7 @@ impl Dedicated {
             }
             _ => now,
         };
-        let (at, reason) = wants.into_iter().map(|(at, reason)| (at.max(ready), reason)).min()?;
+        let (at, reason) = soonest(ready, wants);
         Some(Timer { at, reason, last_turn: self.free_at[node], outlet: index, is_home: false })
     }
 

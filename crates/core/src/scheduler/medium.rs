@@ -173,11 +173,16 @@ impl Medium {
         if self.intervals.broadcast { self.round().mul_f64(rounds) } else { traffic.pace }
     }
 
-    /// The least gap before a frame without a new record. All nodes have such frames, and together they could jam the
-    /// channel for good.
-    pub(super) fn backoff(&self, now: Time, outlet: &Outlet, traffic: &Traffic) -> Duration {
+    /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
+    pub(super) fn bulk_at(&self, debt: f64) -> Time {
+        self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64())
+    }
+
+    /// When a frame without a new record may follow an outlet's last. All nodes have such frames, and together they could
+    /// jam the channel for good.
+    pub(super) fn backed_off(&self, now: Time, outlet: &Outlet, traffic: &Traffic) -> Time {
         let fair = (outlet.own_air * traffic.origins.max(2) as u32).div_f64(self.tuning.repeat_share);
-        (self.queue(now).min(self.team_air(outlet)) * 3).max(fair)
+        outlet.after((self.queue(now).min(self.team_air(outlet)) * 3).max(fair))
     }
 
     /// The airtime of a frame like this outlet's from every outlet of every node.

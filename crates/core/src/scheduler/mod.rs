@@ -91,6 +91,11 @@ struct Timer {
     is_home: bool,
 }
 
+/// The first of some times, and of those that have come by `now` the most pressing.
+fn soonest(now: Time, times: impl IntoIterator<Item = (Time, Reason)>) -> (Time, Reason) {
+    times.into_iter().map(|(at, reason)| (at.max(now), reason)).min().unwrap_or((Time::NEVER, Reason::Bulk))
+}
+
 impl Scheduler {
     /// For the radio of `links`, in a team of `size`.
     pub fn new(size: usize, links: &Links, tuning: Tuning, me: NodeId, now: Time) -> Self {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use crate::link::Links;
+
 /// Each silence is shortened by up to this share, or nodes that once sent together would keep doing so.
 const JITTER: f32 = 0.15;
 
@@ -51,6 +53,12 @@ impl Outlet {
     /// The same, but earlier by a random share.
     pub fn about(&self, silence: Duration) -> Time {
         self.after(silence.mul_f32(self.patience))
+    }
+
+    /// Whether a neighbour in its audience had not fallen silent by `time`.
+    pub fn has_listener(&self, time: Time, links: &Links) -> bool {
+        let is_there = |node| !links.session(node).has_fallen_silent(time, links.losses.share(node));
+        (self.audience & links.neighbours).iter().any(is_there)
     }
 
     /// Notes a sealed frame, which promises another within `pace`.

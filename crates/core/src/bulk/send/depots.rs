@@ -3,7 +3,9 @@
 //! A node hears nothing while it sends. So a mix of repairs serves one listener fewer if it comes from a node that is behind
 //! itself. Where all hear each other, the repairs therefore fall to the *depots*: the nodes that lack next to nothing.
 //!
-//! Invariant: depots only go first in the lottery. Any other holder still sends what no depot has, or leaves unsent.
+//! Depots only go first in the lottery. Any other holder still sends what no depot has, or leaves unsent.
+//!
+//! Invariant: the node that is furthest behind is no depot, so depots are never the whole team.
 
 use rille_types::{NodeId, NodeSet, PerNode};
 

@@ -3,6 +3,8 @@
 //! The most bytes are delivered by serving those who are cheap to serve. So each dear one is due a part of the mean
 //! progress around here, and what it has missed of that, its *deficit*, raises its worth until it gets that part.
 //! A listener that keeps up, or to which this node has nothing to give, has no deficit.
+//!
+//! Invariant: deficits are bounded, so no listener counts for more than [`MOST_WEIGHT`] others.
 
 use rille_types::{NodeId, NodeSet, PerNode};
 
@@ -51,6 +53,16 @@ impl Fairness {
         Self { step: bytes_a_second * STEP_SECONDS, ..Self::default() }
     }
 
+    pub fn check_invariants(&self) {
+        for deficit in self.deficits.values() {
+            assert!((0.0..=self.most_deficit()).contains(deficit), "a deficit of {deficit} bytes");
+        }
+    }
+
+    fn most_deficit(&self) -> f32 {
+        self.step * (FREE_STEPS + MOST_WEIGHT - 1.0)
+    }
+
     pub fn note_progress(&mut self, node: NodeId, bytes: u64) {
         self.progress[node] += bytes as f32;
     }
@@ -70,9 +82,8 @@ impl Fairness {
         let poor = POOR_RECEPTION * around.iter().map(reception).sum::<f64>() / around.len() as f64;
         for node in neighbours.iter() {
             let due = if reception(node) <= poor { due } else { 0.0 };
-            let deficit = &mut self.deficits[node];
-            let most = (lag(node) as f32).min(self.step * (FREE_STEPS + MOST_WEIGHT - 1.0));
-            *deficit = (*deficit + due - progress[node]).clamp(0.0, most);
+            let most = (lag(node) as f32).min(self.most_deficit());
+            self.deficits[node] = (self.deficits[node] + due - progress[node]).clamp(0.0, most);
         }
     }
 

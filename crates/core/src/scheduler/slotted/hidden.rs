@@ -2,6 +2,8 @@
 //!
 //! Only a node at the edge can see one: a neighbour hears a node that it does not. It says so in its home frames, and
 //! the nodes around follow.
+//!
+//! Invariant: the evidence is bounded, so guards end about a minute after hidden nodes do.
 
 use std::time::Duration;
 
@@ -40,6 +42,11 @@ impl Hidden {
             hearsay_until: Time::ZERO,
             updated: now,
         }
+    }
+
+    pub fn check_invariants(&self) {
+        let Self { evidence, enough, .. } = *self;
+        assert!((0.0..=enough * MOST_EVIDENCE).contains(&evidence), "{evidence} s of hidden nodes");
     }
 
     /// Follows the links and the time. Returns whether slots must be guarded.

@@ -65,6 +65,7 @@ impl Slotted {
 
     pub fn check_invariants(&self) {
         self.slots.check_invariants();
+        self.own_queue.check_invariants();
     }
 
     /// Follows the links and the time.

@@ -2,6 +2,8 @@
 //!
 //! The radio tells nothing, and listeners' reports of a queue wait in that same queue. So a node keeps its own part of
 //! it short by counting: a frame that it hears while one of its own waits has taken that one's turn.
+//!
+//! Invariant: other nodes' frames only delay this node's, and no node is counted for more than three turns in two of its own.
 
 use std::time::Duration;
 
@@ -39,6 +41,13 @@ impl OwnQueue {
             heard_at: now,
             blind_air: Duration::ZERO,
         }
+    }
+
+    pub fn check_invariants(&self) {
+        let Self { drained_at, empty_at, frames, .. } = *self;
+        assert!(drained_at <= empty_at, "the radio is empty at {empty_at:?}, before {drained_at:?}");
+        let turns = self.turns.values().copied().max().unwrap_or(0);
+        assert!(turns <= (frames * 3).div_ceil(2), "{turns} turns of one node beside {frames} frames");
     }
 
     pub fn drained_at(&self) -> Time {

@@ -1,4 +1,6 @@
 //! The windows of one round in which this node may send. Times here are microseconds of the slot clock.
+//!
+//! Invariant: no window outlasts its round by more than the overrun that open slots allow.
 
 use std::ops::Range;
 
@@ -24,10 +26,11 @@ enum Kind {
 
 #[derive(Default)]
 pub struct Plan {
-    /// In order of their starts.
     windows: Vec<Window>,
     /// When the round ends.
     end: i64,
+    /// How long a frame may outlast its cell.
+    overrun: i64,
 }
 
 /// The round to plan, and the node to plan it for.
@@ -62,8 +65,7 @@ impl Plan {
                 windows.push(Window { span: body, kind: Kind::Won(None) });
             }
         }
-        windows.sort_by_key(|window| window.span.start);
-        Self { windows, end: (round.number + 1) * grid.round_micros() }
+        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun }
     }
 
     /// For a node with hidden rivals. Its bodies leave the home slots of the `near` nodes free, and `margin` beside them.
@@ -96,7 +98,12 @@ impl Plan {
                 windows.push(Window { span: body.start..body.end - margin, kind: Kind::Won(before) });
             }
         }
-        Self { windows, end: (round.number + 1) * grid.round_micros() }
+        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun: 0 }
+    }
+
+    pub fn check_invariants(&self) {
+        let last = self.windows.iter().map(|window| window.span.end).max();
+        assert!(last <= Some(self.end + self.overrun), "a window ends at {last:?}, after {}", self.end);
     }
 
     /// The first time from `from` on at which `air` fits. If it never does in this round, that is the round's end.

@@ -3,7 +3,9 @@
 //! A hub hears two nodes that do not hear each other. On a serial radio it often sees one's frame wait for the other's, and
 //! then follow it at once. Where frames collide, the second would have left without waiting. Hubs tell their neighbours.
 //!
-//! Invariant: a radio is never taken for serial against the recent word of a hub in range.
+//! A radio is never taken for serial against the recent word of a hub in range.
+//!
+//! Invariant: no pair counts for more than one in [`PAIRS`], so a few chance ones never drop the guards.
 
 use std::time::Duration;
 
@@ -39,6 +41,14 @@ pub struct Serial {
 }
 
 impl Serial {
+    pub fn check_invariants(&self) {
+        let Self { share, pairs, .. } = *self;
+        assert!(
+            (0.0..=f64::from(pairs) / f64::from(PAIRS)).contains(&share),
+            "{share} of {pairs} pairs have waited"
+        );
+    }
+
     /// Notes a frame that took `air` after it had waited for `wait`, and whose sender `hears` these nodes.
     pub fn hear(&mut self, from: NodeId, hears: NodeSet, arrived: Time, air: Duration, wait: Duration) {
         let start = arrived - air;

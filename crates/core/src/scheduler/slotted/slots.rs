@@ -121,6 +121,9 @@ impl Slots {
         } else {
             assert!(chosen.is_none() && grid.slots[self.me.index()] == self.me.0, "{chosen:?} in {grid:?}");
         }
+        self.hidden.check_invariants();
+        self.serial.check_invariants();
+        self.plan.check_invariants();
     }
 
     /// Whether frames must end with their slots.

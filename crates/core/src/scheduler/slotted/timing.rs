@@ -11,7 +11,7 @@ use super::Slotted;
 use crate::intervals::ms;
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
-use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic};
+use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic, soonest};
 
 /// This many frames of a large new record may wait in a radio that has the channel to itself.
 const NEW_FRAMES: u32 = 2;
@@ -32,6 +32,7 @@ const POOR_RISK: f64 = 0.3;
 const LEAST_CUT_BYTES: usize = 400;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
+
 /// What one outlet's next frame is worked out from.
 struct Asking<'a> {
     medium: &'a Medium,
@@ -117,13 +118,7 @@ impl Asking<'_> {
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, debt: f64) -> Time {
         let Self { medium, now, links, outlet, .. } = *self;
-        let is_there =
-            |node| !links.session(node).has_fallen_silent(now - medium.latency(), links.losses.share(node));
-        if (outlet.audience & links.neighbours).iter().any(is_there) {
-            medium.pacer.ready_at(debt * medium.intervals.full_frame.as_secs_f64())
-        } else {
-            Time::NEVER
-        }
+        if outlet.has_listener(now - medium.latency(), links) { medium.bulk_at(debt) } else { Time::NEVER }
     }
 
     /// The size below which a frame of bulk is not cut.
@@ -255,7 +250,7 @@ impl Asking<'_> {
         let is_bystander =
             self.links.is_greeting(now) && traffic.last_written.is_none_or(|at| at + DEADLINE < now);
         let least = if is_bystander { medium.team_air(outlet) * 3 / 2 } else { Duration::ZERO };
-        outlet.after(medium.backoff(now, outlet, traffic).max(least)).max(slotted.served_at)
+        medium.backed_off(now, outlet, traffic).max(outlet.after(least)).max(slotted.served_at)
     }
 
     /// When the outlet's silence must end.
@@ -263,9 +258,4 @@ impl Asking<'_> {
         let (outlet, pace) = (self.outlet, self.medium.pace(self.traffic));
         outlet.promised.min(outlet.after(pace))
     }
-}
-
-/// The first of some times, and of those that have come by `now` the most pressing.
-fn soonest(now: Time, times: impl IntoIterator<Item = (Time, Reason)>) -> (Time, Reason) {
-    times.into_iter().map(|(at, reason)| (at.max(now), reason)).min().unwrap_or((Time::NEVER, Reason::Bulk))
 }

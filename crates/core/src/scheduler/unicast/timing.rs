@@ -14,7 +14,7 @@ use super::tries::AddressedTries;
 use super::{Awaited, FAST_FRAME, Unicast, VAIN_TRIES};
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
-use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic};
+use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic, soonest};
 
 /// A frame follows when this share of the last is left, which keeps the radio busy. Parts of one record follow sooner.
 const OVERLAP: f64 = 0.5;
@@ -205,15 +205,14 @@ impl AskingPeer<'_> {
             let latest = if has_way { latest.min(radio.ready_alone_at(BURST_FRAMES)) } else { latest };
             (at.max(self.now).max(radio.ready_at(overlap).min(latest)), reason)
         };
-        let first = match self.is_doubtful() {
-            true => [(self.reply_at(), Reason::Repeat), (self.probe_at(), Reason::Probe)]
-                .map(in_turn)
-                .into_iter()
-                .min(),
-            false => self.wants().map(in_turn).into_iter().min(),
+        let (at, reason) = match self.is_doubtful() {
+            true => soonest(
+                self.now,
+                [(self.reply_at(), Reason::Repeat), (self.probe_at(), Reason::Probe)].map(in_turn),
+            ),
+            false => soonest(self.now, self.wants().map(in_turn)),
         };
-        let ((at, reason), last_sent) =
-            (first.unwrap_or((Time::NEVER, Reason::Bulk)), self.outlet.after(Duration::ZERO));
+        let last_sent = self.outlet.after(Duration::ZERO);
         let last_turn = match reason {
             // Each rises for as long as it waits, so none starves. A present teammate has more credit, but no earlier turn.
             Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight().min(NEAR_WEIGHT)),
@@ -256,7 +255,7 @@ impl AskingPeer<'_> {
     /// From when each kind of content wants a frame for a teammate that is not doubtful.
     fn wants(&self) -> [(Time, Reason); 9] {
         let Self { medium, now, outlet, peer, demand, .. } = *self;
-        let (intervals, backed_off) = (&medium.intervals, self.backed_off());
+        let (intervals, backed_off) = (&medium.intervals, medium.backed_off(now, outlet, self.traffic));
         let answer = if demand.is_asked { outlet.after(intervals.answer_gap) } else { Time::NEVER };
         let paused = medium.pacer.pauses.until().max(self.unicast.meeting_paid_at);
         // A fast sender would otherwise use up a narrowed window before it is answered.
@@ -417,20 +416,12 @@ impl AskingPeer<'_> {
 
     /// When bulk may leave, if `debt` full frames of it may be sent ahead of time.
     fn bulk_at(&self, debt: f64) -> Time {
-        let Medium { pacer, intervals, .. } = self.medium;
         match self.links.neighbours.contains(self.node)
             && self.peer.has_window(self.medium.window(self.now, self.links))
         {
-            true => pacer.ready_at(debt * intervals.full_frame.as_secs_f64()).max(self.stalled_until),
+            true => self.medium.bulk_at(debt).max(self.stalled_until),
             false => Time::NEVER,
         }
-    }
-
-    /// When a frame without a record may follow the last. All nodes have such frames, and together they could jam the
-    /// channel for good.
-    fn backed_off(&self) -> Time {
-        let Self { medium, now, outlet, traffic, .. } = *self;
-        outlet.after(medium.backoff(now, outlet, traffic))
     }
 }
 
