@@ -59,6 +59,8 @@ pub struct Medium {
     pub is_one_channel: bool,
     /// The queue that the access aims at, in [units](Self::queue_unit).
     pub(super) queue_frames: f64,
+    /// How long a frame waits for those of teammates out of hearing. Only slots measure it.
+    pub(super) contention: Duration,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pub(super) pressed_until: Time,
     /// Whether it bids for [trains](super::trains).
@@ -94,6 +96,7 @@ impl Medium {
             has_hidden: intervals.broadcast,
             is_one_channel: false,
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
+            contention: Duration::ZERO,
             pressed_until: Time::ZERO,
             has_fast_link: false,
             is_busy: false,
@@ -138,6 +141,7 @@ impl Medium {
                 has_slots: self.intervals.broadcast,
                 has_reuse: self.is_guarded,
                 queue: self.delay.queue(now) / self.queue_target(),
+                contention: self.contention.as_secs_f64() / self.queue_target(),
                 burst: self.intervals.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
                 has_backlog: has_backlog && !self.is_alone,
                 latency,

@@ -119,7 +119,7 @@ impl Scheduler {
         delay.check_invariants();
         self.trains.check_invariants(&self.medium);
         if let Access::Slotted(slotted) = &self.access {
-            slotted.check_invariants();
+            slotted.check_invariants(&self.medium);
         }
         assert!(!has_slots || outlets.len() == 1, "{} outlets", outlets.len());
         let is_sound = |timer: Timer| timer.outlet < outlets.len() && (has_slots || !timer.is_home);

@@ -18,6 +18,11 @@ const WIRE_ONE: f64 = 128.0;
 /// The binary logarithms of the least and the most load.
 const LEAST_LOAD: f64 = -5.0;
 const MOST_LOAD: f64 = 6.0;
+/// The share of the air that slots let a team send, whatever its load. Frames may outlast their cells by a tenth.
+const SLOTTED_AIR: f64 = 1.1;
+/// Nodes whose bids are unknown keep to no slots of this group's, so waits for them have a long tail. They count this many
+/// times more, but only double the queue at most: a wait that is no queue must not stop bulk.
+const STRANGERS_WEIGHT: f64 = 2.0;
 /// Below this share of the air for all bulk, a queue is not of its making.
 const STARVED: f64 = 0.1;
 /// Among more nodes than these a node waits longer for its slots, and so it saves for longer.
@@ -35,8 +40,9 @@ pub struct Conditions {
     /// Whether slots keep the team within the declared rate, and whether they let far nodes send at once.
     pub has_slots: bool,
     pub has_reuse: bool,
-    /// The queue, in multiples of its target.
+    /// The queue, and the wait for teammates out of hearing, in multiples of the queue's target.
     pub queue: f64,
+    pub contention: f64,
     /// The most airtime that may be saved up.
     pub burst: f64,
     pub has_backlog: bool,
@@ -49,6 +55,9 @@ pub struct Pacer {
     load: f64,
     /// The weight of the next neighbour's load, which is high while this boot has no experience of its own.
     trust: f64,
+    /// The share of the team whose bids were last known, and what the load has given up since that fell.
+    known: f64,
+    yielded: f64,
     rate: f64,
     /// The most that the rate may be as yet. Nodes that start together do not know of each other at first.
     slow_start: f64,
@@ -71,6 +80,8 @@ impl Pacer {
             tuning,
             load: 0.0,
             trust: 1.0,
+            known: 0.0,
+            yielded: 0.0,
             rate: 1.0,
             slow_start: 0.0,
             credit: 0.0,
@@ -118,11 +129,15 @@ impl Pacer {
             (true, _) => 2.0,
             _ => (1.0 - self.plain_share * around.known as f64).max(STARVED * 2.0),
         };
-        // Nothing has been learnt in a long silence.
-        let (excess, learnt) = (around.queue.min(4.0) - 1.0, elapsed.as_secs_f64().min(0.1));
         let known = around.known as f64 / around.team_size as f64;
+        let queue = around.queue + (around.contention * STRANGERS_WEIGHT * (1.0 - known)).min(around.queue);
+        // Nothing has been learnt in a long silence.
+        let (excess, learnt) = (queue.min(4.0) - 1.0, elapsed.as_secs_f64().min(0.1));
         let (most, change) =
             ((ceiling / known).log2().min(MOST_LOAD), -excess * learnt * self.tuning.load_gain * LOG2_E);
+        if around.has_slots {
+            self.follow_team(known, excess, most);
+        }
         if excess > -0.5 {
             self.queued_at = now;
         }
@@ -142,6 +157,22 @@ impl Pacer {
         self.slow_start = (self.slow_start * doublings.exp2()).min(wanted.min(1.0) * 2.0).max(safe);
         self.rate = wanted.min(self.slow_start).max(1e-4);
         if total < STARVED { learnt } else { 0.0 }
+    }
+
+    /// Slots hold a team back even where its load would not. When it splits, each part has all of the slots, so the load
+    /// falls to what they let through. It rises again, to `most`, if teammates return before a queue has shown `excess`.
+    fn follow_team(&mut self, known: f64, excess: f64, most: f64) {
+        let before = std::mem::replace(&mut self.known, known);
+        if known < before {
+            let surplus = (self.load - (SLOTTED_AIR / before).log2()).max(0.0);
+            (self.load, self.yielded) = (self.load - surplus, (self.yielded + surplus).min(1.0));
+        }
+        if excess > 0.5 {
+            self.yielded = 0.0;
+        }
+        if known > before {
+            self.load = (self.load + std::mem::take(&mut self.yielded)).min(most);
+        }
     }
 
     /// Whether the load is within half a doubling of its least.

@@ -40,6 +40,29 @@ fn groups_that_never_hear_each_other_both_get_air() {
 }
 
 #[test]
+fn no_pose_is_late_when_a_busy_team_splits_into_pairs() {
+    let meetings = (0..5).map(|meeting| {
+        format!(
+            r#"{{ at = "{}s", groups = [["a", "b", "c", "d", "e", "f", "g", "h"]] }},
+            {{ at = "{}s", groups = [["a", "b"], ["c", "d"], ["e", "f"], ["g", "h"]] }},"#,
+            meeting * 12,
+            meeting * 12 + 8
+        )
+    });
+    let body = format!(
+        r#"duration = "60s"
+        topology = [{}]
+        load = [
+          {{ type = "pose", nodes = ["a", "c", "d", "e", "g", "h"], every = "100ms", arrivals = "periodic", bytes = 56 }},
+          {{ type = "tile", nodes = ["a", "c", "e", "g"], backlog = 100, bytes = 30000 }},
+        ]"#,
+        meetings.collect::<String>()
+    );
+    let report = play(&scenario("abcdefgh", &body));
+    assert!(report.air.busy_share > 0.85, "{report}");
+}
+
+#[test]
 fn small_values_between_superseded_ones_keep_the_channel_busy() {
     let churn = scenario(
         "abcdef",

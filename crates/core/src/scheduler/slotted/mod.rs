@@ -2,6 +2,7 @@
 
 pub(super) mod choice;
 pub(super) mod clock;
+mod contention;
 pub(super) mod election;
 pub(super) mod grid;
 mod hidden;
@@ -16,7 +17,8 @@ use std::time::Duration;
 
 use rille_types::{NodeId, Time};
 
-use self::own_queue::OwnQueue;
+use self::contention::Contention;
+use self::own_queue::{FREE_WAIT, OwnQueue};
 use self::slots::Slots;
 use super::{Grant, Heard, Medium, Reason, Sent, Tuning};
 use crate::intervals::{Intervals, ms};
@@ -36,6 +38,7 @@ const CLOCK_ROUNDS: u32 = 16;
 pub struct Slotted {
     slots: Slots,
     own_queue: OwnQueue,
+    contention: Contention,
     /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
     queuing_until: Time,
     /// When this node's frames will have left, if each outside the slots waits for one of another node's.
@@ -54,6 +57,7 @@ impl Slotted {
         Self {
             slots: Slots::new(me, size, intervals, tuning, now),
             own_queue: OwnQueue::new(now),
+            contention: Contention::new(now),
             queuing_until: Time::ZERO,
             served_at: now,
             reports_at: now,
@@ -63,7 +67,8 @@ impl Slotted {
         }
     }
 
-    pub fn check_invariants(&self) {
+    pub fn check_invariants(&self, medium: &Medium) {
+        self.contention.check_invariants(medium);
         self.slots.check_invariants();
         self.own_queue.check_invariants();
     }
@@ -77,6 +82,7 @@ impl Slotted {
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
         medium.delay.is_serial = self.slots.is_serial();
         medium.is_one_channel = self.slots.serial.holds(now);
+        medium.contention = self.contention.wait();
         medium.has_hidden = self.slots.has_table();
         medium.queue_frames =
             if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };
@@ -112,6 +118,7 @@ impl Slotted {
         // together, and the retransmission that follows must not wait for each again.
         let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
         self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
+        self.contention.push(now, air);
         self.served_at =
             self.served_at.max(now) + air + medium.queue(now).min(medium.intervals.full_frame * 2) * waits;
         if sent.has_overflow && self.slots.has_hidden_rivals() {
@@ -126,6 +133,10 @@ impl Slotted {
         let Some(wait) = wait else { return self.own_queue.hear(from, arrived, air, Duration::MAX, 0.0) };
         let real_air = air.mul_f64((medium.slowdown.factor() / medium.grid.stretch()).max(1.0));
         self.own_queue.hear(from, arrived, real_air, wait, links.losses.share(from));
+        self.contention.hear(medium, links, arrived, real_air, wait);
+        if wait < FREE_WAIT {
+            self.contention.clear_by(self.own_queue.drained_at().max(arrived));
+        }
         // On a slowed channel a frame's start is too uncertain, and frames that merely touch seem to have waited.
         if medium.grid.slowness == 0 {
             self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);

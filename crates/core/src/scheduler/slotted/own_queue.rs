@@ -15,6 +15,8 @@ use crate::intervals::ms;
 /// the air, after a first burst of this much.
 const BLIND_SHARE: f64 = 0.5;
 const BLIND_BURST: Duration = ms(30);
+/// A frame that has waited for less than this has found the channel free.
+pub const FREE_WAIT: Duration = ms(1);
 
 pub struct OwnQueue {
     /// When its frames will have left, if it has the channel to itself.
@@ -82,7 +84,7 @@ impl OwnQueue {
             self.empty_at += air.min(arrived - self.busy_since).div_f64(1.0 - loss.min(0.5));
         }
         // It found the channel free, which ends any error in the count.
-        if wait < ms(1) {
+        if wait < FREE_WAIT {
             self.empty_at = self.empty_at.min(self.drained_at.max(arrived));
         }
     }

@@ -17,6 +17,8 @@ use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Tim
 const NEW_FRAMES: u32 = 2;
 /// Beside other nodes' frames, one may wait when a new record's is added, and this much of one when any other is.
 const SPARE_FRAMES: f64 = 0.5;
+/// Beside the frames of nodes out of hearing, this many may wait when bulk rides in a frame that leaves anyway.
+const RIDING_FRAMES: f64 = 2.0;
 /// For that, a frame counts as no shorter than timers can keep to, and no longer than one of 1 Mbps.
 const FRAME_BOUNDS: [Duration; 2] = [ms(2), ms(14)];
 /// However long the queue is, summaries and claim messages get room this often.
@@ -110,7 +112,8 @@ impl Asking<'_> {
             is_guarded,
             is_home,
             reports,
-            takes_bulk: reason == Reason::Bulk || may_ride && self.bulk_at(EARLY) <= now,
+            takes_bulk: reason == Reason::Bulk
+                || may_ride && self.bulk_at(EARLY).max(self.clear_at(RIDING_FRAMES)) <= now,
             ..medium.grant(timer)
         }
     }
@@ -207,6 +210,7 @@ impl Asking<'_> {
             _ => (fit(due, medium.airtime(rate, SHORT_BYTES), true), reason),
         });
         let bulk = demand.bulk.max(self.bulk_at(0.0)).max(self.room_at(SPARE_FRAMES));
+        let bulk = bulk.max(self.clear_at(SPARE_FRAMES));
         let bulk = if self.needs_no_slot() { bulk } else { fit(bulk, least_air + self.trim(), false) };
         let greeting = slots.next_foreign_home(now.max(self.backed_off()));
         let greeting = greeting.max(self.retry_at());
@@ -233,9 +237,17 @@ impl Asking<'_> {
 
     /// When no more than so many of this node's frames wait in its radio.
     fn room_at(&self, frames: f64) -> Time {
-        let (Medium { intervals, delay, .. }, own_queue) = (self.medium, &self.slotted.own_queue);
-        let frame = intervals.full_frame.clamp(FRAME_BOUNDS[0], FRAME_BOUNDS[1]);
-        own_queue.empty_at() - frame.mul_f64(frames) - Duration::from_secs_f64(delay.jitter())
+        let jitter = Duration::from_secs_f64(self.medium.delay.jitter());
+        self.slotted.own_queue.empty_at() - self.queue_of(frames) - jitter
+    }
+
+    /// The same, by the contention of nodes out of hearing.
+    fn clear_at(&self, frames: f64) -> Time {
+        self.slotted.contention.clear_at() - self.queue_of(frames)
+    }
+
+    fn queue_of(&self, frames: f64) -> Duration {
+        self.medium.intervals.full_frame.clamp(FRAME_BOUNDS[0], FRAME_BOUNDS[1]).mul_f64(frames)
     }
 
     /// When the radio has room for a frame that may be in vain.
