@@ -1,0 +1,37 @@
+# Teams that split on one channel
+
+## The problem
+The late records of `patchy` came from groups that had lost touch ([serial-radio](serial-radio.md)), and were too rare to work on: seed 11 had 6 in one build and none in the next.
+So Kestrel's team was played in workloads where that is common, on the default radio:
+
+- **Meetings:** four pairs that are together for 25 s in every 90, for 15 minutes.
+- **Shuffles:** new random groups every 3 to 9 s, with three times the fine tiles, for 400 s.
+- **Pairs:** the test `no_pose_is_late_when_a_busy_team_splits_into_pairs`. 0.5.0 has 12 late records in it.
+
+Traces showed three causes.
+
+1. A whole team's load stands at two, because its slots hold it back. After a split each group has all of the slots, so together they asked for twice the air.
+2. A node counted only the frames that it heard against its own radio's queue. It handed over a frame every 13 ms while one left every 70.
+3. The listener's report of that queue waited in the radio too, and was then averaged. The sender believed in 35 ms while its frames waited for 330.
+
+## What was tried
+Late records in a run, as a mean of two to five seeds. They come in clusters, so figures under two cannot be told apart.
+
+| design | meetings | shuffles | what else happened |
+| --- | --- | --- | --- |
+| As it was | 26 | 21 | |
+| The load falls at a split, and a quicker mean of the wait | 3.8 | | |
+| Those, a cut of the load at each long queue, and no rise during slow start | 0 | 0.3 | Its cost elsewhere was not measured. |
+| *Contention:* each own frame is taken to wait as long as a neighbour's did in silence | 0.5 | 3.3 | |
+| That, between guarded slots too, and the fall at a split | | 0 | `jitter` delivered 2.4 points less, and `tube-wifi` 0.9. |
+| With a margin for usual waits, a load that returns with the teammates, and a charge for frames that have left | | 0 | On a chain that loses 40% it held back retransmissions: 15 late, where a test allows 8. |
+| The same for bulk alone | 0 | 1 | |
+| And contention added to the queue that sets the load | | 0 | `jitter` fell from 50% delivered to 8%. Less traffic shows less jitter, so more of it passed for contention. |
+| That, doubling the queue at most, and holding no frame back | 2 | 0 | `chain` fell from 46% to 41%. |
+| **That, only for nodes whose bids are unknown, and holding bulk back** | **0** | **0.25** | `chain` 47%, `jitter` 49%. |
+
+Without the fall at a split and the serial radio's short mean, the third design from the end had 3 late records in eight runs of shuffles and pairs, and none with them.
+
+## What is left
+One record in four runs of shuffles is still late, and was not traced. In earlier ones six nodes had frames waiting. The radio draws among those at random, so one may wait 400 ms for two turns.
+No whole shift has been played with the last design.
