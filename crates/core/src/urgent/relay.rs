@@ -27,6 +27,8 @@ const HELPERS_A_MISS: usize = 2;
 const MOST_HELPERS: usize = 6;
 /// Helpers leave this share of the time that is left after any copy that they hear.
 const HELP_GAP: f64 = 0.15;
+/// The first helper leaves none once the neighbour has missed the tries of this many rounds, as one in a thousand do at 10% loss.
+const VAIN_MISSES: u32 = 3;
 /// The same round a faint link, where every record needs help and the first copy mostly arrives. `journal/faint-links.md` has the runs.
 const FAINT_HELPERS: usize = 3;
 const FAINT_HELP_GAP: f64 = 0.4;
@@ -143,9 +145,10 @@ impl Urgent {
         };
         let (most, gap_share) =
             if is_faint { (FAINT_HELPERS, FAINT_HELP_GAP) } else { (MOST_HELPERS, HELP_GAP) };
-        if self.rank(links, feed, oldest.seq, node)
-            >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most)
-        {
+        let rank = self.rank(links, feed, oldest.seq, node);
+        // The origin's last tries come too close together to leave a gap, and one burst of loss can take them all.
+        let gap_share = if rank == 0 && !is_faint && misses >= VAIN_MISSES { 0.0 } else { gap_share };
+        if rank >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most) {
             return;
         }
         let open_at = self.budgets[links.radio].help_at(misses);
