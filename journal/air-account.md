@@ -50,6 +50,9 @@ Changes of the shares, from factorial screens on seed 11. The standard error of 
 The gains do not add up in the picture. Seven combinations gave `kestrel` 91.3 to 91.6, while delivery rose to between 83.5 and 85.2: what fuller mixes bring waits behind holes.
 Repairing a sleeper's streams one after another, to release them sooner, changed nothing. The further frame turned idle air into more frames and duplicates.
 
+The lower worth of another's duty and the stricter depots then played the whole `kestrel` shift, beside an early form of the [fix for split teams](split-teams.md).
+It gave 92.2 / 81.8, as without them, and each cost `laggy` a point or two of delivery. So none of this table is in the product.
+
 With 100 ms of jitter, full frames gained 1.9 points of delivery, and asking for no answers 1.7. They added 25 and 15 ms to the slowest thousandth of the poses, and were left out.
 
 ## Other workloads

@@ -32,6 +32,10 @@ Late records in a run, as a mean of two to five seeds. They come in clusters, so
 
 Without the fall at a split and the serial radio's short mean, the third design from the end had 3 late records in eight runs of shuffles and pairs, and none with them.
 
+## A helper that never spoke
+The new timing made a record late in swarm seed 18, on a link that loses 60% in bursts. Its origin tried 27 times, at last 4 ms apart. Each copy put off the help of a
+neighbour whose link was clean. The first helper now leaves no gap once three rounds have failed.
+
 ## What is left
 One record in four runs of shuffles is still late, and was not traced. In earlier ones six nodes had frames waiting. The radio draws among those at random, so one may wait 400 ms for two turns.
-No whole shift has been played with the last design.
+No whole shift has been played with the last design, whose runs also had two constants that [were left out](air-account.md).
