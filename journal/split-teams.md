@@ -32,6 +32,9 @@ Late records in a run, as a mean of two to five seeds. They come in clusters, so
 
 Without the fall at a split and the serial radio's short mean, the third design from the end had 3 late records in eight runs of shuffles and pairs, and none with them.
 
+A chain of four that loses 40% took lost frames for contention. On 64 seeds it carried 3% less, with 16 late records against 13, and its test counted 9 where 8 are allowed.
+So contention is not measured where 30% of the tries fail.
+
 ## A helper that never spoke
 The new timing made a record late in swarm seed 18, on a link that loses 60% in bursts. Its origin tried 27 times, at last 4 ms apart. Each copy put off the help of a
 neighbour whose link was clean. The first helper now leaves no gap once three rounds have failed.

@@ -20,6 +20,8 @@ use crate::scheduler::Medium;
 const USUAL_WAIT: Duration = ms(6);
 /// Frames are held up by as much as this multiple of the jitter that has been measured.
 const JITTER_MARGIN: f64 = 1.5;
+/// Where a try fails this often, most silences are neighbours' lost frames, which the own queue allows for.
+const BLINDING_RISK: f64 = 0.3;
 /// The mean follows a longer wait within the first time, and a shorter one within the second.
 const RISE_TIME: Duration = ms(100);
 const FALL_TIME: Duration = ms(200);
@@ -69,6 +71,7 @@ impl Contention {
         let jitter = Duration::from_secs_f64(medium.delay.jitter() * JITTER_MARGIN);
         let most = medium.intervals.full_frame * (medium.outlets[0].audience - links.heard).len() as u32;
         let wait = wait.saturating_sub(jitter).min(silence).saturating_sub(USUAL_WAIT).min(most);
+        let wait = if links.losses.radio_risk() < BLINDING_RISK { wait } else { Duration::ZERO };
 
         let before = self.wait;
         let gain = silence.min(RISE_TIME).div_duration_f64(if wait > before { RISE_TIME } else { FALL_TIME });
