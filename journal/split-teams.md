@@ -39,6 +39,18 @@ So contention is not measured where 30% of the tries fail.
 The new timing made a record late in swarm seed 18, on a link that loses 60% in bursts. Its origin tried 27 times, at last 4 ms apart. Each copy put off the help of a
 neighbour whose link was clean. The first helper now leaves no gap once three rounds have failed.
 
+## What it costs
+The final form had no late record in four new seeds each of meetings and shuffles. These are picture / delivered on seeds 11 and 12.
+The second column has all other changes since af501517 too, and two seeds cannot tell half a point of delivery from chance.
+
+| | af501517 | with it |
+| --- | --- | --- |
+| `kestrel-short`; `kestrel-wifi` | 77.9 / 69.1; 78.0 / 69.0 | 78.1 / 68.2; 77.8 / 68.4 |
+| `patchy-short`; `patchy-wifi` | 88.1 / 86.2; 87.9 / 86.0 | 87.8 / 86.1; 87.6 / 85.7 |
+| `tube-short`; `tube-wifi` | 70.0 / 45.0; 69.4 / 44.0 | 69.7 / 45.1; 69.1 / 43.3 |
+| `jitter` | 72.0 / 50.3 | 71.8 / 50.6 |
+| `laggy` | 72.5 / 53.4, 1 late | 72.1 / 51.9, 4 late |
+
 ## What is left
-One record in four runs of shuffles is still late, and was not traced. In earlier ones six nodes had frames waiting. The radio draws among those at random, so one may wait 400 ms for two turns.
+Four other runs of shuffles had one late record, which was not traced. In earlier ones six nodes had frames waiting. The radio draws among those at random, so one may wait 400 ms for two turns.
 No whole shift has been played with the last design, whose runs also had two constants that [were left out](air-account.md).
