@@ -5,6 +5,56 @@
 
 ## The latest figures
 
+These replace the rows below where they differ. Each is of the commit that its entry names, mostly on one to three seeds and at a load of 60 to 200. None has been repeated on the last commit.
+
+| goal | measured | |
+| --- | --- | --- |
+| No fixable loss or wrong answer | None is known, but for the [write without `called_us`](impossible.md). | Disputed there |
+| 10,000 default seeds, and 5,000 of each other focus | [6,424 in all](swarm-0.6.md), of which 400 default: two bugs and an error of the checker, all fixed, and one needless refusal, untraced. `radios`: 5,023 over six builds, with three open stalls, a step past its bound and a timeout. | Missed |
+| `kestrel` 93.5 / 86 | 92.2 / 81.8 on seed 11, and 91.1 / 81.1 on seed 12 of c5a4de5c. None late. [A model of an all-knowing greedy sender](air-account.md) gives 92.9 / 86. | Missed |
+| `patchy` 97 / 98.5; `tube` 83 / 55; `jitter` 60 | 96.3 / 96.8; 81.2 / 48.7; 50.6. About 25 further changes gained nothing. | Missed |
+| None late in the shifts, seeds 11 to 15 | Not played. [Teams that split](split-teams.md) went from 21 and 26 late in a run to none. | |
+| Processor time 0.4 times; 7 GB a day | [1.14 with thin LTO, and 0.85 to 0.93 with a guided build](node-cost.md), against 0.5.0 with fat LTO; 14.7 | Missed |
+| The simulator at 150 and 5 | 48 to 57, and 0.95 to 1.41 | Missed |
+| "Replicated" in 10 ms over a round trip, and 100 ms with slots | [Medians of 13 to 22 ms with both fsyncs, and 28 to 93](prompts.md) | Met at the median |
+| `dock` 65 | [57, none late](trains.md) | Missed |
+| The good link beside a slow one, 85% | [80, 93 and 99%](fast-links.md). Two interfaces under one multicast radio: 5%. | In part |
+| A cable, 500 Mbit/s | 594 to 625 by unicast with `shared = false`, with a core for each node. Multicast: 139 to 203. | In part |
+| `kestrel-unicast` 10 | [3.8](hubs.md) | Missed |
+| `three-radios` | Findings 4.7 to 4.8 s, claims 0.55 s, Earth 44 to 51% | Met |
+| `n4` 85; `"auto"` at 90% in 5 s | [72.7](slow-radios.md); 93% or more from 250 kbps up, and 24 to 89% at 50 kbps | Missed; in part |
+| `relay-line` 70, claims in 8 s | [83.9 and 7.8 s](large-teams.md); 73.9 on another seed and an earlier build | Met |
+| `hops-total-32` 55; `all-total-32` 80 | 64.4, 61.1 and 54.1; 75.6, 78.9 and 65.8 | Two seeds of three; missed |
+| `throng` 60; `fleet` 85 | 38, with 22 late in a million; 80.1 in its first 40 s, with 54% more control bytes | Missed |
+| `relay-line` and 128 nodes on real processes | No violation but lateness: 72 of 86,400, and 302 of 8,973, on a loaded host | To repeat |
+| A key changes without stranding a rover | [Yes](key-change.md), with a few more late records while nodes restart | Met |
+| A C++ rover by a new user | A model that had read only the guide and the headers wrote one against the tarball. It got 60 findings and 10 commands once each, through three kills. | Met |
+
+What these changes cost, on two seeds: the `-wifi` variants lose 0.2 to 0.3 of picture and 0.3 to 0.7 of delivery, `kestrel-short` 0.9 of delivery, and `laggy` 1.5, with 4 late against 1.
+
+The manual lost about 4,500 words, but 2,700 of those only moved: the checker's rules, the swarm's draws and the audit on many hosts are now beside their code.
+
+### Each interface
+
+`cargo bench --bench local -- interfaces` on 462df310, idle, with thin LTO: two nodes at 20 Mbps. These are the medians in milliseconds of the first of six runs. Four others were within about a half of them, and one on a contended host took up to four times as long.
+
+| usual size; ten times that | Rust | C | Python | command |
+| --- | --- | --- | --- | --- |
+| Write 20 kB | 1.2; 2.2 | 1.3; 2.2 | 1.7; 3.0 | 6.9; 8.7 |
+| Get it | 0.6; 0.8 | 0.4; 0.7 | 1.3; 1.2 | 6.4; 6.2 |
+| Scan 1,000 keys | 4.4; 38 | 4.0; 42 | 12; 128 | 12; 72 |
+| Replay 10,000 records | 24; 138 | 18; 148 | 57; 607 | 47; 368 |
+| Write 2 kB and wait | 452; 552 | 452; 552 | 453; 553 | 458; 557 |
+| Fetch 20 kB | 577; 579 | 577; 580 | 578; 581 | 579; 582 |
+| A command of 100 bytes | 1.7; 2.4 | 1.9; 2.2 | 2.3; 2.6 | 6.3; 6.7 |
+| A claim | 19; 199 | 20; 200 | 20; 200 | 21; 201 |
+| Give the node a file of 1 MB | 5.9; 41 | 6.1; 39 | 7.3; 58 | 14; 66 |
+| Take one from it | 5.1; 36 | 5.3; 37 | 8.5; 55 | 12; 43 |
+
+The worst gaps were the wait and the fetch, which both sat out timers. Prompts, and wants that leave at once, came after this run.
+
+## The figures of 8634e81f
+
 This table is of 8634e81f or of the commit of each entry. It replaces the rows below where they differ. Most figures are of one seed.
 
 | goal | measured | |

@@ -127,7 +127,7 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             may_lack_air = any(kind == team.FLOOD or is_unicast for kind, _ in urgent)
             return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if may_lack_air else [])}
         case "command":
-            is_vain = any(history.is_retired(call[end], answered(call)) for end in ("node", "to"))
+            is_vain = history.is_retired(call["to"], answered(call))
             return {None, "DiskFull", "OverRate", _UNKNOWN, *(["Invalid"] if is_vain else [])}
         case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
