@@ -27,12 +27,13 @@ These replace the rows below where they differ. Each is of the commit that its e
 | `hops-total-32` 55; `all-total-32` 80 | 64.4, 61.1 and 54.1; 75.6, 78.9 and 65.8 | Two seeds of three; missed |
 | `throng` 60; `fleet` 85 | 38, with 22 late in a million; 80.1 in its first 40 s, with 54% more control bytes | Missed |
 | `relay-line` and 128 nodes on real processes | No violation but lateness: 72 of 86,400, and 302 of 8,973, on a loaded host | To repeat |
+| A core of 38,000 lines; a manual of 45,000 words | 46,300; 55,300 | Missed |
 | A key changes without stranding a rover | [Yes](key-change.md), with a few more late records while nodes restart | Met |
 | A C++ rover by a new user | A model that had read only the guide and the headers wrote one against the tarball. It got 60 findings and 10 commands once each, through three kills. | Met |
 
 What these changes cost, on two seeds: the `-wifi` variants lose 0.2 to 0.3 of picture and 0.3 to 0.7 of delivery, `kestrel-short` 0.9 of delivery, and `laggy` 1.5, with 4 late against 1.
 
-The manual lost about 4,500 words, but 2,700 of those only moved: the checker's rules, the swarm's draws and the audit on many hosts are now beside their code.
+The manual lost about 4,500 words, but 3,000 of those only moved: the checker's rules, the swarm's draws and the audit on many hosts are now beside their code.
 
 ### Each interface
 
