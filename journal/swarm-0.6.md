@@ -46,4 +46,4 @@ In time, 47.6% was delivered. Claims took 9.7 s at the median and 15.9 s at p95.
 | --- | --- |
 | 1 | [A restored node that could not vote](roles.md#a-restored-node-that-could-not-vote) for two minutes |
 | 2 | Four times, a subscriber got an older value than the wanted one that its node's reads had shown. Fixed in 092260cb. |
-| 3, on 4ca9c1d7 | Nothing, in 61,089 writes, 1,546 commands, 251 files and 2,700 wanted values. But a retired node's `call` fails with `Invalid` and not `Retired`, which the audit was then made to allow. |
+| 3, on 4ca9c1d7 | Nothing, in 61,089 writes, 1,546 commands, 251 files and 2,700 wanted values. But a retired node's `call` failed with `Invalid` and not `Retired`, which e047d63d fixed. |
