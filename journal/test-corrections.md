@@ -359,3 +359,37 @@ It also judged the two limits of comparing stamps:
 - **A newer message can lose when another host's clock steps back.** With one message from each publisher, that looks just like a repair. But the bridge also drops it when
   the publisher's own stamps have run backwards, which proves the step, so that part can be fixed. Comparing only the bridge's own host would end the loss, and let that other host's late arrivals win.
   A plain subscriber does not have this loss. The manual lacked it, and that a host whose clock is off gets no ordering.
+
+## From af501517 to 9793fb24
+
+A model that wrote none of these changes read them (model-labelled). It built nothing. Its replays used a build of 4ca9c1d7.
+
+### Eased, and then mended
+
+| commit | what | verdict |
+| --- | --- | --- |
+| eafea562 | Before neighbours are compared, the swarm took a further radio's own links away if it was slower or had outages. | The old draw was wrong: seeds 1497 and 2022 fail with it, and pass with a modem four times as fast. But fast radios lost their links too. 760d13e8 goes by the mean rate, and the 14 seeds up to 200 that this changes pass. Groups that only a slower radio joins are still not compared. |
+| a12edd82 | A further slow radio excuses `OverRate` for an `all` type, even while no neighbour depends on it. | Laxer than the manual, and the swarm still is. 760d13e8 adds one scenario in which an idle modem must cost no write. |
+| 3d6dda34 | The audit allowed `Invalid` from a retired node's `call`, after it had found that. | Eased. e047d63d fixed the node, and the old rule is back, though it has not been run since. |
+
+### Rightly corrected
+
+| commit | what |
+| --- | --- |
+| 00108e6a | The simulator dropped a commit that the daemon finishes. The expected failure became a regression with seed 27, and its old seed passes too. |
+| 0bbbb469 | The checker's second epoch begins where the nodes' does. |
+| 07c54f34, 2e914b9f | The swarm's wants name the right nodes. A simulated node gets no extra poll after its events are read. |
+| b1347021 | "No room" goes by a node's least budget, which also excuses the time before that was set. |
+
+### As strict, or stricter
+
+| commit | what |
+| --- | --- |
+| ded1a638, b1347021 | Wanted keys, promotions and other nodes' budgets excuse nothing any more. Neighbours go by the radios that carry the type. The checker takes a node's word for when it heard of a demotion. |
+| d9f07402 | A lost answer has 15 s in place of 70. |
+| f5e1fdfc | The checker's search for a way ends where it looped. |
+| 2a356186 | The audit's new excuses reach only `--mixed`, which checks neither P6 nor what a node regains before it answers. |
+| | Home slots are still one for each node. The tests of stamps and of a file's chunks follow the new layout. Three other scripts left `open` with their verdicts unchanged. |
+
+No promise got weaker. Two rows left the known issues with less than a whole fix and its test. A file still waits behind one of its own class of size, as the guide says.
+And tests guard the slots of a long line, but not the share of maps that it delivers. `faint-radio-starves-clean-one` asks for only an eighth of the clean radio's rate, and its row stays.
