@@ -9,7 +9,7 @@ These replace the rows below where they differ. Each is of the commit that its e
 
 | goal | measured | |
 | --- | --- | --- |
-| No fixable loss or wrong answer | None is known, but for the [write without `called_us`](impossible.md). | Disputed there |
+| No fixable loss or wrong answer | `winner-falls-after-two-restarts` is open. It was found after the work on speed had landed. The [write without `called_us`](impossible.md) is disputed. | Missed |
 | 10,000 default seeds, and 5,000 of each other focus | [6,424 in all](swarm-0.6.md), of which 400 default: two bugs and an error of the checker, all fixed, and one needless refusal, untraced. `radios`: 5,023 over six builds, with three open stalls, a step past its bound and a timeout. | Missed |
 | `kestrel` 93.5 / 86 | 92.2 / 81.8 on seed 11, and 91.1 / 81.1 on seed 12 of c5a4de5c. None late. [A model of an all-knowing greedy sender](air-account.md) gives 92.9 / 86. | Missed |
 | `patchy` 97 / 98.5; `tube` 83 / 55; `jitter` 60 | 96.3 / 96.8; 81.2 / 48.7; 50.6. About 25 further changes gained nothing. | Missed |
@@ -17,6 +17,7 @@ These replace the rows below where they differ. Each is of the commit that its e
 | Processor time 0.4 times; 7 GB a day | [1.14 with thin LTO, and 0.85 to 0.93 with a guided build](node-cost.md), against 0.5.0 with fat LTO; 14.7 | Missed |
 | The simulator at 150 and 5 | 48 to 57, and 0.95 to 1.41 | Missed |
 | "Replicated" in 10 ms over a round trip, and 100 ms with slots | [Medians of 13 to 22 ms with both fsyncs, and 28 to 93](prompts.md) | Met at the median |
+| Wants: 5,000 seeds; every `within`; under 1% lost without them | [5,020 over six builds](wants.md) with one error of the checker, none of the default focus; 17 of 18 new runs, and one 4 ms over; not measured | In part |
 | `dock` 65 | [57, none late](trains.md) | Missed |
 | The good link beside a slow one, 85% | [80, 93 and 99%](fast-links.md). Two interfaces under one multicast radio: 5%. | In part |
 | A cable, 500 Mbit/s | 594 to 625 by unicast with `shared = false`, with a core for each node. Multicast: 139 to 203. | In part |
@@ -32,6 +33,11 @@ These replace the rows below where they differ. Each is of the commit that its e
 | A C++ rover by a new user | A model that had read only the guide and the headers wrote one against the tarball. It got 60 findings and 10 commands once each, through three kills. | Met |
 
 What these changes cost, on two seeds: the `-wifi` variants lose 0.2 to 0.3 of picture and 0.3 to 0.7 of delivery, `kestrel-short` 0.9 of delivery, and `laggy` 1.5, with 4 late against 1.
+
+Three tries are in the history, and not in the product: eb32e49f lifts `throng` to 47.3 with 38 late records against 26, and has had no test. e0c07c86 is a rejected design for crowds.
+The merge that follows them has two unfinished ways to choose a radio.
+
+One whole run of the checks, at a load near 200, failed `test_a_file_survives_kills_at_both_ends` on its limit of 60 s. Eight copies at a load of 105 all moved steadily and took 26 to 36 s, so that was put down to the host, without proof.
 
 The manual lost about 4,500 words, but 3,000 of those only moved: the checker's rules, the swarm's draws and the audit on many hosts are now beside their code.
 
