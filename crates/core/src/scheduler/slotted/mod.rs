@@ -126,7 +126,10 @@ impl Slotted {
         let real_air = air.mul_f64((medium.slowdown.factor() / medium.grid.stretch()).max(1.0));
         self.own_queue.hear(from, arrived, real_air, wait, links.losses.share(from));
         // On a slowed channel a frame's start is too uncertain, and frames that merely touch seem to have waited.
-        if medium.grid.slowness == 0 {
+        // Nodes of a crowd that have yet to greet each other seem hidden, and no later frame would correct that.
+        let is_meeting =
+            links.crowd().is_some() && now < links.session(from).opened_at + links.intervals.greeting_gap * 3;
+        if medium.grid.slowness == 0 && !is_meeting {
             self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
         }
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
