@@ -42,6 +42,13 @@ impl Links {
         (nodes - self.neighbours).iter().filter(|node| self.hops_to(now, *node) == FAR).collect()
     }
 
+    /// The nodes that are known to be more than `hops` away, and are not heard here or by a neighbour.
+    pub fn further_than(&self, now: Time, hops: u8) -> NodeSet {
+        let (unheard, linked) = (self.members - self.heard - self.layout.beyond, self.linked(now));
+        let is_further = |distance| hops < distance && distance < self.horizon;
+        unheard.iter().filter(|node| is_further(self.hops_through(linked, *node))).collect()
+    }
+
     pub fn hops_to(&self, now: Time, target: NodeId) -> u8 {
         self.within_horizon(self.hops_through(self.linked(now), target))
     }

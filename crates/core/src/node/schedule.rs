@@ -271,6 +271,8 @@ impl Node {
         for (index, radio) in self.radios.iter().enumerate() {
             self.links[index].follow_crowd(now, origins, radio.scheduler.medium.is_one_channel);
         }
+        let is_one_channel = self.radios[self.links.main].scheduler.medium.is_one_channel;
+        self.urgent.reports.follow_distances(now, &self.links[self.links.main], is_one_channel);
         self.bulk.intervals = self.links[self.links.main].intervals.clone();
     }
 

@@ -4,6 +4,7 @@
 //! - A report's age is an upper bound, so no copy ever looks newer than the report was.
 //! - Reports take a fixed share of the air. Only a demand that has changed enough to matter is told at once.
 //! - A demand beyond an equal share counts only while its report is fresh, so such a report is told again and again.
+//! - The demand of every node within two hops counts, and that of any node whose place is not known.
 
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ pub struct TeamReports {
     entries: Vec<Option<ReportEntry>>,
     /// The nodes for which a report has a figure of their own. A large team's has none, and the most for any stands in.
     listed: NodeSet,
+    /// The teammates whose records take none of this node's air.
+    far: NodeSet,
 }
 
 struct ReportEntry {
@@ -73,6 +76,7 @@ impl TeamReports {
         Self {
             me,
             listed,
+            far: NodeSet::EMPTY,
             period: round.max(LEAST_PERIOD),
             relay_period: (round * (size - 1)).max(LEAST_PERIOD),
             entries: team.nodes.iter().map(|_| None).collect(),
@@ -93,6 +97,17 @@ impl TeamReports {
             self.entry(self.me).news = (demands.iter().map(AirDemand::total).sum(), now);
         }
         self.update(now, self.me, now.0 as i64, demands);
+    }
+
+    /// Finds the teammates whose demands do not count here. The last node to send a record is a hop short of its type's
+    /// `hops`, and shares the air for two more.
+    pub fn follow_distances(&mut self, now: Time, links: &Links, is_one_channel: bool) {
+        let schema = &links.schema;
+        let mut types = schema.ids().filter(|kind| schema.has_deadline(*kind));
+        let reach = types.try_fold(0, |most, kind| Some(schema[kind].limits.as_ref()?.hops?.max(most)));
+        let reach = reach.filter(|_| links.crowd().is_some() && !is_one_channel);
+        self.far = reach.map_or(NodeSet::EMPTY, |hops| links.further_than(now, hops.saturating_add(1)));
+        assert!((self.far & (links.heard | links.layout.beyond)).is_empty(), "{:?} are near", self.far);
     }
 
     /// Forgets retired nodes.
@@ -145,7 +160,10 @@ impl TeamReports {
 
     /// The reports of the nodes other than `node` that have a demand.
     fn writers(&self, now: Time, node: NodeId) -> impl Iterator<Item = &ReportEntry> {
-        let others = self.known().filter(move |(other, _)| *other != node).map(|(_, entry)| entry);
+        let others = self
+            .known()
+            .filter(move |(other, _)| *other != node && !self.far.contains(*other))
+            .map(|(_, entry)| entry);
         others.filter(move |entry| !entry.demands.is_empty() && entry.age(now) < ABSENCE)
     }
 

@@ -81,3 +81,20 @@ fn poses_still_go_to_everybody_when_a_team_grows_past_32() {
     let delays = &report.urgent.relayed_delay_ms;
     assert!(delays.count > 0 && delays.max.is_some(), "{report}");
 }
+
+#[test]
+fn writers_that_are_far_apart_share_no_limit_for_records_that_stay_local() {
+    let scenario = r#"
+        name = "test"
+        duration = "60s"
+        settle = "2s"
+        check_deadline = false
+        node = [{ name = "base" }, { name = "robot", count = 19, role = "member" }]
+        radio = { access = "carrier-sense" }
+        topology = [{ at = "0s", lines = [["base", "robot-*"]] }]
+        type = [{ name = "scan", policy = "all", urgency = "time-sensitive", expiry = "2s", hops = 1 }]
+        load = [{ type = "scan", nodes = ["robot-*"], every = "100ms", arrivals = "periodic", bytes = 400, from = "40s" }]"#;
+    let report = play(&Scenario::parse(scenario).unwrap());
+    let offered = 19 * 200 * 400;
+    assert!(report.bytes["scan"].written > offered * 95 / 100, "{report}");
+}
