@@ -114,12 +114,13 @@ impl Urgent {
             let named = links.receipt_in(session.heard_at, items);
             covers = named.map_or(Time::ZERO, |(_, sent)| Time(sent.0 + TICK_MICROS).min(session.heard_at));
         }
-        let mut is_answer = false;
+        let (mut is_answer, mut is_abreast) = (false, false);
         for item in feedback.clone() {
             if let Feedback::Ask(_) = item {
                 questions.overheard_at[from] = session.heard_at;
             }
             match *item {
+                Feedback::Abreast => is_abreast = true,
                 Feedback::Withheld => is_whole = false,
                 Feedback::Ask(nodes) if nodes.contains(self.me) => {
                     questions.open.retain(|(node, _)| *node != from);
@@ -181,6 +182,9 @@ impl Urgent {
                     _ => !feed.is_outlived(links) || feed.is_current && !session.hears.contains(feed.origin),
                 };
                 let (holding, is_own) = (of_origin.find(is_its), feed.is_own);
+                if feed.acks[from.index()].note_abreast(is_abreast && feed.is_latest && holding.is_none()) {
+                    continue;
+                }
                 // An answer withholds nothing of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
                     feed.covers[links.slot(from)] = feed.covers[links.slot(from)].max(covers);

@@ -35,6 +35,7 @@ const UNHEARD_TIME: Duration = ms(2500);
 const QUIET_BEACONS: u32 = 20;
 /// How often a listener is told of a quiet feed. At 10% loss, one in a thousand misses that.
 const TELLINGS: usize = 3;
+const ABREAST_ROUNDS: u64 = 6;
 /// The most islands that a holding lists, for an origin that has asked and otherwise.
 const ASKED_ISLANDS: usize = 48;
 const USUAL_ISLANDS: usize = 8;
@@ -82,6 +83,8 @@ impl Tellings {
 pub struct FeedAck {
     pub frontier: u64,
     pub islands: Vec<Range<u64>>,
+    /// Whether it has since said only that it keeps abreast.
+    pub is_abreast: bool,
     /// Of the frame that said it.
     stamp: Time,
     /// The first part that has come since its present boot was met. An earlier boot may have had those before.
@@ -92,6 +95,12 @@ pub struct FeedAck {
 }
 
 impl FeedAck {
+    /// Notes whether a frame with [`Feedback::Abreast`] has left the feed out. Returns whether that item is about it.
+    pub fn note_abreast(&mut self, is_left_out: bool) -> bool {
+        self.is_abreast = is_left_out && self.frontier > self.settled.0;
+        self.is_abreast
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frontier == 0 && self.islands.is_empty()
     }
@@ -157,6 +166,7 @@ impl Urgent {
         spare: usize,
         draft: &mut Draft,
     ) {
+        self.leave_out_abreast(now, links, audience, &mut holdings, spare, draft);
         let (askers, room) =
             (self.questions[links.radio].askers(audience), draft.room().saturating_sub(spare + 1));
         let (listeners, may_repeat) =
@@ -196,6 +206,45 @@ impl Urgent {
             self.budgets[links.radio].pay_holdings(now, room - draft.room());
         }
         self.questions[links.radio].answer(audience - untold, draft);
+    }
+
+    fn leave_out_abreast(
+        &self,
+        now: Time,
+        links: &Links,
+        audience: NodeSet,
+        holdings: &mut Holdings,
+        spare: usize,
+        draft: &mut Draft,
+    ) {
+        let (round, questions) = (self.budgets[links.radio].channel.round, &self.questions[links.radio]);
+        if !self.is_writing_crowd(links)
+            || now < links.met_at + UNHEARD_TIME
+            || !(questions.unsure & audience).is_empty()
+        {
+            return;
+        }
+        let askers = questions.askers(audience);
+        let is_abreast = |(feed, holding): &(usize, Holding)| {
+            let feed = &self.feeds[*feed];
+            let is_its_turn =
+                (now.0 / round.as_micros() as u64 + u64::from(feed.origin.0)).is_multiple_of(ABREAST_ROUNDS);
+            feed.is_latest
+                && matches!(holding.frontier, Frontier::Near(_))
+                && holding.islands.is_empty()
+                && feed.parts.len() as u64 > ABREAST_ROUNDS
+                && feed
+                    .parts
+                    .back()
+                    .is_some_and(|part| now < part.arrived + round && now < part.born_at() + round * 2)
+                && !is_its_turn
+                && !askers.contains(feed.origin)
+        };
+        if holdings.iter().any(is_abreast)
+            && draft.push_sparing(&Item::Feedback(Feedback::Abreast), spare + 1)
+        {
+            holdings.retain(|holding| !is_abreast(holding));
+        }
     }
 
     /// An item has one type, and each origin once at most.

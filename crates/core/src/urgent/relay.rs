@@ -229,6 +229,13 @@ impl Urgent {
         let others: NodeSet = others.iter().filter(|node| links.are_linked(*node, listener)).collect();
         let good = links.good_senders(listener);
         let place = |node: NodeId| (!good.contains(node), (u64::from(node.0) + seq) % feed.acks.len() as u64);
-        others.iter().filter(|node| !feed.is_needed(seq, *node) && place(*node) < place(self.me)).count()
+        others.iter().filter(|node| feed.may_help(seq, *node) && place(*node) < place(self.me)).count()
+    }
+}
+
+impl Feed {
+    /// Whether `node` most likely has a part, or a later version.
+    pub fn may_help(&self, seq: u64, node: NodeId) -> bool {
+        self.acks[node.index()].is_abreast || !self.is_needed(seq, node)
     }
 }

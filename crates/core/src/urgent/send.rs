@@ -105,6 +105,11 @@ impl Urgent {
         links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2
     }
 
+    /// Whether most of such a crowd write.
+    pub(super) fn is_writing_crowd(&self, links: &Links) -> bool {
+        self.is_crowd(links) && links.crowd().is_some_and(|crowd| links.writers * 2 > crowd)
+    }
+
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
         if self.confirmations_due(audience & links.neighbours & links.talkers()) <= now {
             CONFIRMATION_BYTES
@@ -164,7 +169,7 @@ impl Urgent {
             return self.pick_addressed(now, links, first, pick);
         }
         // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
-        let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
+        let has_air = !self.is_writing_crowd(links);
         for (feed, own) in self.own_feeds(links) {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {

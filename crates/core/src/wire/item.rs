@@ -311,6 +311,7 @@ impl<'a> Item<'a> {
             | ItemKind::Answer
             | ItemKind::Base
             | ItemKind::Withheld
+            | ItemKind::Abreast
             | ItemKind::More
             | ItemKind::Ask
             | ItemKind::Unsure

@@ -50,6 +50,7 @@ kinds! {
     // Time-sensitive records
     Has = 0x58, flags: 1;
     Answer = 0x5a, flags: 0;
+    Abreast = 0x5b, flags: 0;
     Base = 0x5c, flags: 1;
     Withheld = 0x5e, flags: 0;
     More = 0x5f, flags: 0;

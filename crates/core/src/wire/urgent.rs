@@ -275,6 +275,8 @@ pub enum Feedback {
     },
     /// Except that what this frame leaves out may have changed, and did not fit.
     Withheld,
+    /// Or that it leaves out busy feeds of values, of which a part has come in the last round.
+    Abreast,
     /// All that can wait should make way: the sender has more of a backlog, or a part in danger of being late.
     More,
     /// These nodes are to say at once what they have.
@@ -432,6 +434,7 @@ impl Feedback {
                 holdings.iter().for_each(|holding| holding.encode(out, has_islands));
             }
             Self::Withheld => out.push(ItemKind::Withheld.tag(&[])),
+            Self::Abreast => out.push(ItemKind::Abreast.tag(&[])),
             Self::More => out.push(ItemKind::More.tag(&[])),
             Self::Ask(nodes) => {
                 out.push(ItemKind::Ask.tag(&[]));
@@ -473,6 +476,7 @@ impl Feedback {
                 Self::Has { kind, holdings: holdings.collect::<Option<_>>()? }
             }
             ItemKind::Withheld => Self::Withheld,
+            ItemKind::Abreast => Self::Abreast,
             ItemKind::More => Self::More,
             ItemKind::Ask => Self::Ask(take_nodes(input)?),
             ItemKind::Unsure => Self::Unsure(take_nodes(input)?),

@@ -96,7 +96,7 @@ impl Need<'_> {
         let Channel { round, latency, .. } = self.channel;
         let helpers = match self.now < lag.aired + round {
             true => self.helpers.len(),
-            false => self.helpers.iter().filter(|helper| !self.feed.is_needed(lag.seq, *helper)).count(),
+            false => self.helpers.iter().filter(|helper| self.feed.may_help(lag.seq, *helper)).count(),
         };
         let each = match ride {
             Ride::Any if self.is_faint => FAINT_HELP,
