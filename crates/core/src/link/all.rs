@@ -20,6 +20,9 @@ use crate::rate::Rate;
 use crate::schema::Schema;
 use crate::wire::{Echo, Envelope, Preamble, SEAL_BYTES};
 
+/// A link goes before a slower one once it has been up for this many of its round trips. One that fails sooner brings no repairs.
+const LASTING_ROUND_TRIPS: u32 = 4;
+
 /// It dereferences to the view, and is indexed by a radio's place among the team's.
 pub struct AllLinks {
     each: Vec<Links>,
@@ -166,7 +169,10 @@ impl AllLinks {
 fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
     // A radio that measures its rate does so only while it has bulk, so it must get that first.
     let merit = |links: &&Links| {
-        let rate = links.neighbours.contains(node).then(|| (links.bulk_rate(kind), Reverse(links.radio)));
+        let rate = links
+            .neighbours
+            .contains(node)
+            .then(|| (links.has_lasted(node), links.bulk_rate(kind), Reverse(links.radio)));
         (
             rate,
             links.heard.contains(node),
@@ -180,6 +186,11 @@ fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
 }
 
 impl Links {
+    fn has_lasted(&self, neighbour: NodeId) -> bool {
+        let session = self.session(neighbour);
+        session.heard_at >= session.since + session.round_trip() * LASTING_ROUND_TRIPS
+    }
+
     /// The most at which a type's bytes can reach each of its recipients among the neighbours.
     fn bulk_rate(&self, kind: TypeId) -> Rate {
         let Intervals { top_rate, frame_bytes, broadcast, is_dedicated, .. } = self.intervals;
