@@ -80,7 +80,9 @@ impl<'a> Lottery<'a> {
         let pruners = view.known.iter().filter(|node| view.nodes[node.index()].pruned > 0).collect();
         let origin = Some(run.name.origin).filter(|origin| !cx.store.retired.contains(*origin));
         let first = origin.filter(|_| !cx.radio.intervals.broadcast);
-        let repairer = origin.filter(|_| bulk.sources.sole == origin);
+        // With several radios, nodes differ on which bytes were on their way, and each would leave them to the other.
+        let repairer =
+            origin.filter(|_| bulk.sources.sole == origin && cx.store.schema.team.radios().count() == 1);
         Self {
             cx,
             no,
