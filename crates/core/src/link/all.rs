@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
-use super::{Arrival, Layout, Links};
+use super::{Arrival, GOOD_DELIVERY, Layout, Links};
 use crate::intervals::Intervals;
 use crate::rate::Rate;
 use crate::schema::Schema;
@@ -169,10 +169,9 @@ impl AllLinks {
 fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
     // A radio that measures its rate does so only while it has bulk, so it must get that first.
     let merit = |links: &&Links| {
-        let rate = links
-            .neighbours
-            .contains(node)
-            .then(|| (links.has_lasted(node), links.bulk_rate(kind), Reverse(links.radio)));
+        let rate = links.neighbours.contains(node).then(|| {
+            (links.has_lasted(node), links.bulk_rate(kind).times(links.both_ways(node)), Reverse(links.radio))
+        });
         (
             rate,
             links.heard.contains(node),
@@ -186,6 +185,11 @@ fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
 }
 
 impl Links {
+    /// About the chance that a frame and its answer both cross. Usual losses count as none, or like radios would keep changing places.
+    fn both_ways(&self, neighbour: NodeId) -> f64 {
+        (self.delivery(self.me, neighbour) * self.delivery(neighbour, self.me) / GOOD_DELIVERY).min(1.0)
+    }
+
     fn has_lasted(&self, neighbour: NodeId) -> bool {
         let session = self.session(neighbour);
         session.heard_at >= session.since + session.round_trip() * LASTING_ROUND_TRIPS

@@ -200,3 +200,12 @@ fn a_fast_link_that_fails_within_its_round_trip_does_not_stall_a_steady_one() {
     );
     assert!(longest_delay(&play(&scenario("abcd", &body)), "finding") < 20.0);
 }
+
+#[test]
+fn a_faint_fast_radio_does_not_starve_a_clean_one() {
+    let body = r#"duration = "60s"
+        radios.faint = { rate_bps = 10_000_000, access = "duplex", unicast_retries = 0, loss = 0.9 }
+        load = [{ type = "tile", nodes = ["a"], backlog = 1000, bytes = 20000 }]"#;
+    let report = play(&scenario("ab", body));
+    assert!(report.goodput_bps > 600e3, "{report}");
+}
