@@ -32,6 +32,13 @@ These replace the rows below where they differ. Each is of the commit that its e
 | A key changes without stranding a rover | [Yes](key-change.md), with a few more late records while nodes restart | Met |
 | A C++ rover by a new user | A model that had read only the guide and the headers wrote one against the tarball. It got 60 findings and 10 commands once each, through three kills. | Met |
 
+Means of seeds 301 to 305, three runs each in turn on an idle machine, with thin LTO. None had a late record or a violation.
+
+| picture / delivered | `kestrel-short` | `patchy-short` | `tube-short` | seconds for all fifteen at once |
+| --- | --- | --- | --- | --- |
+| c0373c2d | 76.3 / 61.3 | 84.7 / 74.5 | 68.0 / 38.1 | 9.5, 10.1, 12.3 |
+| 93d0280f | 77.1 / 64.6 | 86.9 / 83.2 | 69.1 / 40.9 | 12.1, 13.6, 14.5 |
+
 What these changes cost, on two seeds: the `-wifi` variants lose 0.2 to 0.3 of picture and 0.3 to 0.7 of delivery, `kestrel-short` 0.9 of delivery, and `laggy` 1.5, with 4 late against 1.
 
 Three tries are in the history, and not in the product: eb32e49f lifts `throng` to 47.3 with 38 late records against 26, and has had no test. e0c07c86 is a rejected design for crowds.
