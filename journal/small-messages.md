@@ -44,3 +44,8 @@ Bytes as sent between two real nodes, framing included, written one at a time an
 
 A delta's length, link and checksum take nine bytes, which is most of zstd's whole figure for JSON. Odometry written singly takes its key's chain, with every 16th whole.
 A stream's first batch is not coded against itself, since its base is not saved yet.
+
+## A base that was pruned too early
+
+The independent record check (model-labelled) lost two replicated messages with no disk fault. A holder takes a base that is longer than the rest of its window to have no deltas, and prunes it at once.
+That holds for tiles, but a shorter message still fitted. The writer now builds on no such base. `message-loses-pruned-base` shows it. No release had the fault.

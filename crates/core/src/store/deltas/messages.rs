@@ -94,6 +94,8 @@ impl Store {
         } else if best.is_some() || stream.recurs(message) {
             let base = Content { payload: Payload::coded(rille_codec::message(message)), ..content.clone() };
             let (place, last_end) = self.reserve_base(no, &base, out);
+            // Holders prune a base at once if it is longer than the rest of its window, so none may build on it.
+            let last_end = if place.end - place.start <= last_end - place.end { last_end } else { place.end };
             if stream.bases.len() == MOST_BASES {
                 stream.bases.pop_front();
             }
