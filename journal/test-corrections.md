@@ -393,3 +393,10 @@ A model that wrote none of these changes read them (model-labelled). It built no
 
 No promise got weaker. Two rows left the known issues with less than a whole fix and its test. A file still waits behind one of its own class of size, as the guide says.
 And tests guard the slots of a long line, but not the share of maps that it delivers. `faint-radio-starves-clean-one` asks for only an eighth of the clean radio's rate, and its row stays.
+
+## From 9793fb24 on
+
+A model that wrote none of these changes read them (model-labelled). It built nothing.
+
+Up to c6d82f65 no test was eased, and the checker did not change. 464fd258 made the audit stricter again. The changes to slots and helpers since af501517 were read too, and showed no mistake.
+a83b093d (a helper speaks between an origin's last tries) and 71d431e8 (no contention on a lossy radio) came without tests of their own.
