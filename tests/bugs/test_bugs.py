@@ -70,6 +70,7 @@ VARIANTS = [
     "export-locks-sibling-logs --moved",
     "export-locks-sibling-logs --read-only",
     "export-mcap-out-of-order --clock",
+    "file-removed-after-wipe-returns --kept",
     "known-10-double-grant-to-clone --board",
     "known-10-double-grant-to-clone --volume",
     "known-10-double-grant-to-copies --disks",

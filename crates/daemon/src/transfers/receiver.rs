@@ -40,6 +40,9 @@ pub struct Incoming {
     /// False if a marker may have been missed. A note then has the origin write another.
     #[serde(skip)]
     is_told: bool,
+    /// Whether its notes have been deleted. If they are merely not here, as after a lost log, teammates will bring them.
+    #[serde(skip)]
+    is_forgotten: bool,
 }
 
 impl Incoming {
@@ -131,6 +134,7 @@ impl Receiver {
             is_being_checked: false,
             told_at: Instant::now(),
             is_told: false,
+            is_forgotten: false,
         };
         file.find_room(shelf, id);
         self.files.entry(id).insert_entry(file).into_mut()
@@ -179,9 +183,9 @@ impl Receiver {
 
     /// The origin has cancelled a file, or has forgotten it. One that has all arrived stays.
     pub fn note_deletion(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
-        let has_arrived =
-            |file: &Incoming| file.stage != Stage::Removed && file.bytes() == file.manifest.size;
-        if self.files.get(&id).is_some_and(|file| !has_arrived(file)) {
+        let Some(file) = self.files.get_mut(&id) else { return Ok(()) };
+        file.is_forgotten = true;
+        if file.stage == Stage::Removed || file.bytes() < file.manifest.size {
             shelf.remove_all(id)?;
             self.files.remove(&id);
         }
@@ -226,10 +230,11 @@ impl Receiver {
                 (file.told_at, file.is_told) = (Instant::now(), true);
             }
         }
-        // The note now keeps a removed file from being taken on again.
-        self.files
-            .extract_if(.., |_, file| file.stage == Stage::Removed)
-            .try_for_each(|(id, _)| shelf.remove_all(id))
+        // From now on the note keeps a removed file from being taken on again. None is written before its manifest is here.
+        let has_ended = |id: &FileId, file: &mut Incoming| {
+            file.stage == Stage::Removed && (file.is_forgotten || catalog.manifests.contains_key(id))
+        };
+        self.files.extract_if(.., has_ended).try_for_each(|(id, _)| shelf.remove_all(id))
     }
 
     /// Returns once a check has ended.
