@@ -276,6 +276,10 @@ impl Archive {
                     return Ok(Some(Archived::Gap(self.store[no].id_at(end))));
                 }
                 Step::Wait { .. } if self.skip_damage() => self.damaged = true,
+                Step::Wait { .. } if let Some(end) = self.store.end_of_remnant(no, start) => {
+                    cursor.offset = end;
+                    return Ok(Some(Archived::Gap(self.store[no].id_at(end))));
+                }
                 Step::Wait { needed } if needed > self.store[no].end => return Ok(None),
                 Step::Wait { .. } => return Err(io::Error::other("the disk failed to read a segment")),
             }

@@ -227,7 +227,9 @@ impl RunCursor {
                     step = self.reader.next(store, no, offset);
                 }
             }
-            let (content, end) = match step {
+            let is_waiting = !is_held && matches!(step, Step::Wait { .. });
+            let remnant_end = is_waiting.then(|| store.end_of_remnant(no, offset)).flatten();
+            let (content, end) = match remnant_end.map_or(step, |end| Step::Gap { end }) {
                 Step::Record { content, end } => (Some(content), end),
                 // Each boot has a gap of its own, wherever this disk has cut the stream into runs.
                 Step::Gap { end } => (None, end.min(store[no].span_at(offset).end)),
@@ -243,7 +245,10 @@ impl RunCursor {
                 }
             };
             self.passed.insert(no, end);
-            if self.is_repeat(no, end) {
+            let is_repeat = self.is_repeat(no, end);
+            // A short record that has yet to arrive whole may start within the remnant.
+            self.unpassed.extend(remnant_end.map(|_| (no, end)));
+            if is_repeat {
                 continue;
             }
             let place = store[no].id_at(end);
@@ -369,6 +374,8 @@ impl RunCursor {
             // The parent may end inside a record, whose rest a lost disk has taken, or a crash of version 0.3.0.
             Some(&passed) if store[parent].settled.get(&passed).is_some_and(|settled| settled.end >= len) => {
                 match Reader::default().skim(store, parent, passed) {
+                    // Its gap comes first.
+                    Step::Wait { .. } if store.end_of_remnant(parent, passed).is_some() => false,
                     Step::Wait { needed } => needed > len && store[parent].settled.contains(&(len - 1)),
                     Step::Record { end, .. } => end > len,
                     // The rest of a damaged value, at which reading waited, has been superseded. That wakes no reader.
@@ -387,6 +394,48 @@ impl RunCursor {
             let is_pending = self.pending.contains_key(&(run.name.kind, run.name.origin));
             let is_placed = run.ancestry != Ancestry::Unknown || is_pending;
             assert!(is_placed, "a subscriber has started {:?}, which may follow anything", run.name);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::record;
+    use crate::store::runs::reader::tests::{content, store_with_run};
+
+    #[test]
+    fn each_record_is_given_or_within_a_gap_wherever_the_run_pauses_after_a_void() {
+        let (store, no) = store_with_run();
+        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
+        for payload in [&[0x7c; 300][..], &[2; 100], &[3; 300]] {
+            record::encode(&store[no].name, bytes.len() as u64, &content(payload), &mut bytes);
+            ends.push(bytes.len() as u64);
+        }
+        for (pause, resumes) in (2..bytes.len() - 20).flat_map(|pause| [(pause, false), (pause, true)]) {
+            let ((mut store, no), mut token, mut given) = (store_with_run(), Token::default(), Vec::new());
+            let kinds = vec![store[no].name.kind];
+            let mut cursor = RunCursor::new(&store, kinds.clone(), &token);
+            store.put_void(no, &(0..1));
+            for piece in [1..pause, pause..pause + 20, pause + 20..bytes.len()] {
+                store.put(no, piece.start as u64, &bytes[piece.clone()]);
+                let staged = store.take_staged();
+                store.settle(staged);
+                if resumes {
+                    cursor = RunCursor::new(&store, kinds.clone(), &token);
+                }
+                cursor.grown(&store, no);
+                while let Some(event) =
+                    cursor.next(&mut store, &mut Deferred::default(), &mut Floors::default())
+                {
+                    assert!(token.places().all(|place| place.seq < event.place.seq));
+                    token.advance(&event);
+                    given.extend(event.record.map(|record| record.id.seq));
+                }
+                let last = ends.iter().copied().rfind(|end| *end <= piece.end as u64);
+                assert!(token.places().map(|place| place.seq).max() >= last, "after {piece:?}");
+            }
+            assert_eq!(given, ends[1..], "with a pause at {pause}");
         }
     }
 }

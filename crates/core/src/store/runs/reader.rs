@@ -88,6 +88,19 @@ impl Store {
         None
     }
 
+    /// The run's end, if the bytes from `offset` up to it may be the rest of a record whose start is gone.
+    ///
+    /// Only the next record shows where such a remnant ends, so a reader waits in it. None may ever follow.
+    pub fn end_of_remnant(&mut self, no: RunNo, offset: u64) -> Option<u64> {
+        let end = self[no].end;
+        let start = self.last_void(no, end).filter(|_| offset < end && self.is_ordered(no))?.end;
+        let is_remnant = start <= offset
+            && self.readable_until(no, start) == end
+            && self.is_whole(no, end) == Some(false)
+            && self[no].glimpsed.start != start;
+        is_remnant.then_some(end)
+    }
+
     /// Whether no part of the durable record that ends at `end` is void. `None` if damage hides that.
     pub fn is_whole(&mut self, no: RunNo, end: u64) -> Option<bool> {
         let Some(void) = self.last_void(no, end) else {
@@ -208,7 +221,7 @@ impl Reader {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::sync::Arc;
 
     use rille_log::{Log, SimDisk};
@@ -219,8 +232,8 @@ mod tests {
     use crate::store::deltas::payload::Payload;
     use crate::wire::{Ancestry, RunName};
 
-    #[test]
-    fn a_record_is_whole_behind_a_fragment_that_looks_like_the_start_of_a_longer_one() {
+    /// A store with an empty run of a teammate's `all` type.
+    pub fn store_with_run() -> (Store, RunNo) {
         let (nodes, radio) =
             (vec!["a".into(), "b".into()], Radio { rate_bps: 1_000_000, mtu: 1500, broadcast: true });
         let team = Team {
@@ -239,11 +252,17 @@ mod tests {
         let log = Log::open(Arc::new(SimDisk::new(1)), None).unwrap();
         let mut store = Store::open(log, schema, NodeId(0), boot).unwrap();
         let no = store.meet(name, Ancestry::First);
-        let content = |payload: &'static [u8]| Content {
-            key: String::new(),
-            version: 0,
-            payload: Payload::plain(payload.into()),
-        };
+        (store, no)
+    }
+
+    pub fn content(payload: &'static [u8]) -> Content {
+        Content { key: String::new(), version: 0, payload: Payload::plain(payload.into()) }
+    }
+
+    #[test]
+    fn a_record_is_whole_behind_a_fragment_that_looks_like_the_start_of_a_longer_one() {
+        let (mut store, no) = store_with_run();
+        let name = store[no].name;
         // These two bytes announce a body of 124.
         let (mut first, mut second) = (Vec::new(), Vec::new());
         record::encode(&name, 0, &content(&[0xf0, 0x03]), &mut first);
