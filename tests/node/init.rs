@@ -45,6 +45,19 @@ fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
 }
 
 #[test]
+fn running_it_again_puts_no_old_key_back() {
+    let team = Team::init(&["--nodes", "a,b"]);
+    let keys = || Identity::read(&team.dir("a")).unwrap().keys();
+    for step in ["change", "end"] {
+        assert!(rille(team.path(), &["key", step, "a"]).status.success());
+        let changed = keys();
+        let said = String::from_utf8(rille(team.path(), &["init", "."]).stdout).unwrap();
+        assert!(keys() == changed);
+        assert!(said.contains("a/  (its key differs") && said.matches("differs").count() == 1, "{said}");
+    }
+}
+
+#[test]
 fn wrong_options_make_nothing() {
     let root = tempfile::tempdir().unwrap();
     let cases: [(&[&str], &str); 5] = [
