@@ -187,7 +187,7 @@ fn addresses(
                 continue;
             }
         };
-        let fix = "give each node its own, such as address = \"10.0.0.2\" or \"10.0.0.2:7456\"";
+        let fix = "give each node its own, such as \"10.0.0.2\" or \"10.0.0.2:7456\"";
         return Err(Mistake::new(format!("node.{index}.address"), cause, fix));
     }
     Ok(addresses)
