@@ -91,3 +91,15 @@ The price is three more types for each one with files. A file still waits for on
 - The simulator does not play files, since they lie in the daemon. So no swarm draws them, and a kill is the only power cut that they have met.
 - The window follows the team's one `rate_bps`. With a rate for each link it must follow the best link.
 - A start forgets the window, so each boot out of range queues two more seconds.
+
+## Which file a name stands for
+
+Files were ordered by a time that each origin raised above every manifest it knew. A tester (model-labelled) showed two ways to lose that knowledge: a wiped disk, and a cancelled file that a recipient
+has whole. If any clock had been fast, the name then stood for the older file for good.
+
+| option | verdict |
+| --- | --- |
+| Stamp a file again when the origin learns of its forgotten ones | Recipients answer wrongly meanwhile. Not built. |
+| Announce no file until the node has caught up | Its first neighbour may not have the old manifest. Not built. |
+| Order by the version of the first manifest | Built. It mended the wipe only: the guess that a node's versions rise across keys was wrong. |
+| **Order by that version's epoch and then by the time, and keep the time of cancelled files in one key** | Chosen. It costs a byte in each manifest, and one small record for a cancel. |

@@ -76,6 +76,7 @@ VARIANTS = [
     "known-10-double-grant-to-copies --disks",
     "misplaced-newcomer-takes-anothers-task --checksum",
     "misplaced-newcomer-takes-anothers-task --early",
+    "newer-file-loses-its-name --cancel",
     "own-commands-hide-moved-back-directory --init",
     "own-commands-hide-moved-back-directory --socket",
     "refused-start-passes-for-restore --team",

@@ -13,3 +13,8 @@ pub fn version_at(epoch: u64, wall_ms: u64) -> u64 {
         + epoch * VERSIONS_PER_EPOCH
         + wall_ms.saturating_mul(VERSIONS_PER_MS).min(VERSIONS_PER_EPOCH / 2)
 }
+
+/// The epoch of a version that is not coarse.
+pub fn epoch_of(version: u64) -> u64 {
+    version.saturating_sub(FIRST_VERSION) / VERSIONS_PER_EPOCH
+}

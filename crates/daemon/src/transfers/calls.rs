@@ -97,9 +97,9 @@ impl Worker {
     fn finish_upload(&mut self, file: Transfer, sha256: [u8; 32]) -> anyhow::Result<FileId> {
         let Transfer { id, kind, name, size, offered, carry, .. } = file;
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let known = self.manifests().map(|(_, manifest)| manifest.sent_ms.saturating_add(1));
-        let (origin, sent_ms) = (self.catalog.me.clone(), known.fold(now_ms, u64::max));
-        let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms };
+        let known = self.manifests().map(|(_, it)| it.sent_ms).fold(self.catalog.cancelled_ms, u64::max);
+        let (origin, sent_ms) = (self.catalog.me.clone(), now_ms.max(known.saturating_add(1)));
+        let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
         let is_awaited = |file: &Transfer| {
             file.recipients.iter().all(|it| !matches!(it.state(), State::Lost | State::Removed))
@@ -108,7 +108,7 @@ impl Worker {
             self.sender
                 .files
                 .get(&file.id)
-                .is_some_and(|it| Manifest { sent_ms, ..it.manifest.clone() } == manifest)
+                .is_some_and(|it| Manifest { sent_ms, epoch: None, ..it.manifest.clone() } == manifest)
         };
         let named = |it: &Manifest| {
             (&it.kind, &it.name, &it.origin) == (&manifest.kind, &manifest.name, &manifest.origin)
@@ -234,11 +234,20 @@ impl Worker {
         here.or(self.catalog.manifests.get(&id).map(|(manifest, _)| manifest))
     }
 
+    /// Oldest first.
     fn list(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
         let mut chosen: Vec<_> =
-            self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id)).collect();
-        chosen.sort_unstable();
-        chosen.into_iter().filter_map(|(_, id)| self.list_one(id)).collect()
+            self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id, it)).collect();
+        chosen.sort_by_key(|(_, _, manifest)| manifest.rank());
+        // No file counts as sent before an earlier one of its origin.
+        let mut latest_ms = BTreeMap::new();
+        for (sent_ms, _, manifest) in &mut chosen {
+            let latest_ms = latest_ms.entry(&manifest.origin).or_default();
+            *latest_ms = manifest.sent_ms.max(*latest_ms);
+            *sent_ms = *latest_ms;
+        }
+        chosen.sort_by_key(|(sent_ms, ..)| *sent_ms);
+        chosen.into_iter().filter_map(|(_, id, _)| self.list_one(id)).collect()
     }
 
     /// `None` unless this node is the file's origin or a recipient.

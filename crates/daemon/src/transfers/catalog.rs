@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rille_client::{Client, Record, Status, check_file_name};
-use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef};
+use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
 
-use super::notes::{FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
+use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
 
 pub struct Catalog {
     pub client: Client,
@@ -17,15 +17,21 @@ pub struct Catalog {
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
     /// By recipient. One may come before its manifest.
     progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
+    /// The highest value of [`CANCELLED`].
+    pub cancelled_ms: u64,
 }
 
 impl Catalog {
     pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
-        Self { client, roles: team.roles, team, me, manifests: BTreeMap::new(), progress: BTreeMap::new() }
+        let (manifests, progress, cancelled_ms) = Default::default();
+        Self { client, roles: team.roles, team, me, manifests, progress, cancelled_ms }
     }
 
     /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.
     pub fn learn(&mut self, record: &Record) -> Option<FileId> {
+        if record.key == CANCELLED {
+            self.cancelled_ms = self.cancelled_ms.max(postcard::from_bytes(&record.payload).ok()?);
+        }
         let (id, note) = (parse_id(&record.key)?, postcard::from_bytes(&record.payload).ok()?);
         if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
             let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
@@ -34,15 +40,27 @@ impl Catalog {
                 && check_file_name(name).is_ok();
             (is_first && is_sound).then_some(())?;
         }
-        self.enter(id, &record.id.origin, note);
+        self.enter(id, &record.id.origin, record.version, note);
         Some(id)
     }
 
     /// Saves a note of this node's.
     pub async fn write(&mut self, id: FileId, note: Note) -> rille_client::Result<()> {
-        self.client.write(FILE_NOTES, &id_text(id), encode(&note)).await?;
-        self.enter(id, &self.me.clone(), note);
+        let receipt = self.client.write(FILE_NOTES, &id_text(id), encode(&note)).await?;
+        self.enter(id, &receipt.id.origin, receipt.version, note);
         Ok(())
+    }
+
+    /// Takes in the notes on a file that the node has now. Returns their origins, or `None` if the node cannot tell yet.
+    pub async fn read(&mut self, id: FileId) -> Option<Vec<String>> {
+        let notes = self.client.get_each_origin(FILE_NOTES, &id_text(id)).await.ok()?.records;
+        Some(notes.into_iter().filter_map(|note| self.learn(&note).map(|_| note.id.origin)).collect())
+    }
+
+    pub async fn cancel(&mut self, id: FileId, manifest: &Manifest) -> rille_client::Result<()> {
+        self.cancelled_ms = self.cancelled_ms.max(manifest.sent_ms);
+        self.client.write(FILE_NOTES, CANCELLED, encode(&self.cancelled_ms)).await?;
+        self.delete(id).await
     }
 
     /// Deletes every node's note on a file.
@@ -108,9 +126,12 @@ impl Catalog {
         self.recipients(&manifest.kind, &manifest.origin).any(|name| name == self.me)
     }
 
-    fn enter(&mut self, id: FileId, origin: &str, note: Note) {
+    fn enter(&mut self, id: FileId, origin: &str, version: u64, note: Note) {
         match note {
-            Note::Manifest(manifest, source) => drop(self.manifests.insert(id, (manifest, source))),
+            Note::Manifest(mut manifest, source) => {
+                manifest.epoch.get_or_insert(epoch_of(version));
+                self.manifests.insert(id, (manifest, source));
+            }
             Note::Progress(progress) => {
                 drop(self.progress.entry(id).or_default().insert(origin.into(), progress))
             }

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 /// Names a file. It is random, and never 0.
 pub type FileId = u64;
 
+/// The key under which an origin keeps the highest [`Manifest::sent_ms`] of the files that it has cancelled. A recipient may still
+/// have those, and later files must outrank them.
+pub const CANCELLED: &str = "cancelled";
+
 /// A value of the type of notes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Note {
@@ -27,13 +31,21 @@ pub struct Manifest {
     pub carry: bool,
     /// Orders files. It is the origin's wall clock in milliseconds, or above every file that the origin knew.
     pub sent_ms: u64,
+    /// The epoch in the version of the origin's first note, which leaves it out. An origin that has forgotten its files with a
+    /// disk starts a new one.
+    pub epoch: Option<u64>,
 }
 
 impl Manifest {
     /// Whether its name has ceased to stand for `other`.
     pub fn supersedes(&self, other: &Self) -> bool {
         (&self.kind, &self.name, &self.origin) == (&other.kind, &other.name, &other.origin)
-            && self.sent_ms > other.sent_ms
+            && self.rank() > other.rank()
+    }
+
+    /// Its place among its origin's files. Those that have no note yet come last.
+    pub fn rank(&self) -> (u64, u64) {
+        (self.epoch.unwrap_or(u64::MAX), self.sent_ms)
     }
 
     /// The type of its chunks and markers.

@@ -118,11 +118,18 @@ impl Sender {
     pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
         let retired = self.status.peers.iter().filter(|peer| peer.link() == Link::Retired);
         let retired: BTreeSet<_> = retired.map(|peer| peer.node.as_str()).collect();
-        for id in self.files.keys().copied().collect::<Vec<_>>() {
+        let mut ids: Vec<_> = self.files.keys().copied().collect();
+        ids.sort_by_key(|id| self.files[id].manifest.rank());
+        for id in ids {
             let file = self.files.get_mut(&id).expect("it has just been listed");
-            // The copy is dropped for good, so the roles must be those of now.
+            // The copy is dropped for good, so the roles must be those of now. So must the first note's epoch, which the
+            // node raises if it turns out to have lost a disk.
             let is_delivered = is_delivered(catalog, id, &file.manifest, &retired)
+                && catalog.read(id).await.is_some()
                 && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest, &retired))?;
+            if let Some((told, _)) = catalog.manifests.get(&id) {
+                file.is_unsaved |= std::mem::replace(&mut file.manifest.epoch, told.epoch) != told.epoch;
+            }
             let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
             let notes: Vec<_> = recipients
                 .filter(|node| !retired.contains(node))
@@ -146,7 +153,7 @@ impl Sender {
 
             let source = if is_delivered { Source::Delivered } else { Source::Kept };
             if file.is_cancelled {
-                catalog.delete(id).await?;
+                catalog.cancel(id, &file.manifest).await?;
             } else if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
                 catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await?;
             }
@@ -170,7 +177,7 @@ impl Sender {
             .filter(|(id, (it, _))| it.origin == catalog.me && !self.files.contains_key(id));
         let mut ended: Vec<_> =
             ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
-        ended.sort_by_key(|(_, manifest, _)| std::cmp::Reverse(manifest.sent_ms));
+        ended.sort_by_key(|(_, manifest, _)| std::cmp::Reverse(manifest.rank()));
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
             if source == Source::Kept {
                 catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;

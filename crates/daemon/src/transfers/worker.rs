@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
-use super::notes::{Piece, Stage, id_text, parse_id};
+use super::notes::{FileId, Piece, Stage, parse_id};
 use super::receiver::Receiver;
 use super::sender::Sender;
 use super::shelf::{Saved, Shelf, UNSYNCED_BYTES};
@@ -139,7 +139,11 @@ impl Worker {
 
     fn take_note(&mut self, note: Event, is_new: bool) -> Result<()> {
         match note {
-            Event::Record(record) => self.learn(&record, is_new),
+            Event::Record(record) => {
+                if let Some(id) = self.catalog.learn(&record).filter(|_| is_new) {
+                    self.note_news(id, &record.id.origin);
+                }
+            }
             Event::Deletion(deletion) => {
                 let Some(id) = parse_id(&deletion.key) else { return Ok(()) };
                 self.catalog.forget(id);
@@ -153,11 +157,10 @@ impl Worker {
         Ok(())
     }
 
-    fn learn(&mut self, note: &Record, is_new: bool) {
-        if let Some(id) = self.catalog.learn(note).filter(|_| is_new) {
-            self.sender.note_progress(&self.catalog, id, &note.id.origin);
-            self.receiver.note_manifest(&self.catalog, &self.shelf, id);
-        }
+    /// The catalog has a new note of `origin`.
+    fn note_news(&mut self, id: FileId, origin: &str) {
+        self.sender.note_progress(&self.catalog, id, origin);
+        self.receiver.note_manifest(&self.catalog, &self.shelf, id);
     }
 
     async fn take_chunk(&mut self, event: Event) {
@@ -169,10 +172,10 @@ impl Worker {
                     return;
                 };
                 // The manifest may have come in the same frame, and wait in the other subscription.
-                if !self.catalog.manifests.contains_key(&id)
-                    && let Ok(notes) = self.catalog.client.get_each_origin(FILE_NOTES, &id_text(id)).await
-                {
-                    notes.records.iter().for_each(|note| self.learn(note, true));
+                if !self.catalog.manifests.contains_key(&id) {
+                    for origin in self.catalog.read(id).await.unwrap_or_default() {
+                        self.note_news(id, &origin);
+                    }
                 }
                 self.receiver.take(&self.catalog, &self.shelf, id, piece, &place.origin, &payload);
             }

@@ -152,7 +152,7 @@ impl Versions {
 }
 
 pub fn epoch_of(version: u64) -> u64 {
-    refined(version).saturating_sub(FIRST_VERSION) / VERSIONS_PER_EPOCH
+    rille_types::epoch_of(refined(version))
 }
 
 /// The same time of the epoch that begins at `start`.
