@@ -1,4 +1,5 @@
 # Needs Debian's libgrpc++-dev, libprotobuf-dev, protobuf-compiler-grpc and pkg-config.
+# In a package, run `make PROTO=../../../../rille`.
 PROTO := ../../crates/client/proto
 CXXFLAGS += -std=c++17 -Wall -Ibuild $(shell pkg-config --cflags grpc++ protobuf)
 LDLIBS += $(shell pkg-config --libs grpc++ protobuf)

@@ -36,8 +36,8 @@ pub struct Args {
     /// Play random teams, radios, loads and faults, one case for each seed
     #[arg(long, conflicts_with = "scenario")]
     swarm: bool,
-    /// What the swarm draws: `everything`, or small teams with lost `disks`, brief `contacts`, little `room` or many `restarts`, or any of those with `roles` or several `radios`
-    #[arg(long, default_value_t, conflicts_with = "scenario", value_parser = focus)]
+    /// What the swarm draws
+    #[arg(long, value_enum, default_value_t, conflicts_with = "scenario")]
     focus: Focus,
     /// The swarm's seeds, with both ends
     #[arg(long, value_name = "FIRST..LAST", default_value = "1..100", value_parser = seed_range)]
@@ -69,11 +69,6 @@ fn setting(text: &str) -> Result<(String, f64), String> {
         true => Ok((name.to_owned(), value)),
         false => Err(format!("expected a number within a factor of 16 of {usual}")),
     }
-}
-
-fn focus(text: &str) -> Result<Focus, &'static str> {
-    text.parse()
-        .or(Err("expected `everything`, `disks`, `contacts`, `room`, `restarts`, `roles`, `messages`, `hops`, `large`, `radios` or `keys`"))
 }
 
 fn seed_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {

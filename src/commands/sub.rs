@@ -25,7 +25,7 @@ const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(3);
 /// Print records: those that the node holds, then new ones as they arrive
 #[derive(clap::Args)]
 pub struct Args {
-    /// The types. Without any, every type
+    /// The types. Without any, every type but those for files
     #[arg(value_name = "TYPE")]
     kinds: Vec<String>,
     /// Skip what the node holds already

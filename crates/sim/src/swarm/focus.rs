@@ -1,7 +1,7 @@
 //! What a swarm's cases are drawn to find.
 
 /// The kind of case that a swarm draws. Each has its own case for every seed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, strum::Display, strum::EnumString)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, strum::Display)]
 #[strum(serialize_all = "lowercase")]
 pub enum Focus {
     /// Every size of team, radio and load that Rille is designed for, with faults of any kind.
