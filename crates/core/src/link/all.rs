@@ -1,24 +1,35 @@
 //! The links of all of a node's radios, and the one view of them that runs and calls go by.
 //!
 //! Each radio has sessions of its own, so its frames are proved fresh and kept in order whatever the others do. A
-//! teammate's *way* for a type is the fastest radio that carries the type and has a link to it. The view shows each
-//! teammate as its best radio does.
+//! teammate's *ways* for a type are the radios by which that is sent to it. Claims and summaries take the link that answers
+//! soonest, and the view shows the teammate as that radio does. Other runs take the fastest link. Its rate may count for
+//! little if it is new, lossy or far, so they also take the one that answers soonest of those that have lasted.
 //!
 //! Invariants:
 //! - All sessions with one teammate are with the same boot, since names and acknowledgements are kept for that.
-//! - A teammate has one way for a type at most.
+//! - A teammate has two ways for a type at most, and one for claims and summaries.
 
 use std::cmp::Reverse;
 use std::ops::{Deref, Index, IndexMut};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::{Arrival, GOOD_DELIVERY, Layout, Links};
-use crate::intervals::Intervals;
+use crate::intervals::{Intervals, ms};
 use crate::rate::Rate;
 use crate::schema::Schema;
 use crate::wire::{Echo, Envelope, Preamble, SEAL_BYTES};
+
+/// A link has lasted once it has been up for this long. One that fails every second or two seldom gets so far.
+const LASTING_TIME: Duration = Duration::from_secs(5);
+/// Until then an answer is expected this much later, which is about what it takes to notice an outage.
+const OUTAGE_DELAY: Duration = ms(300);
+/// Shorter round trips count as this one. Their measure drifts by tens of milliseconds between echoes.
+const LEAST_ROUND_TRIP: Duration = ms(150);
+/// About the bytes of a round of summaries and claim messages in a team of eight.
+const EXCHANGE_BYTES: usize = 4000;
 
 /// It dereferences to the view, and is indexed by a radio's place among the team's.
 pub struct AllLinks {
@@ -49,11 +60,11 @@ impl AllLinks {
             assert!(links.heard.iter().all(is_current), "radio {} hears an earlier boot", links.radio);
         }
         for kind in self.schema.ids() {
-            let ways: usize = self.own().map(|links| (links.takers(kind) & links.members).len()).sum();
-            assert_eq!(
-                ways,
-                (merged.takers(kind) & (self.schema.team.everyone() - NodeSet::of(self.me))).len()
-            );
+            for node in (self.schema.team.everyone() - NodeSet::of(self.me)).iter() {
+                let ways = self.own().filter(|links| (links.takers(kind) & links.members).contains(node));
+                let (ways, most) = (ways.count(), if kind == self.schema.claims { 1 } else { 2 });
+                assert!(ways <= most && (ways > 0) == merged.takers(kind).contains(node), "{ways} ways");
+            }
         }
     }
 
@@ -140,13 +151,21 @@ impl AllLinks {
         self.each.iter_mut().for_each(|links| links.all_neighbours = neighbours);
         let Some(merged) = &mut self.merged else { return };
         let set = |nodes: &mut NodeSet, has| if has { nodes.insert(node) } else { nodes.remove(node) };
-        let best = way(&self.each, node, merged.schema.claims);
+        let best = way(&self.each, node, merged.schema.claims, |links| Reverse(links.answer_time(node)));
         for kind in merged.schema.ids() {
             let is_usable =
                 |radio: &usize| self.each[*radio].neighbours.contains(node) || !neighbours.contains(node);
-            let way = way(&self.each, node, kind).filter(is_usable);
+            let rate = |links: &Links| links.bulk_rate(kind).times(links.both_ways(node));
+            let sureness = |links: &Links| (links.has_lasted(node), Reverse(links.answer_time(node)));
+            let ways = match () {
+                () if kind == merged.schema.claims => [best, None],
+                () if merged.schema.is_urgent(kind) => [way(&self.each, node, kind, rate), None],
+                () => [way(&self.each, node, kind, rate), way(&self.each, node, kind, sureness)],
+            };
+            let ways @ [way, _] = ways.map(|way| way.filter(is_usable));
             for links in &mut self.each {
-                links.ways[kind.index()].iter_mut().for_each(|nodes| set(nodes, way == Some(links.radio)));
+                let is_way = ways.contains(&Some(links.radio));
+                links.ways[kind.index()].iter_mut().for_each(|nodes| set(nodes, is_way));
             }
             set(merged.ways[kind.index()].get_or_insert_default(), way.is_some());
             let is_shared =
@@ -162,16 +181,11 @@ impl AllLinks {
     }
 }
 
-/// The radio by which a type goes to `node`. Without a link, that is the one on which it was last heard.
-fn way(each: &[Links], node: NodeId, kind: TypeId) -> Option<usize> {
-    // A radio that measures its rate does so only while it has bulk, so it must get that first.
+/// Of the radios that carry a type, the one whose link to `node` ranks highest. Without a link, the one on which it was last heard.
+fn way<R: Ord>(each: &[Links], node: NodeId, kind: TypeId, rank: impl Fn(&Links) -> R) -> Option<usize> {
     let merit = |links: &&Links| {
-        let rate = links
-            .neighbours
-            .contains(node)
-            .then(|| (links.bulk_rate(kind).times(links.both_ways(node)), Reverse(links.radio)));
         (
-            rate,
+            links.neighbours.contains(node).then(|| rank(links)),
             links.heard.contains(node),
             links.peer(node).session.is_some(),
             links.last_heard(node),
@@ -188,7 +202,21 @@ impl Links {
         (self.delivery(self.me, neighbour) * self.delivery(neighbour, self.me) / GOOD_DELIVERY).min(1.0)
     }
 
-    /// The most at which a type's bytes can reach each of its recipients among the neighbours.
+    fn has_lasted(&self, neighbour: NodeId) -> bool {
+        let session = self.session(neighbour);
+        session.heard_at >= session.since + LASTING_TIME
+    }
+
+    /// About how long it takes to tell a neighbour something and have its answer, with the tries that losses call for.
+    fn answer_time(&self, neighbour: NodeId) -> Duration {
+        let round_trip = Duration::from_micros(self.session(neighbour).slack_micros().max(0) as u64);
+        let outage = if self.has_lasted(neighbour) { Duration::ZERO } else { OUTAGE_DELAY };
+        let air = self.bulk_rate(self.schema.claims).bytes_time(EXCHANGE_BYTES);
+        (round_trip.max(LEAST_ROUND_TRIP) + outage + air).div_f64(self.both_ways(neighbour).max(0.001))
+    }
+
+    /// The most at which a type's bytes can reach each of its recipients among the neighbours. A radio that measures its rate
+    /// does so only while it has bulk, so it must get that first.
     fn bulk_rate(&self, kind: TypeId) -> Rate {
         let Intervals { top_rate, frame_bytes, broadcast, is_dedicated, .. } = self.intervals;
         let recipients = self.neighbours & self.schema[kind].to.unwrap_or(NodeSet::ANYBODY);

@@ -29,6 +29,9 @@ const ENOUGH_ALONE: u64 = 12_000;
 const STEP_BYTES: u64 = 160;
 /// An offer shorter than this takes in the start of the next stripe, so that it fills a frame.
 const SHORT_BYTES: u64 = 1500;
+/// Of two ways, the one that answers sooner repairs the bytes that a listener needs next: as many as it sends in this long.
+/// That is four rounds of repairs on a link with 1.2 s of delay.
+const NEXT_BYTES_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct Survey {
@@ -80,6 +83,8 @@ struct Surveyor<'a> {
     audience: NodeSet,
     /// Those that are short of room.
     limited: NodeSet,
+    /// Those that also get the run by a radio that answers sooner.
+    quicker: NodeSet,
     /// The listeners for which the search goes on.
     open: NodeSet,
     /// The bytes after which the search for a listener ends.
@@ -126,6 +131,10 @@ impl Bulk {
             lacking,
             audience,
             limited: lacking.iter().filter(|node| view.nodes[node.index()].limit.is_some()).collect(),
+            quicker: (audience - cx.radio.talkers())
+                .iter()
+                .filter(|node| cx.links.best_to(*node).takers(run.name.kind).contains(*node))
+                .collect(),
             open: audience,
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
@@ -207,8 +216,17 @@ impl Surveyor<'_> {
     /// The listeners that should be sent a span, and have room for it. Voids take none.
     fn want(&mut self, span: &SpreadSpan, may_have_voids: bool) -> NodeSet {
         let missing = self.missing(span);
-        let want = self.routes.want(missing) & self.audience;
+        let want = (self.routes.want(missing) & self.audience) - self.repaired_elsewhere(span);
         if may_have_voids { want } else { want - self.full(span) }
+    }
+
+    /// The listeners that have lost a span, and get it again by their other way.
+    fn repaired_elsewhere(&self, span: &SpreadSpan) -> NodeSet {
+        let is_next = |node: &NodeId| {
+            let ahead = span.start.saturating_sub(self.view.nodes[node.index()].prefix);
+            ahead < self.cx.links.rate(NodeSet::of(*node)).bytes_in(NEXT_BYTES_TIME) as u64
+        };
+        (span.flying & self.quicker).iter().filter(is_next).collect()
     }
 
     /// The neighbours that have no room for a span's bytes.
