@@ -44,6 +44,8 @@ pub struct Setup {
     pub deadline_is_possible: bool,
     /// The times at which a type may be refused because the team's time-sensitive records need too much air.
     pub overloads: Vec<(TypeId, Range<Time>)>,
+    /// For each further radio, the same times if it links nodes that the first does not.
+    pub further_overloads: Vec<Vec<(TypeId, Range<Time>)>>,
     /// Whether so few frames are lost that neighbours surely greet each other within seconds.
     pub loses_little: bool,
     /// Whether the radio and the disks leave no excuse for a slow answer between awake neighbours.
@@ -82,6 +84,9 @@ impl Setup {
             slowest_sync: scenario.slowest_sync(),
             deadline_is_possible: scenario.check_deadline,
             overloads: scenario.overloads(),
+            further_overloads: (1..scenario.radios.len())
+                .map(|radio| scenario.overloads_with(radio))
+                .collect(),
             loses_little: loses_little(scenario),
             is_calm: is_calm(scenario),
             is_quiet: is_quiet(scenario),

@@ -64,20 +64,25 @@ impl Scenario {
 
     /// The times at which a type may be refused for want of air.
     pub fn overloads(&self) -> Vec<(TypeId, Range<Time>)> {
+        self.overloads_with(0)
+    }
+
+    /// The same while streams must cross `radio` too, because it links nodes that the first does not.
+    pub fn overloads_with(&self, radio: usize) -> Vec<(TypeId, Range<Time>)> {
         let felt = |load: &Load| load.window.start..load.window.end + AFTERMATH;
         let edges: BTreeSet<_> =
             self.loads.iter().map(felt).flat_map(|times| [times.start, times.end]).collect();
         let mut overloads = Vec::new();
         for (&from, &until) in edges.iter().zip(edges.iter().skip(1)) {
             let loads: Vec<_> = self.loads.iter().filter(|load| felt(load).contains(&from)).collect();
-            let kinds = self.team.type_ids().filter(|kind| self.is_overloaded(*kind, &loads));
+            let kinds = self.team.type_ids().filter(|kind| self.is_overloaded(*kind, &loads, radio));
             overloads.extend(kinds.map(|kind| (kind, from..until)));
         }
         overloads
     }
 
     /// Whether `kind` is time-sensitive, and the `loads` of its priority and above need more air than thinning can save.
-    fn is_overloaded(&self, kind: TypeId, loads: &[&Load]) -> bool {
+    fn is_overloaded(&self, kind: TypeId, loads: &[&Load], radio: usize) -> bool {
         let is_urgent = |kind: TypeId| {
             let definition = &self.team.types[kind.index()];
             definition.limits.is_some() && definition.policy != Policy::None
@@ -88,7 +93,8 @@ impl Scenario {
         let (mut mean, mut variance, mut longest) = (0.0, 0.0, 0.0f64);
         for load in rivals {
             let bytes = *load.bytes.end() as f64;
-            let air = self.further_air(load.kind, bytes).fold(self.airtime(bytes) * self.copies(), f64::max);
+            let air =
+                self.further_air(load.kind, bytes, radio).fold(self.airtime(bytes) * self.copies(), f64::max);
             let cost = air * self.usual_tries();
             let records = self.thinned_rate(load) * WINDOW;
             mean += records * cost;
@@ -98,11 +104,15 @@ impl Scenario {
         is_urgent(kind) && mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW
     }
 
-    /// The seconds in which `bytes` are sent to everybody once, on each further radio that a type may depend on.
-    fn further_air(&self, kind: TypeId, bytes: f64) -> impl Iterator<Item = f64> {
+    /// The seconds in which `bytes` are sent to everybody once, on each further radio that a type must cross. That is
+    /// the `needed` one for a stream, and each of its own for a type that the first radio leaves out.
+    fn further_air(&self, kind: TypeId, bytes: f64, needed: usize) -> impl Iterator<Item = f64> {
         let is_on_first = self.team.radios().next().is_some_and(|first| first.carries(kind));
-        let may_depend = !is_on_first || self.team.types[kind.index()].policy == Policy::All;
-        let carriers = self.team.radios().skip(1).filter(move |radio| may_depend && radio.carries(kind));
+        let is_stream = self.team.types[kind.index()].policy == Policy::All;
+        let carriers =
+            self.team.radios().skip(1).filter(move |radio| {
+                radio.carries(kind) && (!is_on_first || is_stream && radio.index == needed)
+            });
         carriers.map(move |TeamRadio { figures, nodes, is_dedicated, index, .. }| {
             let frames = (bytes / (figures.mtu as f64 - HEADER_BYTES)).ceil().max(1.0);
             let copies = if figures.broadcast || is_dedicated { 1 } else { nodes.len() - 1 };

@@ -1,6 +1,8 @@
 //! A write is refused as over the rate only for its own node's excess, or while the team's load exceeds the air.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use rille_types::{NodeId, Time, TypeId};
 
@@ -9,6 +11,8 @@ use crate::history::Call;
 
 /// A writer may get this many seconds ahead of its type's `max_rate`, and one record more.
 const BURST_SECONDS: f64 = 1.0;
+/// A radio's air still counts for this long after it was last needed: 2 s to notice that, and 2 s for the averages to fall.
+const NEEDED_MEMORY: Duration = Duration::from_secs(4);
 
 /// For each node and time-sensitive type, the records by which its last write was ahead of the `max_rate`, and when.
 #[derive(Default)]
@@ -40,8 +44,24 @@ impl Rates {
     /// Whether there is cause to refuse an open call at `at`.
     pub fn may_refuse(&self, facts: &Facts, at: Time, call: &Call) -> bool {
         let ahead = self.0.get(&(call.origin, call.kind)).map_or(0.0, |(ahead, _)| *ahead);
-        let mut overloads = facts.setup.overloads.iter().filter(|(kind, _)| *kind == call.kind);
+        let meets = |(kind, times): &(TypeId, Range<Time>)| {
+            *kind == call.kind && times.start <= at && call.write.called < times.end
+        };
+        let mut further = (1..).zip(&facts.setup.further_overloads);
         facts.def(call.kind).limits.is_some_and(|limits| ahead > limits.max_rate * BURST_SECONDS + 1.0)
-            || overloads.any(|(_, times)| times.start <= at && call.write.called < times.end)
+            || facts.setup.overloads.iter().any(meets)
+            || further.any(|(radio, overloads)| {
+                overloads.iter().any(meets) && is_needed(facts, radio, call.write.called - NEEDED_MEMORY..at)
+            })
     }
+}
+
+/// Whether a further radio links two nodes that the first does not, at any of these `times`.
+fn is_needed(facts: &Facts, radio: usize, times: Range<Time>) -> bool {
+    facts.world.during(times.start, times.end).iter().any(|moment| {
+        moment
+            .awake
+            .iter()
+            .any(|node| !moment.neighbours_on(0, node).covers(moment.neighbours_on(radio, node)))
+    })
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use rille_check::{Observation, Outcome, Phase, Promise, Request, Setup};
-use rille_types::{NodeId, Time};
+use rille_types::{NodeId, NodeSet, Time};
 
 use crate::story::*;
 
@@ -135,6 +135,19 @@ fn an_overload_excuses_refusals_only_while_it_lasts() {
     };
     refused_at(4.9).keeps_all();
     refused_at(5.0).breaks(Promise::Service, "air to spare");
+}
+
+#[test]
+fn a_slow_radio_excuses_refusals_only_while_it_links_nodes_that_the_first_does_not() {
+    let refused_with = |first| {
+        let further_overloads = vec![vec![(WARNING, Time::ZERO..Time::NEVER)]];
+        let mut story = Story::with(Setup { further_overloads, ..setup() });
+        story.observe(Observation::Links(vec![vec![first; 3], vec![NodeSet::all(3); 3]]));
+        refuse(story.at(1.0), A);
+        story
+    };
+    refused_with(NodeSet::EMPTY).keeps_all();
+    refused_with(NodeSet::all(3)).breaks(Promise::Service, "air to spare");
 }
 
 #[test]

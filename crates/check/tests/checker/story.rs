@@ -64,6 +64,7 @@ pub fn setup() -> Setup {
         slowest_sync: Duration::ZERO,
         deadline_is_possible: true,
         overloads: Vec::new(),
+        further_overloads: Vec::new(),
         loses_little: true,
         is_calm: true,
         is_quiet: false,
