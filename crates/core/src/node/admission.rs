@@ -78,7 +78,7 @@ impl Node {
         self.urgent.check_memory(records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
-        spent.keys().for_each(|kind| self.price(*kind));
+        spent.keys().for_each(|kind| self.price(now, *kind));
         let ticket = self.urgent.admit(
             now,
             &self.links,

@@ -3,21 +3,34 @@
 //! That is the first that carries it. Every record of a stream must cross each link in time, so for those a slower radio counts
 //! while a neighbour depends on it. Versions of a value are skipped there instead.
 
-use rille_types::{NodeSet, Policy, TypeId};
+use std::time::Duration;
+
+use rille_types::{NodeSet, Policy, Time, TypeId};
 
 use super::Node;
 use crate::link::Links;
 use crate::urgent::LONGEST_DELAY;
 
+/// A jam ends links, so a teammate depends on the one radio that has heard it within this long. A queue of 64 frames takes as
+/// long at 64 kbps.
+const JAM_SILENCE: Duration = Duration::from_secs(2);
+
 impl Node {
     /// Prices the records of a type for the links as they are now.
-    pub(super) fn price(&mut self, kind: TypeId) {
+    pub(super) fn price(&mut self, now: Time, kind: TypeId) {
         let recipients = self.schema[kind].to.unwrap_or(NodeSet::ANYBODY);
-        let is_needed = |links: &&Links| {
-            !(links.takers(kind) & links.neighbours & recipients).is_empty()
-                && self.radios[links.radio].scheduler.medium.flight_time() < LONGEST_DELAY
-        };
         let carriers = || self.links.own().filter(|links| links.carries(kind));
+        let is_around = |links: &Links, node| links.last_heard(node).is_some_and(|at| now < at + JAM_SILENCE);
+        let is_needed = |links: &&Links| {
+            let depends = |node| {
+                links.neighbours.contains(node)
+                    || carriers().all(|other| is_around(other, node) == (other.radio == links.radio))
+            };
+            // On a shared radio a jam passes for such a delay, and writes that were not held to its air would keep that up.
+            let is_gateway = links.intervals.is_dedicated
+                && self.radios[links.radio].scheduler.medium.flight_time() >= LONGEST_DELAY;
+            (links.takers(kind) & links.members & recipients).iter().any(depends) && !is_gateway
+        };
         let rate = |links: &&Links| links.intervals.base_rate;
         let needed = carriers().filter(|_| self.schema[kind].policy == Policy::All).filter(is_needed);
         if let Some(radio) = carriers().next().into_iter().chain(needed).min_by_key(rate) {

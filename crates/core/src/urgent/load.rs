@@ -70,8 +70,8 @@ pub struct Load {
     pub intervals: Intervals,
     /// This node's flows that have had a write.
     flows: BTreeMap<TypeId, Flow>,
-    /// For the types that go by another radio's air, that radio, and how many times more of it a record takes.
-    pub prices: BTreeMap<TypeId, (usize, f64)>,
+    /// For the types that go by another radio's air.
+    pub prices: BTreeMap<TypeId, Price>,
     /// How many frames it takes to try every neighbour once, and to reach them all.
     copies: f64,
     tries: f64,
@@ -87,6 +87,14 @@ pub struct Load {
     pub burst_until: Time,
     pub announcements: Announcements,
     pub congestion: Backpressure,
+}
+
+/// What a record costs on another radio than the first.
+pub struct Price {
+    pub radio: usize,
+    intervals: Intervals,
+    /// How many times more frames it takes there to reach every neighbour.
+    frames: f64,
 }
 
 /// What accepting a write would add to the flows.
@@ -124,23 +132,27 @@ impl Load {
         }
     }
 
-    /// The air that one copy of a record of this [size](super::sizes) takes in full frames. Without broadcast, one that
-    /// is too large to share a frame also costs the headers of its own, and an answer.
+    /// The air that one copy of a record of this [size](super::sizes) is charged.
     pub fn air(&self, kind: TypeId, size: usize) -> Duration {
-        let frames = (size + RECORD_HEADER_BYTES) as f64 / self.intervals.frame_bytes as f64;
-        let bare_frames = if self.intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
-        (self.intervals.full_frame.mul_f64(frames)
-            + self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames)
-            .div_f64(self.prices.get(&kind).map_or(self.capacity, |(_, price)| price.recip()))
+        match self.prices.get(&kind) {
+            Some(price) => record_air(&price.intervals, size).mul_f64(price.frames),
+            None => self.first_air(size),
+        }
+    }
+
+    /// The same on the first radio.
+    fn first_air(&self, size: usize) -> Duration {
+        record_air(&self.intervals, size).div_f64(self.capacity)
     }
 
     /// Charges a type for the air of another radio than the first, or no longer. The shares of all radios count as of one channel.
     pub fn price_by(&mut self, kind: TypeId, other: Option<&Links>) {
-        let byte_air = |it: &Intervals, tries| it.full_frame.as_secs_f64() / it.frame_bytes as f64 * tries;
-        let price = |links: &Links| {
-            byte_air(&links.intervals, frames(links).1) / byte_air(&self.intervals, self.tries)
+        let price = |links: &Links| Price {
+            radio: links.radio,
+            intervals: links.intervals.clone(),
+            frames: frames(links).1 / self.tries,
         };
-        match other.map(|links| (links.radio, price(links))) {
+        match other.map(price) {
             Some(price) => self.prices.insert(kind, price),
             None => self.prices.remove(&kind),
         };
@@ -205,7 +217,7 @@ impl Load {
         let air: Duration = records.shared().map(|(record, size)| self.air(record.kind, size)).sum();
         air.div_duration_f64(DEADLINE) * self.tries > BURST_SHARE
             || records.shared().any(|(record, _)| is_rising(&self.flows[&record.kind]))
-                && self.team_need(now, reports) > BURST_SHARE
+                && self.team_need(now, reports, i32::MIN) > BURST_SHARE
     }
 
     /// Judges the first waiting write of its types again. Returns whether it is accepted, or else waits on.
@@ -224,6 +236,7 @@ impl Load {
     }
 
     /// Takes a large flow of a busy team for a flood if its records `collide`. That costs air, and makes no queue.
+    /// Lower priorities do not make the team busy for it, since they are the ones to give way.
     pub fn note_collisions(
         &mut self,
         now: Time,
@@ -233,7 +246,7 @@ impl Load {
     ) {
         let is_large = |flow| self.demand(now, flow).need > (self.equal_share / 2.0).max(LEAST_FLOOD_SHARE);
         if self.flows.get(&kind).is_some_and(is_large)
-            && self.team_need(now, reports) > FIRST_SHARE
+            && self.team_need(now, reports, self.flows[&kind].priority) > FIRST_SHARE
             && collide()
         {
             self.flows.entry(kind).or_default().offer.note_excess(now);
@@ -264,9 +277,9 @@ impl Load {
         };
         let tries = self.copies + (self.tries - self.copies) * weight;
         // A record that is too large only for a slower radio is still in time for the other neighbours.
-        let price = self.prices.get(kind).map_or(1.0, |(_, price)| *price);
-        let least = self.intervals.base_rate.bytes_time(size).mul_f64(price.min(1.0));
-        let air = self.air(*kind, size).mul_f64(tries / price.max(1.0));
+        let rates = self.prices.get(kind).map(|price| price.intervals.base_rate);
+        let least = rates.into_iter().fold(self.intervals.base_rate, Ord::max).bytes_time(size);
+        let air = self.air(*kind, size).min(self.first_air(size)).mul_f64(tries);
         let why = |air: Duration, how, longest: Duration| {
             format!(
                 "this {:?} record would take {} ms of air {how}, and may take {} ms if it is to arrive within {DEADLINE:?}; \
@@ -499,9 +512,13 @@ impl Load {
         AirDemand { priority: flow.priority, need, optional }
     }
 
-    fn team_need(&self, now: Time, reports: &TeamReports) -> f64 {
+    /// What the team's flows of this `priority` and above need.
+    fn team_need(&self, now: Time, reports: &TeamReports, priority: i32) -> f64 {
         let own = self.flows.values().map(|flow| self.demand(now, flow));
-        own.chain(reports.demands(now)).map(|demand| demand.need).sum()
+        own.chain(reports.demands(now))
+            .filter(|demand| demand.priority >= priority)
+            .map(|demand| demand.need)
+            .sum()
     }
 
     /// The team's flows, but for this node's of `kind`.
@@ -509,6 +526,14 @@ impl Load {
         let own = self.flows.iter().filter(|(other, _)| **other != kind);
         own.map(|(_, flow)| self.demand(now, flow)).chain(reports.demands(now)).collect()
     }
+}
+
+/// The air that one copy of a record takes in full frames. Without broadcast, one that is too large to share a frame also costs
+/// the headers of its own, and an answer.
+fn record_air(intervals: &Intervals, size: usize) -> Duration {
+    let frames = (size + RECORD_HEADER_BYTES) as f64 / intervals.frame_bytes as f64;
+    let bare_frames = if intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
+    intervals.full_frame.mul_f64(frames) + intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames
 }
 
 /// How many frames it takes to try every neighbour once, and to reach them all.

@@ -97,7 +97,7 @@ impl Urgent {
             let Ok(own) = self.find_feed(kind, self.me, self.boot).map(|index| &self.feeds[index]) else {
                 continue;
             };
-            let links = &links[self.load.prices.get(&kind).map_or(self.main, |(radio, _)| *radio)];
+            let links = &links[self.load.prices.get(&kind).map_or(self.main, |price| price.radio)];
             let rounds = if links.intervals.broadcast { ARREARS_ROUNDS } else { 0.0 };
             let overdue = now - ARREARS_TIME.max(self.budgets[links.radio].channel.round.mul_f64(rounds));
             let lacks_since = |node, since| {
@@ -137,7 +137,7 @@ impl Urgent {
         self.load.follow_links(now, links);
         self.release_all(now);
         let cx = WriteContext { now, schema: &self.schema, links, reports: &self.reports };
-        let radios = self.load.prices.values().map(|(radio, _)| *radio).chain([links.radio]);
+        let radios = self.load.prices.values().map(|price| price.radio).chain([links.radio]);
         let queues = radios.map(|radio| self.budgets[radio].channel.queue);
         let channel = Channel {
             queue: queues.fold(self.own_queue(now, links), Duration::max),

@@ -202,3 +202,57 @@ fn a_unicast_radio_of_a_higher_rate_is_no_way_if_its_copies_take_longer() {
         load = [{ type = "finding", nodes = ["a"], backlog = 100, bytes = 6000 }]"#;
     assert!(longest_delay(&play(&scenario("abcde", body)), "finding") < 10.0);
 }
+
+/// Has `a` write findings of `bytes` for a second, and gives the longest that one takes on any of four seeds.
+fn longest_burst(nodes: &str, radios: &str, bytes: usize) -> f64 {
+    let delay = |seed| {
+        let body = format!(
+            r#"duration = "40s"
+            seed = {seed}
+            check_deadline = false
+            {radios}
+            load = [{POSES}, {{ type = "finding", nodes = ["a"], every = "10ms", bytes = {bytes}, from = "15s", until = "16s" }}]"#
+        );
+        longest_delay(&play(&scenario(nodes, &body)), "finding")
+    };
+    (1..=4).map(delay).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_mesh_repairs_what_a_faster_link_with_a_second_of_delay_has_dropped() {
+    let radios =
+        r#"radios.far = { rate_bps = 20_000_000, mtu = 600, access = "duplex", latency = "1200ms" }"#;
+    let seconds = longest_burst("abc", radios, 4000);
+    assert!(seconds < 10.0, "{seconds}");
+}
+
+#[test]
+fn a_fast_link_that_fails_within_its_round_trip_does_not_stall_a_steady_one() {
+    let radios = r#"radios.far = { rate_bps = 25_000_000, latency = "1200ms", outages = { up = 0.65, mean_up = "1400ms" } }"#;
+    let seconds = longest_burst("abcd", radios, 6000);
+    assert!(seconds < 10.0, "{seconds}");
+}
+
+#[test]
+fn a_slow_radio_works_on_beside_a_fast_one_that_fails_every_second() {
+    let radios = r#"radio = { rate_bps = 250_000, loss = 0 }
+        radios.fast = { rate_bps = 36_000_000, mtu = 250, access = "carrier-sense", broadcast = false, latency = "88ms", outages = { up = 0.7, mean_up = "1s" } }"#;
+    let seconds = longest_burst("abcd", radios, 1500);
+    assert!(seconds < 15.0, "{seconds}");
+}
+
+#[test]
+fn a_fast_link_that_loses_most_frames_does_not_starve_a_clean_one() {
+    let radios =
+        r#"radios.faint = { rate_bps = 10_000_000, access = "duplex", unicast_retries = 0, loss = 0.9 }"#;
+    let [alone, beside] = ["", radios].map(|radios| longest_burst("abc", radios, 10_000));
+    assert!(beside < alone * 1.25, "{beside} against {alone}");
+}
+
+#[test]
+fn a_jam_on_a_modem_does_not_lift_its_limit_on_writes() {
+    let text = include_str!("../regressions/radios-83006345.toml");
+    let report = play(&rille_scenario::Scenario::parse(text).unwrap());
+    assert!(report.urgent.received_share > 0.98 && report.urgent.late < 100, "{report}");
+    assert_eq!(report.radios["r0"].queue_drops, 0);
+}
