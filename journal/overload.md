@@ -115,3 +115,7 @@ deliveries were late before (seed 26), and 7 of 5,490 after (seed 27). No pose o
 
 **What is left** is where an announcement cannot arrive in time. A star with collisions has 10% late (43% before), and 2 Mbps without broadcast 6% (68%).
 A backlog now gets half of the air and pays half as much for its answers, since it took 19 s for what the channel carries in 4.
+
+## A light stream among hidden nodes
+In `hops-83005009` a stream of the highest priority needed 5% of the air, and was refused six times. Its links lost 35%, which passed for collisions, and lower priorities had brought the team's need to a quarter.
+Only the flows of its priority and above now make a team busy in that rule. The type's `hops` were no cause: they only changed the run's timing.

@@ -34,14 +34,31 @@ stopped at their origin, or were never acknowledged. Summaries now cross any rad
 
 ## Which radio is the way
 At first it was the one with the highest rate. In the swarm, a unicast radio of 2.7 Mbit/s with small frames then took four listeners' records, while a broadcast of 1 Mbit/s stood idle.
-Headers, frame overhead and copies now count. Delay, loss and outages do not, which leaves these stalls:
+Headers, frame overhead and copies now count. Delay, loss and outages did not, which left these stalls until there were [two ways](#two-ways):
 
 | seed | cause | tried |
 | --- | --- | --- |
 | 13014 | A steady link of 20 Mbit/s with 1.2 s of delay takes 5 s for each round of repairs, while the mesh is idle. | Nothing. The choice would have to follow the backlog's size. |
 | | A link of 10 Mbit/s that loses 90% leaves a clean mesh idle: 0.25 to 0.48 Mbit/s. | Its loss now counts, which gives 0.42 to 0.67. The rest is not traced. |
-| 14099, 14824 | A fast link with delay fails about every second, and keeps taking the way. | Letting a link go first only after four round trips ends it. That is not in the product yet. |
+| 14099, 14824 | A fast link with delay fails about every second, and keeps taking the way. | Letting a link go first only after four round trips ends it. |
 | 1414, with that change | A fast radio comes and goes, and the one node without it waits. Not proved: listeners take every lane of a mix as sent to everybody, and leave it to the sole source, which does not. | Having no sole source with several radios. |
+
+## Two ways
+No single choice is right. A radio that fails every two seconds still carries a hundred times what a steady modem does, so holding it back would only move the stall.
+A type now takes both the fastest link and the one that answers soonest of those that have been up for 5 s. They are the same link unless the fastest is new, lossy or far.
+
+The slowest of a second's burst of findings, in seconds, on seeds 1 to 4. The first three rows are the swarm's cases without their faults.
+
+| the faster link | one way | two ways, and summaries by the link that answers soonest | and that link does the next repairs |
+| --- | --- | --- | --- |
+| 1.2 s of delay, and a queue that overflows (13014) | 3.3 to 13.7 | 4.5 to 7.4 | 3.4 to 4.9 |
+| 1.2 s of delay, up for 1.4 s at a time (14099). The mesh alone takes 5.3 to 6.5. | 16 to 37 | 11 to 27 | 4.5 to 6.2 |
+| Unicast with 88 ms, up for 1 s at a time (14824) | 33 to 36 | 5.2 to 14 | 6.0 to 14 |
+| A cable that loses 90% | 38 to 72 | 12 to 16 | 12 to 15 |
+| A broadcast that loses 80% | 13 to 21 | 11 to 24 | 12 to 15 |
+
+With the middle column the fast link, being idle, took each repair first and lost half of them again. It now leaves those to the other that lie within 10 s of that one's rate from the listener's
+first hole. If the other cannot keep up, the holes pass that mark and return to the fast link. The cost is the median beside a clean far link: 2.1 to 2.6 s in the first row, where it was 1.3.
 
 ## Figures
 From the simulator, on seed 1 alone. The teams of three ran for 20 s.
@@ -80,6 +97,12 @@ With broadcast, 4 poses were late at 250 kbit/s, and the radio dropped 200 to 44
 ## Admitting time-sensitive records
 They went by the first radio's air. Two writers of a stream that only a modem carried had 1.6% of their records delivered, and findings stood still.
 A meter and a report for each radio would make a write wait for several announcements. A type is priced by one radio instead, and all prices count against one limit, which errs towards refusing.
+
+A swarm case (`radios-83006345`) jammed a unicast modem of 65 kbit/s for good, with 1,457 of 1,698 records late. The price of the modem was lifted whenever its links seemed far or down, and a jam makes them seem both.
+Its price also left out the headers and answers of small frames, so it took 41 kB where the same radio alone takes 25. Now only a link with air of its own is excused for its delay, a teammate counts for 2 s after its last frame,
+and each radio is priced by the same formula. The case has 35 late of 497. A shared radio with a long delay now limits the streams that it carries, which it did not.
+
+The checker excuses a refusal by a further radio's air only while that links two nodes which the first does not, and for 4 s after.
 
 ## An idle link
 An idle pair on a gateway sent 274 bytes a second with their IP headers, even with short headers of their own. Now each end sends a frame every 25 s.
