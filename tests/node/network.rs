@@ -190,6 +190,23 @@ async fn unicast_relays_between_interfaces() {
 }
 
 #[tokio::test]
+async fn two_interfaces_on_one_network_are_used_as_one() {
+    let Some(hosts) = Hosts::new() else { return };
+    hosts.plug_in("a", "192.0.2.1/24");
+    hosts.plug_in("b", "192.0.2.2/24");
+    hosts.lay_cable([("b", "192.0.2.3/24"), ("switch", "198.51.100.1/24")]);
+    hosts.ip("switch", "link set cable0 master air");
+    let team = pair(&MULTICAST);
+    team.edit("b", |text| text.replace("name = \"b\"", "name = \"b\"\ninterface = ['radio0', 'cable0']"));
+    let (a, b) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await);
+    carry(&a, &b, "to both").await;
+    carry(&b, &a, "from both").await;
+    a.healthy().await;
+    b.healthy().await;
+    b.logged("two interfaces are on one network").await;
+}
+
+#[tokio::test]
 async fn an_mtu_above_the_interfaces_is_named_and_logged_once() {
     let Some(hosts) = Hosts::connected() else { return };
     hosts.ip("a", "link set radio0 mtu 900");

@@ -48,7 +48,11 @@ impl Schema {
         Self {
             claims: TypeId(team.types.len() as u8),
             roster_digest: digest(&(team.founders(), team.roles.first(team.founders().len()))),
-            types_digest: team.radios().map(of_radio).fold(0, |all: u32, one| all.rotate_left(1) ^ one),
+            types_digest: team
+                .radios()
+                .filter(|radio| radio.interface.place == 0)
+                .map(of_radio)
+                .fold(0, |all: u32, one| all.rotate_left(1) ^ one),
             types,
             team,
         }

@@ -26,7 +26,9 @@ pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use node_set::NodeSet;
 pub use per_node::PerNode;
-pub use radios::{FIRST_RADIO, FurtherRadioTable, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio};
+pub use radios::{
+    FIRST_RADIO, FurtherRadioTable, InterfacePlace, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio,
+};
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,

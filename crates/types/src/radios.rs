@@ -26,6 +26,17 @@ pub struct RadioPlan {
     pub first: RadioScope,
     /// The others, by name.
     pub further: BTreeMap<String, (Radio, RadioScope)>,
+    /// How many more interfaces of the first radio this node uses as radios of their own. That is no concern of its teammates.
+    pub more_interfaces: usize,
+}
+
+/// Which of the node's radios with one name, and so with one key, a radio is.
+#[derive(Clone, Copy, Debug)]
+pub struct InterfacePlace {
+    /// From zero on.
+    pub place: usize,
+    /// How many there are.
+    pub count: usize,
 }
 
 /// Who has a radio, and what for.
@@ -48,6 +59,8 @@ pub struct TeamRadio<'a> {
     pub index: usize,
     /// [`FIRST_RADIO`], or the name of its table.
     pub name: &'a str,
+    /// Which of that name it is.
+    pub interface: InterfacePlace,
     /// Its nominal figures.
     pub figures: Radio,
     /// Who has it.
@@ -67,14 +80,18 @@ impl TeamRadio<'_> {
 }
 
 impl Team {
-    /// The first radio, and then the others in the order of their names.
+    /// The first radio, the others in the order of their names, and then the first one's [further interfaces](RadioPlan::more_interfaces).
     pub fn radios(&self) -> impl Iterator<Item = TeamRadio<'_>> {
+        let (plan, only) = (&self.radio_plan, InterfacePlace { place: 0, count: 1 });
+        let count = plan.more_interfaces + 1;
+        let first = move |place| (FIRST_RADIO, InterfacePlace { place, count }, self.radio, &plan.first);
         let further =
-            self.radio_plan.further.iter().map(|(name, (figures, scope))| (&name[..], *figures, scope));
-        let all = [(FIRST_RADIO, self.radio, &self.radio_plan.first)].into_iter().chain(further);
-        all.enumerate().map(|(index, (name, figures, scope))| TeamRadio {
+            plan.further.iter().map(move |(name, (figures, scope))| (&name[..], only, *figures, scope));
+        let all = [first(0)].into_iter().chain(further).chain((1..count).map(first));
+        all.enumerate().map(|(index, (name, interface, figures, scope))| TeamRadio {
             index,
             name,
+            interface,
             figures,
             nodes: scope.nodes.unwrap_or(NodeSet::ANYBODY) & self.everyone(),
             is_dedicated: scope.is_dedicated,
@@ -205,7 +222,7 @@ impl FurtherRadioTable {
 impl TeamFile {
     pub(crate) fn radio_plan(&self) -> Result<RadioPlan, Mistake> {
         let first = self.scope(&self.radio, self.transport.as_ref())?;
-        let mut plan = RadioPlan { first, further: BTreeMap::new() };
+        let mut plan = RadioPlan { first, ..RadioPlan::default() };
         for (name, table) in &self.radios {
             let check = || {
                 check_names("radio", [FIRST_RADIO, name].into_iter())?;

@@ -234,7 +234,14 @@ pub struct Deployment {
 impl Deployment {
     /// The team as one of its nodes is told of it.
     pub fn team_of(&self, node: NodeId) -> Team {
-        Team { disk_budget: self.budgets[node.index()], ..self.team.clone() }
+        let mut team = Team { disk_budget: self.budgets[node.index()], ..self.team.clone() };
+        // With the same frames on every interface, the slowest would set the pace of all.
+        if let Some(crate::Transport::Shared { interfaces, .. }) = &self.transports[0][node.index()]
+            && self.transports.len() + interfaces.len() - 1 <= crate::MAX_RADIOS
+        {
+            team.radio_plan.more_interfaces = interfaces.len() - 1;
+        }
+        team
     }
 }
 

@@ -19,7 +19,7 @@ const MAX_INTERFACES: usize = 8;
 pub enum Transport {
     /// One datagram reaches every neighbour on an interface.
     Shared {
-        /// The network interfaces, each of which gets every frame. There is at least one.
+        /// The network interfaces. There is at least one.
         interfaces: Vec<String>,
         /// A multicast group, or the broadcast address.
         destination: SocketAddrV4,

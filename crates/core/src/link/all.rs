@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
+use super::interfaces::ReplayWindows;
 use super::{Arrival, GOOD_DELIVERY, Layout, Links};
 use crate::intervals::{Intervals, ms};
 use crate::rate::Rate;
@@ -38,6 +39,9 @@ pub struct AllLinks {
     merged: Option<Links>,
     /// The first radio that this node has.
     pub main: usize,
+    replays: ReplayWindows,
+    /// Whether a teammate has been seen to get the frames of two interfaces on one.
+    pub has_overlap: bool,
 }
 
 impl AllLinks {
@@ -46,7 +50,7 @@ impl AllLinks {
         let each: Vec<_> = schema.team.radios().map(new).collect();
         let main = each.iter().position(|links| !links.members.is_empty()).unwrap_or(0);
         let merged = schema.team.radios().nth(main).filter(|_| each.len() > 1).map(new);
-        let mut all = Self { each, merged, main };
+        let mut all = Self { each, merged, main, replays: ReplayWindows::default(), has_overlap: false };
         (schema.team.everyone() - NodeSet::of(me)).iter().for_each(|node| all.merge(node));
         all
     }
@@ -117,7 +121,13 @@ impl AllLinks {
         echo: Option<&Echo>,
         bytes: usize,
     ) -> Arrival {
-        let from = envelope.sender;
+        let (from, links) = (envelope.sender, &self.each[radio]);
+        let shares_key = links.shares_key();
+        if shares_key && self.replays.has(envelope) {
+            return Arrival::Replayed;
+        }
+        self.has_overlap |=
+            echo.is_some_and(|echo| echo.boot == links.boot && links.stamp_from(echo.stamp) != echo.stamp);
         let sessions = self.each.iter().flat_map(|links| &links.peer(from).session);
         let last = sessions.map(|session| (session.echoed, session.boot)).max();
         let is_known = last.is_some_and(|(_, boot)| boot == envelope.boot);
@@ -127,6 +137,9 @@ impl AllLinks {
         let mut arrival = self.each[radio].receive(now, arrived, envelope, preamble, echo, airtime);
         if let Arrival::Fresh { first, .. } = &mut arrival {
             *first = !is_known;
+            if shares_key {
+                self.replays.note(envelope);
+            }
             let others = self.each.iter_mut().filter(|links| !is_known && links.radio != radio);
             others.for_each(|links| links.end_session(from));
         }
@@ -155,7 +168,9 @@ impl AllLinks {
         for kind in merged.schema.ids() {
             let is_usable =
                 |radio: &usize| self.each[*radio].neighbours.contains(node) || !neighbours.contains(node);
-            let rate = |links: &Links| links.bulk_rate(kind).times(links.both_ways(node));
+            // Interfaces have one declared rate, so two are used: the last as the fastest, and the first as the surest.
+            let rate =
+                |links: &Links| (links.bulk_rate(kind).times(links.both_ways(node)), links.interface.place);
             let sureness = |links: &Links| (links.has_lasted(node), Reverse(links.answer_time(node)));
             let ways = match () {
                 () if kind == merged.schema.claims => [best, None],

@@ -16,6 +16,7 @@ mod doze;
 mod duplicate_node;
 mod greet;
 mod health;
+mod interfaces;
 mod kinds;
 mod layout;
 mod loss;
@@ -27,7 +28,7 @@ mod terse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Radio, TeamRadio, Time, TypeId};
+use rille_types::{BootId, InterfacePlace, NodeId, NodeSet, Radio, TeamRadio, Time, TypeId};
 
 pub use self::all::AllLinks;
 use self::duplicate_node::DuplicateNode;
@@ -50,6 +51,7 @@ pub struct Links {
     /// The radio's place among the team's, and the teammates that have it.
     pub radio: usize,
     pub members: NodeSet,
+    interface: InterfacePlace,
     /// What the team file says of it, and what follows from that.
     pub figures: Radio,
     pub intervals: Intervals,
@@ -141,6 +143,7 @@ impl Links {
             writers: 0,
             radio: radio.index,
             members: if radio.nodes.contains(me) { radio.nodes - NodeSet::of(me) } else { NodeSet::EMPTY },
+            interface: radio.interface,
             figures: radio.figures,
             ways: schema.ids().map(|kind| radio.carries(kind).then_some(NodeSet::ANYBODY)).collect(),
             all_neighbours: NodeSet::EMPTY,

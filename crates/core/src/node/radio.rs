@@ -42,15 +42,16 @@ impl RadioState {
         radios
     }
 
-    /// From when there is a stamp for another frame. `born`: when this boot's stamps were zero.
-    pub fn stamp_at(&self, born: Time) -> Time {
-        born + (self.stamp - Time::ZERO) - STAMP_LEAD
+    /// From when there is a stamp for another frame.
+    pub fn stamp_at(&self, links: &Links) -> Time {
+        let step = Duration::from_micros(links.intervals.stamp_micros);
+        links.born + (links.stamp_from(self.stamp + step) - Time::ZERO) - step - STAMP_LEAD
     }
 
     /// The stamp for a frame that leaves now.
     pub fn next_stamp(&mut self, now: Time, links: &Links) -> Time {
         let (since_boot, step) = ((now - links.born).as_micros() as u64, links.intervals.stamp_micros);
-        self.stamp = Time((since_boot - since_boot % step).max(self.stamp.0 + step));
+        self.stamp = links.stamp_from(Time((since_boot - since_boot % step).max(self.stamp.0 + step)));
         self.stamp
     }
 

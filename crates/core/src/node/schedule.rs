@@ -132,7 +132,7 @@ impl Node {
 
     fn poll_radio(&mut self, now: Time, radio: usize) -> Option<Transmit> {
         if self.links[radio].members.is_empty()
-            || self.radios[radio].stamp_at(self.links.born) > now
+            || self.radios[radio].stamp_at(&self.links[radio]) > now
             || !self.has_stamps(now)
         {
             return None;
@@ -168,6 +168,12 @@ impl Node {
         now - self.links.born > LONGEST_BOOT
     }
 
+    /// Whether two interfaces of the first radio have turned out to be on one network, where their frames would confuse listeners.
+    /// The driver must then use all of them for that radio, and drop the frames of its further interfaces.
+    pub fn interfaces_overlap(&self) -> bool {
+        self.links.has_overlap
+    }
+
     fn has_stamps(&self, now: Time) -> bool {
         Time::ZERO + (now - self.links.born) + STAMP_LEAD * 2 < LAST_STAMP
     }
@@ -182,8 +188,11 @@ impl Node {
 
     /// When a frame may next be due.
     pub(super) fn frame_at(&self) -> Time {
-        let times =
-            self.radios.iter().map(|radio| radio.scheduler.poll_at().max(radio.stamp_at(self.links.born)));
+        let times = self
+            .radios
+            .iter()
+            .enumerate()
+            .map(|(index, radio)| radio.scheduler.poll_at().max(radio.stamp_at(&self.links[index])));
         times.fold(Time::NEVER, Time::min)
     }
 

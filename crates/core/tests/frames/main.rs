@@ -1,5 +1,6 @@
 //! Frames that are replayed, cut short, foreign or malformed.
 
+mod interfaces;
 mod pair;
 
 use pair::{KEY, Pair, rewrite};

@@ -56,7 +56,14 @@ fn team(broadcast: bool) -> Team {
 impl Pair {
     /// `boot` tells one pair's boots from another's.
     pub fn new(boot: u64, broadcast: bool) -> Self {
-        let team = Arc::new(team(broadcast));
+        Self::with_interfaces(boot, broadcast, 1)
+    }
+
+    /// Each node uses this many interfaces as radios of their own.
+    pub fn with_interfaces(boot: u64, broadcast: bool, count: usize) -> Self {
+        let mut team = team(broadcast);
+        team.radio_plan.more_interfaces = count - 1;
+        let team = Arc::new(team);
         let mut nodes = [0, 1].map(|index| {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
             let config = Config {

@@ -46,6 +46,8 @@ trait Carrier: Send {
 pub struct Link {
     /// By their places among the team's.
     radios: BTreeMap<usize, Box<dyn Carrier>>,
+    /// While each interface of the first radio has a carrier of its own: the one that would serve them all, and the place of the second.
+    joint: Option<(RadioLink, usize)>,
     has_told_problems: bool,
 }
 
@@ -64,7 +66,20 @@ impl Link {
             };
             radios.insert(radio, carrier);
         }
-        Ok(Self { radios, has_told_problems: false })
+        let (team, mut joint) = (&identity.team, None);
+        if let Some(all @ Transport::Shared { interfaces, destination }) = &identity.transports[0] {
+            for listed in team.radios().filter(|radio| radio.interface.count > 1) {
+                let has_direct = listed.figures.broadcast && !listed.is_dedicated;
+                let link = |transport, radio| {
+                    RadioLink::new(Route::new(transport, identity.me, radio, has_direct), clock)
+                };
+                let interfaces = vec![interfaces[listed.interface.place].clone()];
+                let one = Transport::Shared { interfaces, destination: *destination };
+                radios.insert(listed.index, Box::new(link(one, listed.index)));
+                joint.get_or_insert_with(|| (link(all.clone(), 0), identity.transports.len()));
+            }
+        }
+        Ok(Self { radios, joint, has_told_problems: false })
     }
 
     pub fn next_look(&self) -> Time {
@@ -90,7 +105,13 @@ impl Link {
 
     /// Gives `node` one waiting frame of each interface. False if none waits.
     pub fn receive(&mut self, node: &mut Node) -> bool {
-        self.radios.values_mut().fold(false, |any, radio| radio.receive(node) | any)
+        let any = self.radios.values_mut().fold(false, |any, radio| radio.receive(node) | any);
+        if let Some((joint, second)) = self.joint.take_if(|_| node.interfaces_overlap()) {
+            tracing::info!("two interfaces are on one network, so all of them now get the same frames");
+            self.radios.retain(|radio, _| *radio < second);
+            self.radios.insert(0, Box::new(joint));
+        }
+        any
     }
 
     /// Sends without waiting.

@@ -1,7 +1,7 @@
 //! Frames in and out of one radio's UDP sockets, whatever the network does meanwhile.
 //!
 //! Nothing here fails the node. A missing interface or a refused datagram becomes a problem in status, and the
-//! link mends itself when it can. To the node, several interfaces are one channel on which not everybody hears everybody.
+//! link mends itself when it can. To the node, all its interfaces are one channel on which not everybody hears everybody.
 
 use std::io;
 use std::task::{Context, Poll};

@@ -31,6 +31,9 @@ impl Node {
             let settings = links.members.iter().map(|node| self.settings_problem(links, node));
             settings.chain(self.speed_problems(links)).flatten().map(move |problem| match radio.index {
                 0 => problem,
+                _ if radio.interface.place > 0 => {
+                    format!("Interface {}: {problem}", radio.interface.place + 1)
+                }
                 _ => format!("Radio {:?}: {problem}", radio.name),
             })
         })
