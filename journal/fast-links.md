@@ -14,7 +14,32 @@ All figures are from real processes in network namespaces, on 32 cores under a l
 | The same with multicast | 832 | **40** | 35 |
 
 The goal is 85% of what the slow link's airtime leaves. The shared channel has 93%. The routed mesh has 80%: its links do not share air, but a node must assume that they do, and gives
-the slow one's frames their time. Several interfaces of one multicast radio all get the same frames, so the slowest sets the pace. Such a team needs `[radios.NAME]`.
+the slow one's frames their time.
+
+## Several interfaces under one multicast radio
+They all got the same frames, so the slowest set the pace: that is the table's last row. Team files of 0.5.0 have no other way to name two links.
+
+| option | verdict |
+| --- | --- |
+| Drop bulk frames on the slow interface | Not built. Its listeners would see a link that loses 95%, repairs too. |
+| Turn each interface into a further radio, with its own key | Not built. A node names only its own interfaces, so two nodes cannot agree on which are one radio. |
+| Each interface is a radio of that node alone, with the first radio's key | Chosen. Teammates need not know. |
+
+One key needs three rules. Each tick of a stamp belongs to one interface, so nonces differ. A window of 2 s of stamps keeps a frame from counting on a second interface.
+Two interfaces on one network would give a listener two interleaved senders with one name. Its echo then comes back on the wrong one, and the node returns to sending every frame on all until it restarts.
+
+In kbit/s of tiles, at a load of 100 to 137. There are two runs from before, and one from after.
+
+| case | before | after |
+| --- | --- | --- |
+| 1 Mbps beside 50 kbps: the good link (alone 832), and the slow one | 29, 29; 8, 11 | 749; 19 |
+| 1 Mbps beside 64 kbps with 1.3 s | 53, 59; 11, 8 | 733; 16 |
+| A dock beside 1 Mbps, with 1 Mbps declared: the docked node, and a scout on the radio | 832, 832; 828, 832 | 1,272; **612** |
+| The same with 50 Mbps declared | 9,036, 18,652; 120, 396 | 18,508; 548 |
+| There, the scout's poses that took over 500 ms | 42, 60 | 0 |
+
+The scout loses in the third row, since the docked node runs ahead of it and the radio's frames no longer serve both. Using only one of two like interfaces would avoid that, but a node cannot tell which is the slow one before it has tried.
+The simulator does not play such interfaces, though it plays the radios that they become. Unicast, further radios and a node that would have over eight radios still treat their interfaces as one.
 
 ## A cable
 Two nodes with a declared 1 Gbps moved 109 to 147 Mbit/s in the dev profile, and the sender took 55 to 70 µs for each frame.

@@ -2,7 +2,7 @@
 //!
 //! Each sender has a key of its own on each radio, derived from the team's key, the format's version, its place and
 //! the radio's name. The nonce is the boot and the stamp. Boots are random and a boot's stamps on one radio only rise,
-//! so no nonce is used twice with one key, whatever happens to the disk.
+//! so no nonce is used twice with one key, whatever happens to the disk. Interfaces that share a key have no tick in common.
 
 use std::cell::OnceCell;
 
