@@ -96,6 +96,8 @@ enum Power {
 
 /// The up and down periods of one link, or of the mesh.
 struct Flapper {
+    /// The two ends, or `None` for the whole mesh.
+    link: Option<NodeSet>,
     up: bool,
     rng: Pcg64Mcg,
 }
@@ -137,9 +139,15 @@ impl Scenario {
             }
             let mut flappers = Vec::new();
             if let Some(outages) = spec.outages.filter(|outages| outages.up < 1.0) {
-                for index in 0..if outages.each_link { size * (size - 1) / 2 } else { 1 } {
+                let pairs = self.node_ids().flat_map(|high| {
+                    self.node_ids()
+                        .take(high.index())
+                        .map(move |low| Some(NodeSet::of(low) | NodeSet::of(high)))
+                });
+                let links = if outages.each_link { pairs.collect() } else { vec![None] };
+                for (index, link) in links.into_iter().enumerate() {
                     let mut rng = self.rng("outages", (radio as u64) << 32 | index as u64);
-                    let mut flapper = Flapper { up: rng.random_bool(outages.up), rng };
+                    let mut flapper = Flapper { link, up: rng.random_bool(outages.up), rng };
                     // Time 0 falls inside a period.
                     let rest = flapper.period(&outages).mul_f64(flapper.rng.random());
                     timeline.plan(Time::ZERO + rest, Cause::Flip { radio, flapper: index });
@@ -224,9 +232,12 @@ impl Timeline {
                 let outages = self.scenario.radios[radio].outages.expect("only outages flip links");
                 let flapper = &mut self.radios[radio].flappers[flapper];
                 flapper.up = !flapper.up;
-                let period = flapper.period(&outages).max(Duration::from_micros(1));
+                let (period, link) = (flapper.period(&outages).max(Duration::from_micros(1)), flapper.link);
                 self.plan(now + period, cause);
-                self.tell_links(now);
+                match link {
+                    Some(ends) => self.tell_links_among(now, radio, ends),
+                    None => self.tell_links(now),
+                }
             }
             Cause::SleepStart(node) => {
                 let sleep = self.scenario.nodes[node.index()].sleep.expect("only sleepers sleep");
@@ -334,15 +345,19 @@ impl Timeline {
     /// Tells the links that differ from what was told before.
     fn tell_links(&mut self, now: Time) {
         for radio in 0..self.radios.len() {
-            let nodes = self.scenario.radios[radio].nodes;
-            for (from, to) in
-                nodes.iter().flat_map(|from| (nodes - NodeSet::of(from)).iter().map(move |to| (from, to)))
-            {
-                let loss = self.loss(radio, from.index(), to.index());
-                let told = &mut self.radios[radio].links[from.index() * self.nodes.len() + to.index()];
-                if std::mem::replace(told, loss) != loss {
-                    self.ready.push_back((now, Change::Link { radio, from, to, loss }));
-                }
+            self.tell_links_among(now, radio, self.scenario.radios[radio].nodes);
+        }
+    }
+
+    fn tell_links_among(&mut self, now: Time, radio: usize, nodes: NodeSet) {
+        let nodes = nodes & self.scenario.radios[radio].nodes;
+        for (from, to) in
+            nodes.iter().flat_map(|from| (nodes - NodeSet::of(from)).iter().map(move |to| (from, to)))
+        {
+            let loss = self.loss(radio, from.index(), to.index());
+            let told = &mut self.radios[radio].links[from.index() * self.nodes.len() + to.index()];
+            if std::mem::replace(told, loss) != loss {
+                self.ready.push_back((now, Change::Link { radio, from, to, loss }));
             }
         }
     }
