@@ -33,6 +33,7 @@ in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::R
 in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, true));
 in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, true));
 in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, true));
+in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, true));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 
 /// Each file once broke a promise other than P6, which the journal explains. A seed draws another case whenever the
