@@ -5,7 +5,7 @@ use rille_scenario::Scenario;
 use rille_types::{Policy, TypeDef};
 
 use super::Focus;
-use super::draw::{Draw, list, name, time};
+use super::draw::{Draw, SETTLE_AIRTIMES, list, name, time};
 
 /// On a slower radio the backlogs take too long to play, and beside a faster one no link counts as fast.
 const RATES_BPS: std::ops::Range<u64> = 200_000..4_000_000;
@@ -45,6 +45,7 @@ impl Draw {
             docked += &format!("rates = {rates}\n{part}");
         }
         let kinds: Vec<_> = plain.team.types.iter().filter(is_bulk).collect();
+        let mut settle = plain.settle.as_secs_f64();
         for _ in 0..self.rng.random_range(1..=2) {
             let kind = kinds[self.rng.random_range(0..kinds.len())];
             let records = (self.uniform(BACKLOG_FRAMES) * plain.radio().mtu as f64 / RECORD_BYTES).round();
@@ -52,8 +53,10 @@ impl Draw {
             self.window(&kind.name, 1, (from, from + 2.0), 2.0 / records);
             self.set("bytes", RECORD_BYTES);
             self.set("keys", records * 2.0);
+            settle += SETTLE_AIRTIMES * plain.airtime(records * RECORD_BYTES);
         }
-        docked + &self.tables
+        let line = |settle: f64| format!("settle = {}\n", time(settle.round()));
+        docked.replacen(&line(plain.settle.as_secs_f64()), &line(settle), 1) + &self.tables
     }
 
     fn fast_link(&mut self, ends: [String; 2]) -> Option<String> {

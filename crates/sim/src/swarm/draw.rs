@@ -11,6 +11,10 @@ use super::Focus;
 use super::contacts::QUIET;
 use super::deadline::deadline_is_possible;
 
+/// A case may settle for this many times the air that its bulk takes. That is far more than a working protocol needs, so
+/// that only a stuck one runs out.
+pub(super) const SETTLE_AIRTIMES: f64 = 60.0;
+
 /// The scenario file of the swarm's case `seed`.
 pub fn swarm_case(focus: Focus, seed: u64) -> String {
     let (text, mut draw) = (case_without_wants(focus, seed), Draw::new(focus, seed));
@@ -279,8 +283,7 @@ impl Draw {
     }
 
     fn head(&mut self, seed: u64) -> String {
-        // Far more than a working protocol needs, so that only a stuck one runs out.
-        let settle = 1200.0 + 60.0 * self.airtime(self.bulk_bytes) * self.copies();
+        let settle = 1200.0 + SETTLE_AIRTIMES * self.airtime(self.bulk_bytes) * self.copies();
         let mut head = format!(
             "name = \"swarm-{seed}\"\nseed = {seed}\nduration = {}\nsettle = {}\ndisk_faults = {}\n",
             time(self.duration),

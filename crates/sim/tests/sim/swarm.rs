@@ -47,6 +47,15 @@ fn the_disk_cases_are_small_and_most_of_their_faults_hit_disks() {
 }
 
 #[test]
+fn a_case_with_docks_leaves_time_for_its_backlog_to_cross_without_them() {
+    for seed in 1..=20 {
+        let case = Scenario::parse(&swarm_case(Focus::Docks, seed)).unwrap();
+        let least_backlog = case.airtime(2000.0 * case.radio().mtu as f64);
+        assert!(case.settle.as_secs_f64() > 1200.0 + 50.0 * least_backlog, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_reports_of_two_ranges_merge_into_that_of_both() {
     let play = |seeds| rille_sim::swarm(Focus::Disks, seeds, std::num::NonZeroUsize::MIN, |_, _| {});
     let mut merged = play(4..=6);
