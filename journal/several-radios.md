@@ -60,6 +60,9 @@ The slowest of a second's burst of findings, in seconds, on seeds 1 to 4. The fi
 With the middle column the fast link, being idle, took each repair first and lost half of them again. It now leaves those to the other that lie within 10 s of that one's rate from the listener's
 first hole. If the other cannot keep up, the holes pass that mark and return to the fast link. The cost is the median beside a clean far link: 2.1 to 2.6 s in the first row, where it was 1.3.
 
+Two ways brought out the stall of seed 1414. Bytes first left by the fast radio, so their sole source did not count them as lost to a node without that radio, and left them to the lottery.
+Relays that had heard them repeated did, and left them to the source. With several radios such a source now takes them all. That node waited 6 to 14 s with one way, 25 to 58 with two, and now 5.7 to 7.1.
+
 ## Figures
 From the simulator, on seed 1 alone. The teams of three ran for 20 s.
 

@@ -256,3 +256,11 @@ fn a_jam_on_a_modem_does_not_lift_its_limit_on_writes() {
     assert!(report.urgent.received_share > 0.98 && report.urgent.late < 100, "{report}");
     assert_eq!(report.radios["r0"].queue_drops, 0);
 }
+
+#[test]
+fn a_node_without_the_fast_radio_is_not_left_by_the_source_and_the_relays_to_each_other() {
+    let radios = r#"radio = { frame_overhead_us = 100, loss = 0 }
+        radios.fast = { nodes = ["a", "b", "c", "e", "f", "g", "h"], rate_bps = 20_000_000, mtu = 600, outages = { scope = "link", up = 0.45, mean_up = "1900ms" } }"#;
+    let seconds = longest_burst("abcdefgh", radios, 6000);
+    assert!(seconds < 12.0, "{seconds}");
+}

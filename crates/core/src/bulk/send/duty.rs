@@ -120,7 +120,11 @@ impl<'a> Lottery<'a> {
             // An origin leaves a listener that hears it faintly to the relays.
             let me = self.cx.store.me;
             let is_good = |first| links.delivery(first, node) >= links.delivery(me, node) * FIRST_DELIVERY;
-            let first = first.or(self.repairer.filter(|_| span.flying.contains(node)));
+            // Bytes that first left by another radio are lost only to those who heard them repeated. Those wait for the source.
+            let may_be_lost = |source: &NodeId| {
+                span.flying.contains(node) || *source == me && self.cx.links.own().nth(1).is_some()
+            };
+            let first = first.or(self.repairer.filter(may_be_lost));
             let first = first.filter(|first| *first == me || near.contains(*first) && is_good(*first));
             if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);
