@@ -53,3 +53,14 @@ Odometry at 100 Hz, with release builds side by side at a load of about 70, in %
 | Kilted, receiver | 3.40 to 4.35 | 4.40 to 5.40 | 1.37 |
 
 Both bridges together take 1.20 and 1.19 times as much. A 1.7 MB map took at most 0.72 s from publisher to subscriber.
+
+With fat LTO on both sides, f7328bbb at a load of about 100 gives:
+
+| | 0.5.0 | Now | Ratio of the medians |
+| --- | --- | --- | --- |
+| Jazzy, sender | 5.15 to 5.20 | 5.35 to 5.60 | 1.05 |
+| Jazzy, receiver | 3.65 to 3.80 | 4.20 to 4.50 | 1.12 |
+| Kilted, sender | 5.55 to 6.05 | 5.45 to 5.80 | 0.99 |
+| Kilted, receiver | 3.65 to 3.70 | 4.35 to 4.60 | 1.25 |
+
+On Jazzy with Cyclone DDS that commit passed 122 of 124 scripts. The other two are [those of the first run](bridge-on-librcl.md#runs), which plain ROS programs fail too.
