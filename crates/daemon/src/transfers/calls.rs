@@ -138,8 +138,7 @@ impl Worker {
         let is_superseded =
             |id| request.id == 0 && self.receiver.files.get(&id).is_some_and(|it| it.is_superseded);
         files.retain(|file| file.origin != *me && newest[&file.origin] == file.id && !is_superseded(file.id));
-        let can_be_sent =
-            |file: &Transfer| self.catalog.manifests.get(&file.id).is_some_and(|(_, it)| *it == Source::Kept);
+        let can_be_sent = |file: &Transfer| self.catalog.source(file.id) == Some(Source::Kept);
         let is_at_hand = |file: &&Transfer| !matches!(file.state(), State::Removed | State::Lost);
         // By its name alone, a file that has been sent and taken stands for the next of that name.
         let is_meant = |file: &Transfer| request.id != 0 || file.offered || file.bytes < file.size;
@@ -253,7 +252,7 @@ impl Worker {
     /// `None` unless this node is the file's origin or a recipient.
     fn list_one(&self, id: FileId) -> Option<Transfer> {
         let (catalog, manifest) = (&self.catalog, self.manifest(id)?);
-        let source = catalog.manifests.get(&id).map(|(_, source)| *source);
+        let source = catalog.source(id);
         let unheard = if manifest.offered { State::Offered } else { State::Receiving };
         let told =
             |node: &str| catalog.progress(id, node).map_or((unheard, 0), |it| (it.stage.state(), it.bytes));

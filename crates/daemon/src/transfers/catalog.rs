@@ -1,9 +1,10 @@
 //! The team's notes on files, as far as this node has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rille_client::{Client, Record, Status, check_file_name};
+use rille_client::proto::peer::Link;
+use rille_client::{Client, Error, Record, Status, check_file_name};
 use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
 
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
@@ -14,17 +15,29 @@ pub struct Catalog {
     pub me: String,
     /// As of the last status.
     roles: Roles,
+    pub retired: BTreeSet<String>,
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
     /// By recipient. One may come before its manifest.
     progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
-    /// The highest value of [`CANCELLED`].
+    /// The highest value of [`CANCELLED`], and whether this node has yet to write it.
     pub cancelled_ms: u64,
+    is_cancel_unsaved: bool,
 }
 
 impl Catalog {
     pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
-        let (manifests, progress, cancelled_ms) = Default::default();
-        Self { client, roles: team.roles, team, me, manifests, progress, cancelled_ms }
+        let (manifests, progress, retired, cancelled_ms, is_cancel_unsaved) = Default::default();
+        Self {
+            client,
+            roles: team.roles,
+            team,
+            me,
+            manifests,
+            progress,
+            retired,
+            cancelled_ms,
+            is_cancel_unsaved,
+        }
     }
 
     /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.
@@ -58,9 +71,20 @@ impl Catalog {
     }
 
     pub async fn cancel(&mut self, id: FileId, manifest: &Manifest) -> rille_client::Result<()> {
-        self.cancelled_ms = self.cancelled_ms.max(manifest.sent_ms);
-        self.client.write(FILE_NOTES, CANCELLED, encode(&self.cancelled_ms)).await?;
+        (self.cancelled_ms, self.is_cancel_unsaved) = (self.cancelled_ms.max(manifest.sent_ms), true);
+        self.save_cancel().await?;
         self.delete(id).await
+    }
+
+    /// A full log takes only the deletion, so this is then left for a later call.
+    pub async fn save_cancel(&mut self) -> rille_client::Result<()> {
+        if self.is_cancel_unsaved {
+            match self.client.write(FILE_NOTES, CANCELLED, encode(&self.cancelled_ms)).await {
+                Err(Error::DiskFull(_)) => {}
+                written => written.map(|_| self.is_cancel_unsaved = false)?,
+            }
+        }
+        Ok(())
     }
 
     /// Deletes every node's note on a file.
@@ -73,6 +97,14 @@ impl Catalog {
     pub fn forget(&mut self, id: FileId) {
         self.manifests.remove(&id);
         self.progress.remove(&id);
+    }
+
+    /// Whether the origin still has its copy, if its manifest is here. A retired one cannot say that it has not.
+    pub fn source(&self, id: FileId) -> Option<Source> {
+        self.manifests.get(&id).map(|(manifest, source)| match source {
+            Source::Kept if self.retired.contains(&manifest.origin) => Source::Lost,
+            told => *told,
+        })
     }
 
     pub fn progress(&self, id: FileId, node: &str) -> Option<&Progress> {
@@ -106,7 +138,7 @@ impl Catalog {
         names.filter(move |name| *name != origin)
     }
 
-    /// Asks the node for its status, and notes the roles in it.
+    /// Asks the node for its status, and notes the roles and retirements in it.
     pub async fn refresh(&mut self) -> rille_client::Result<Status> {
         let status = self.client.status().await?;
         let peers = status.peers.iter().map(|peer| (&peer.node, &peer.role));
@@ -115,6 +147,8 @@ impl Catalog {
                 self.roles.set(node, role);
             }
         }
+        let retired = status.peers.iter().filter(|peer| peer.link() == Link::Retired);
+        self.retired = retired.map(|peer| peer.node.clone()).collect();
         Ok(status)
     }
 

@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result};
 use rangemap::RangeSet;
 use rille_client::proto::Peer;
-use rille_client::proto::peer::Link;
 use rille_client::{Error, Receipt, Status};
 use rille_types::Urgency;
 use serde::{Deserialize, Serialize};
@@ -116,23 +115,21 @@ impl Sender {
 
     /// Does all that waits for no room in the window.
     pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
-        let retired = self.status.peers.iter().filter(|peer| peer.link() == Link::Retired);
-        let retired: BTreeSet<_> = retired.map(|peer| peer.node.as_str()).collect();
         let mut ids: Vec<_> = self.files.keys().copied().collect();
         ids.sort_by_key(|id| self.files[id].manifest.rank());
         for id in ids {
             let file = self.files.get_mut(&id).expect("it has just been listed");
             // The copy is dropped for good, so the roles must be those of now. So must the first note's epoch, which the
             // node raises if it turns out to have lost a disk.
-            let is_delivered = is_delivered(catalog, id, &file.manifest, &retired)
+            let is_delivered = is_delivered(catalog, id, &file.manifest)
                 && catalog.read(id).await.is_some()
-                && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest, &retired))?;
+                && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?;
             if let Some((told, _)) = catalog.manifests.get(&id) {
                 file.is_unsaved |= std::mem::replace(&mut file.manifest.epoch, told.epoch) != told.epoch;
             }
             let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
             let notes: Vec<_> = recipients
-                .filter(|node| !retired.contains(node))
+                .filter(|node| !catalog.retired.contains(*node))
                 .filter_map(|node| catalog.progress(id, node))
                 .collect();
             // A type that the team file has lost for now has no recipients, and its files wait.
@@ -171,6 +168,7 @@ impl Sender {
 
     /// Tells the team of this node's files that it has lost with a disk, and forgets the oldest of those that have ended.
     pub async fn tidy(&mut self, catalog: &mut Catalog) -> Result<()> {
+        catalog.save_cancel().await?;
         let ended = catalog
             .manifests
             .iter()
@@ -299,7 +297,8 @@ impl Sender {
     }
 }
 
-fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest, retired: &BTreeSet<&str>) -> bool {
+fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
+    let retired = &catalog.retired;
     let has_it = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
     // If all its recipients are observers, it would otherwise count as delivered before it is sent.
     let is_taken = catalog.awaited(file).next().is_some()

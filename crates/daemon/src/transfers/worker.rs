@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rille_client::proto::{FilePiece, FileRequest};
-use rille_client::{Client, Event, Record, Start, Subscription};
+use rille_client::{Client, Event, Record, Start, Subscription, Transfer};
 use rille_types::{FILE_NOTES, NodeDir, Team};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -68,7 +68,7 @@ impl Worker {
             let outcome = tokio::select! {
                 call = calls.recv() => {
                     let Some(call) = call else { return Ok(()) };
-                    if matches!(&call, Call::Send(FilePiece { file: Some(file), .. }, _) if file.id == 0) {
+                    if matches!(call, Call::List(_) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
                         self.refresh(self.catalog.is_relay()).await?;
                     }
                     self.answer(call);
@@ -192,7 +192,8 @@ impl Worker {
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
-        if !self.sender.files.is_empty() || has_failed || self.catalog.is_relay() {
+        if !self.sender.files.is_empty() || !self.waiting.is_empty() || has_failed || self.catalog.is_relay()
+        {
             self.refresh(self.catalog.is_relay()).await?;
         }
         freed
