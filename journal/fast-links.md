@@ -14,7 +14,7 @@ All figures are from real processes in network namespaces, on 32 cores under a l
 | The same with multicast | 832 | **40** | 35 |
 
 The goal is 85% of what the slow link's airtime leaves. The shared channel has 93%. The routed mesh has 80%: its links do not share air, but a node must assume that they do, and gives
-the slow one's frames their time.
+the slow one's frames their time. A later pair of runs gave 76%: 13.7 against 18.0 Mbit/s.
 
 ## Several interfaces under one multicast radio
 They all got the same frames, so the slowest set the pace: that is the table's last row. Team files of 0.5.0 have no other way to name two links.
@@ -28,11 +28,11 @@ They all got the same frames, so the slowest set the pace: that is the table's l
 One key needs three rules. Each tick of a stamp belongs to one interface, so nonces differ. A window of 2 s of stamps keeps a frame from counting on a second interface.
 Two interfaces on one network would give a listener two interleaved senders with one name. Its echo then comes back on the wrong one, and the node returns to sending every frame on all until it restarts.
 
-In kbit/s of tiles, at a load of 100 to 137. There are two runs from before, and one from after.
+In kbit/s of tiles, at a load of 70 to 137. Each run is given.
 
 | case | before | after |
 | --- | --- | --- |
-| 1 Mbps beside 50 kbps: the good link (alone 832), and the slow one | 29, 29; 8, 11 | 749; 19 |
+| 1 Mbps beside 50 kbps: the good link (alone 765 to 784), and the slow one | 29, 29; 8, 11 | 749, 779; 19, 19 |
 | 1 Mbps beside 64 kbps with 1.3 s | 53, 59; 11, 8 | 733; 16 |
 | A dock beside 1 Mbps, with 1 Mbps declared: the docked node, and a scout on the radio | 832, 832; 828, 832 | 1,272; **612** |
 | The same with 50 Mbps declared | 9,036, 18,652; 120, 396 | 18,508; 548 |

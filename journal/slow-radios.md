@@ -69,3 +69,5 @@ That needs 143 bytes of bulk in every frame of 222, with no idle air. The tag ta
 Filling the last 20 of those keeps a queue standing, and makes records late. With eight nodes, summaries take 19 bytes of each frame and parts 36.
 
 At 10 kbit/s a frame takes 200 ms, so a quarter of time-sensitive records stay late. With the load scaled down, four nodes deliver 41% there (22 before), and 45% at 20 kbit/s (27).
+
+Six writers of five tiny records a second fill a channel of 54 kbit/s with collisions and outages: 37% are late, and 40% in 0.5.0. Admission charges a broadcast record only its bytes, as if it shared a frame, which is the likely cause. No change was tried.
