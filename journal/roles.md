@@ -146,3 +146,13 @@ A line of 31 nodes, four simulated minutes, with all relays present:
 | With relays | 94.7% | 6.2% | 13.6 s |
 
 Roles remove the waits for absent nodes. The air still goes to poses and control traffic that cross the whole team.
+
+## An observer's gap that ended inside a record
+The record check found a subscriber whose last gap lay below the `seq` of a pruned record (seeds 3021 and 4030). There were two causes.
+
+| cause | fix |
+| --- | --- |
+| A reader finds the end of a cut record only by the start of the next, and waited in the remnant. | At a run's end the subscriber gets a gap up to there. That mark is treated like a token's, so a short record that turns out to start before it is still found. |
+| A relay had skipped many holes and held the pieces between them. It called a hole pruned only once the observer's *prefix* had reached it, so each took the observer 8.5 s. | It goes by the ranges that the neighbour has, as it did for carriers. In the test, 6 holes in 60 s became all of them in one skip. |
+
+I first took 3021 for the former, as its report did. The logs on its disks showed the latter: the run had ended with two holes to go.

@@ -105,6 +105,44 @@ fn absent_guests_hold_up_no_pruning_and_an_observer_is_told_of_the_gap() {
 }
 
 #[test]
+fn an_observers_gap_covers_a_last_record_that_its_present_has_cut() {
+    let mut team = team_of(&[Voter, Member, Observer], None);
+    team.group(&[0, 1]);
+    let receipt = team.write(0, ALL, "", &[1; 1_000_000]);
+    team.run_lossy(200, 0, 0);
+    team.restart(2);
+    team.nodes[2].start_at_present().unwrap();
+    team.group(&[1, 2]);
+    team.run(10);
+    let (subscription, _) = team.subscribe(2, ALL, Start::Token(Default::default()));
+    assert!(team.drain(2, subscription)[0].place.seq < receipt.id.seq);
+    team.group(&[0, 1, 2]);
+    team.run(10);
+    let last = team.drain(2, subscription).pop().map(|event| (event.place, event.record));
+    assert_eq!(last, Some((receipt.id, None)));
+}
+
+#[test]
+fn an_observer_soon_passes_the_many_holes_that_its_relay_has_skipped() {
+    let mut team = team_of(&[Voter, Member, Relay, Observer], None);
+    (0..2).for_each(|node| give_budget(&mut team, node));
+    team.line_up();
+    let line = team.cut.clone();
+    // The relay gets some frames, and cannot ask for the others before they are pruned.
+    team.write(1, ALL, "", &[1; 500_000]);
+    team.cut.push((2, 1));
+    team.run_lossy(1000, 30, 1);
+    team.cut.push((1, 2));
+    team.run(60);
+    (0..2).for_each(|node| team.prune(node));
+    team.cut = line;
+    team.write(1, ALL, "", b"the next");
+    team.run(60);
+    let skips = team.nodes[3].counters().holes_given_up;
+    assert!(team.history(3, ALL).contains(&Some(b"the next".into())), "after {skips} holes");
+}
+
+#[test]
 fn a_full_relay_goes_on_forwarding_and_keeps_what_it_holds_for_an_absent_node() {
     let mut team = team_of(&[Voter, Relay, Member, Member], None);
     give_budget(&mut team, 1);

@@ -126,24 +126,27 @@ impl Bulk {
 
     /// How much of a run this node says that it has pruned. What it has skipped counts, once no neighbour needs what it holds before that.
     pub(in crate::bulk) fn told_pruned(&self, cx: &Context, no: RunNo) -> u64 {
-        let owed = cx.sharing(no) & cx.store.owed_to(no);
-        let is_next = |skipped: &Range<u64>| {
-            let (carriers, routes) = (cx.suppliers(no) - owed, self.routes(cx, no));
-            // With nobody to send to, all of it may yet be needed.
-            let alone = if (carriers & routes.listeners()).is_empty() { 0 } else { u64::MAX };
-            let needed = owed.iter().map(|node| self.prefix_of(node, no)).min().unwrap_or(alone);
-            let before = needed.min(skipped.start)..skipped.start;
-            // Carriers may share the bytes out, so their prefixes do not show whether any are left to send.
-            let is_to_carry = |held: &Range<u64>| {
-                let spans = self.views[no as usize].spread.from(held.start);
-                (spans.take_while(|(span, _)| span.start < held.end))
-                    .any(|(span, _)| !routes.want(carriers - span.done).is_empty())
-            };
-            (before.is_empty() || !cx.store.held(no).overlaps(&before))
-                && !cx.store.held(no).overlapping(0..skipped.start).any(is_to_carry)
+        let skipped = cx.store.skipped_as_pruned(no);
+        let needed =
+            skipped.last().and_then(|last| self.first_needed(cx, no, last.start)).unwrap_or(u64::MAX);
+        let passed = skipped.iter().take_while(|skipped| skipped.start <= needed);
+        passed.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)
+    }
+
+    /// Where the first held bytes before `end` start that a neighbour may still need.
+    ///
+    /// Prefixes do not show that. Carriers share the bytes out, and a neighbour that has them all stands at the first hole.
+    fn first_needed(&self, cx: &Context, no: RunNo, end: u64) -> Option<u64> {
+        let (owed, routes) = (cx.sharing(no) & cx.store.owed_to(no), self.routes(cx, no));
+        let carriers = cx.suppliers(no) - owed;
+        // With nobody to send to, all of it may yet be needed.
+        let is_alone = owed.is_empty() && (carriers & routes.listeners()).is_empty();
+        let is_needed = |held: &&Range<u64>| {
+            let spans = self.views[no as usize].spread.from(held.start);
+            (spans.take_while(|(span, _)| span.start < held.end))
+                .any(|(span, _)| !span.done.covers(owed) || !routes.want(carriers - span.done).is_empty())
         };
-        let skipped = cx.store.skipped_as_pruned(no).into_iter().take_while(is_next);
-        skipped.map(|skipped| skipped.end).fold(cx.store[no].pruned, u64::max)
+        cx.store.held(no).overlapping(0..end).find(|held| is_alone || is_needed(held)).map(|held| held.start)
     }
 
     pub(super) fn give_up(&mut self, cx: &mut Context, no: RunNo, lost: Range<u64>, why: &str) {
