@@ -156,3 +156,15 @@ The record check found a subscriber whose last gap lay below the `seq` of a prun
 | A relay had skipped many holes and held the pieces between them. It called a hole pruned only once the observer's *prefix* had reached it, so each took the observer 8.5 s. | It goes by the ranges that the neighbour has, as it did for carriers. In the test, 6 holes in 60 s became all of them in one skip. |
 
 I first took 3021 for the former, as its report did. The logs on its disks showed the latter: the run had ended with two holes to go.
+
+## Deltas on what an observer has declined
+A tester's observer started with `--from-now`, and got none of ten later messages and tiles: they were deltas on declined records.
+
+| option | verdict |
+| --- | --- |
+| The origin builds on no base before a reader's acknowledgement starts | One line, but records are lost until it hears that, and all of its backlog. |
+| Always fetch the last window, and hide it | Up to 2 MiB of each stream before the first live record, which defeats the option. |
+| Fetch a base once a delta names it | Chosen. A stream without such deltas costs nothing. |
+
+A tick reads the 1 MiB after the present, since a laptop may leave before any program has read it. Each miss fetches four times its distance, as the base may be a delta too.
+Declined bytes stay a gap to subscribers, and are pruned only with their window.

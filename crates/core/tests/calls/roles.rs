@@ -10,7 +10,7 @@ use rille_types::Role::{self, Member, Observer, Relay, Voter};
 use rille_types::{NodeId, Policy, VERSIONS_PER_EPOCH};
 
 use crate::claims::answer;
-use crate::deltas::versions;
+use crate::deltas::{noise, versions};
 use crate::team::*;
 
 /// A team that has met, with a budget for every node.
@@ -330,25 +330,77 @@ fn a_wait_learns_of_a_gap_that_is_seven_hops_away() {
 }
 
 #[test]
-fn an_observer_has_not_received_deltas_on_a_skipped_base_even_once_they_are_pruned() {
-    let mut team = team_of(&[Voter, Observer, Member], BUDGET);
-    team.team.types.iter_mut().for_each(|def| def.compress = true);
-    team.group(&[0, 2]);
-    (0..3).for_each(|node| team.restart(node));
-    team.nodes[1].start_at_present().unwrap();
-    let mut receipts = Vec::new();
-    for version in versions(3) {
-        receipts.push(team.write(0, ALL, "tile", &version));
+fn an_observer_that_starts_at_the_present_gets_later_deltas_on_what_it_has_declined() {
+    let messages = (0..12).map(|number| [&[number][..], &Vec::from_iter(0..100)].concat()).collect();
+    for (payloads, becomes_member) in [(versions(12), false), (messages, true)] {
+        let mut team = team_of(&[Voter, Voter, Relay, Observer], None);
+        team.team.types.iter_mut().for_each(|def| def.compress = true);
+        team.group(&[0, 1, 2]);
+        (0..4).for_each(|node| team.restart(node));
+        team.nodes[3].start_at_present().unwrap();
+        team.line_up();
+        let write = |team: &mut Script, payloads: &[Vec<u8>]| {
+            let receipts: Vec<_> =
+                payloads.iter().map(|payload| team.write(0, ALL, "key", payload)).collect();
+            team.run(20);
+            receipts
+        };
+        let old = write(&mut team, &payloads[..6]).pop().unwrap();
+        team.group(&[0, 1, 2, 3]);
+        team.run(10);
+        if becomes_member {
+            give_role(&mut team, 3, Member);
+        }
+        let new = write(&mut team, &payloads[6..]).pop().unwrap();
+
+        // Nobody has read them while teammates were in range.
+        team.group(&[0, 1, 2]);
+        team.restart(3);
+        team.run(3);
+        for events in [team.history(3, ALL), team.export(3, ALL)] {
+            assert!(
+                events[0].is_none()
+                    && events[1..].iter().eq(&Vec::from_iter(payloads[6..].iter().cloned().map(Some)))
+            );
+        }
+        team.group(&[0, 1, 2, 3]);
+        let [old, new] =
+            [old, new].map(|receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(3)).unwrap());
+        team.run(20);
+        team.notices[0].retain(|notice| !matches!(notice, Notice::Claim(..)));
+        assert_eq!(team.answers(0), [Notice::Expired(old), Notice::Replicated(new)]);
+    }
+}
+
+#[test]
+fn an_observer_has_received_pruned_deltas_only_if_it_could_fetch_their_declined_base() {
+    for is_base_gone in [true, false] {
+        let mut team = team_of(&[Voter, Observer, Member], BUDGET);
+        team.team.types.iter_mut().for_each(|def| def.compress = true);
+        team.group(&[0, 2]);
+        (0..3).for_each(|node| team.restart(node));
+        team.nodes[1].start_at_present().unwrap();
+        let versions = versions(3);
+        let mut receipts = vec![team.write(0, ALL, "tile", &versions[0])];
         team.run(10);
         team.group(&[0, 1, 2]);
         team.run(10);
-    }
-    assert_eq!(count_records(&mut team, 1), 0);
-    team.prune(1);
-    for receipt in receipts {
-        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
-        team.run(10);
-        assert!(!team.notices[0].contains(&Notice::Replicated(call)));
+        // The deltas reach it, but it cannot ask for their base until the others have pruned that.
+        team.cut.extend([(1, 0), (1, 2)].into_iter().filter(|_| is_base_gone));
+        receipts.extend(versions[1..].iter().map(|version| team.write(0, ALL, "tile", version)));
+        team.write(0, ALL, "the end of their window", &noise(100_000));
+        team.run(60);
+        [0, 2].into_iter().for_each(|node| team.prune(node));
+        team.cut.clear();
+        team.run(20);
+        assert_eq!(count_records(&mut team, 1), if is_base_gone { 1 } else { 3 });
+        team.prune(1);
+        assert_eq!(count_records(&mut team, 1), 0);
+        for (receipt, is_received) in receipts.into_iter().zip([false, !is_base_gone, !is_base_gone]) {
+            let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+            team.run(10);
+            assert_eq!(team.notices[0].contains(&Notice::Replicated(call)), is_received);
+        }
     }
 }
 

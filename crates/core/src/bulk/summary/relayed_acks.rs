@@ -252,6 +252,7 @@ impl Bulk {
     /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.
     pub(in crate::bulk) fn tend_carried(&mut self, cx: &mut Context) {
         self.watch_ways(cx);
+        cx.store.search_declined_bases();
         let is_meeting = self.is_finding_present(cx.now);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();

@@ -23,7 +23,7 @@ const MOST_KEYS: usize = 8192;
 pub(super) const LEAST_BYTES: usize = 256;
 /// Unpruned windows take at most this part of the least disk budget, and each at most 1 MiB.
 const BUDGET_PARTS: u64 = 32;
-pub(super) const MOST_WINDOW_BITS: u32 = 20;
+pub(in crate::store) const MOST_WINDOW_BITS: u32 = 20;
 
 /// How long a chain may grow. `journal/deltas.md` has the measurements.
 struct Rule {
@@ -164,7 +164,7 @@ impl Store {
         is_safe.then_some((Content { key: String::new(), version: 0, payload }, chain))
     }
 
-    fn window_bits(&self) -> u8 {
+    pub(in crate::store) fn window_bits(&self) -> u8 {
         let team = &self.schema.team;
         let types = team.types.iter().filter(|def| def.policy == Policy::All && def.limits.is_none()).count();
         let share = self.least_budget_in_team().unwrap_or(u64::MAX)

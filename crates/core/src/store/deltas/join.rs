@@ -143,7 +143,9 @@ impl Store {
     /// Whether the record that is `stored` at `place` is a delta whose base starts in a void.
     pub(in crate::store) fn is_built_on_void(&self, place: Place, stored: &Content) -> bool {
         let base = stored.payload.as_delta().and_then(|delta| self.back_from(place, delta.distance));
-        base.is_some_and(|(run, start)| self.last_void(run, start + 1).is_some_and(|void| start < void.end))
+        base.is_some_and(|(run, start)| {
+            self.voids(run).contains(&start) || self[run].needless().contains(&start)
+        })
     }
 
     /// The run and position that lie `distance` bytes before a record in its boot.
@@ -160,20 +162,23 @@ impl Store {
 
     /// The durable record at `start`, and its end.
     fn read_base(&mut self, no: RunNo, start: u64) -> Result<(Content, u64), NoBase> {
-        let readable_end = self.readable_until(no, start);
+        let readable_end = self.held_until(no, start);
         let (mut read, mut wanted) = (start, start + FIRST_READ_BYTES);
         while read < readable_end {
             read = wanted.min(readable_end);
             let bytes = self.read(no, start..read).ok_or(NoBase::NotYet)?;
             match self[no].decode(start, &bytes.into()) {
-                Decoded::Whole(content, len) => return Ok((content, start + len as u64)),
+                Decoded::Whole(content, len) => {
+                    self.keep_as_base(no, start..start + len as u64);
+                    return Ok((content, start + len as u64));
+                }
                 Decoded::Short { needed, .. } => wanted = start + needed as u64,
                 Decoded::Invalid => return Err(NoBase::Gone(None)),
             }
         }
-        Err(self
-            .gone_until(no, readable_end)
-            .map_or(NoBase::NotYet, |_| NoBase::Gone(Some((no, readable_end)))))
+        let may_come =
+            self.gone_until(no, readable_end).is_none() || self.fetch_declined_base(no, readable_end);
+        Err(if may_come { NoBase::NotYet } else { NoBase::Gone(Some((no, readable_end))) })
     }
 
     /// Whether no delta can need the `all` record at `place`, once each run may be pruned up to its `limit`.

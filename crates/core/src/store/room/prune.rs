@@ -135,15 +135,21 @@ impl Store {
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
     fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
         let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
-        let end = self.walk(no, self[no].pruned..most, left, |store, content, place| {
-            let may_go = content
-                .payload
-                .window_bits()
-                .is_none_or(|bits| store.is_window_passed(no, &place, bits, limit));
-            (has_freed, is_in_window) = (has_freed || may_go, !may_go);
-            may_go.then_some(0)
-        });
-        if is_in_window {
+        let declined = self.declined_in_window(no, limit);
+        let end = self.walk(
+            no,
+            self[no].pruned..declined.unwrap_or(most).min(most),
+            left,
+            |store, content, place| {
+                let may_go = content
+                    .payload
+                    .window_bits()
+                    .is_none_or(|bits| store.is_window_passed(no, &place, bits, limit));
+                (has_freed, is_in_window) = (has_freed || may_go, !may_go);
+                may_go.then_some(0)
+            },
+        );
+        if is_in_window || declined == Some(end) && end < most {
             let bytes = self.held_bytes(no, end..most);
             self.room.obstacles.set_in_window(no, bytes);
         } else if end > self[no].pruned {

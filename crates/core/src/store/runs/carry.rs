@@ -18,8 +18,8 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Role, TypeId};
 
-use crate::store::{Run, Store, table};
-use crate::wire::{GivenUp, RunName};
+use crate::store::{Store, table};
+use crate::wire::RunName;
 
 /// The note of a type whose `to` at the last start is not known. No team file can name these.
 pub(in crate::store) const UNKNOWN_RECIPIENTS: NodeSet = NodeSet::EMPTY;
@@ -188,31 +188,6 @@ impl Store {
         self.log.discard(no, 0..self[no].delivered);
     }
 
-    /// Makes a gap of the `missing` bytes, which this node then needs only for others.
-    pub fn decline(&mut self, no: RunNo, missing: Range<u64>) {
-        let run = self.runs.get_mut(no);
-        run.declined.extend(run.done.gaps(&missing));
-        run.delivered = missing.end;
-        let declined: Vec<_> = run.declined.iter().cloned().collect();
-        table::save(&mut self.log, &declined_key(no), &declined);
-        self.note_skipped(no, self[no].declined_end());
-        self.learn_given_up(no, &GivenUp::default());
-        self.stage(no, missing);
-    }
-
-    pub(super) fn load_declined(&self, no: RunNo, run: &mut Run) {
-        run.declined = table::load::<Vec<_>>(&self.log, &declined_key(no)).into_iter().flatten().collect();
-        run.delivered = run.declined_end();
-    }
-
-    /// The end of what is declined of a run, or the first byte before that which this node needs for itself.
-    fn needless_end(&self, no: RunNo) -> u64 {
-        let run = &self[no];
-        let here = [self.held(no), self.voids(no), &run.declined];
-        let next = |end: &u64| here.iter().find_map(|ranges| Some(ranges.get(end)?.end));
-        std::iter::successors(Some(run.pruned), next).fold(0, u64::max).min(run.declined_end())
-    }
-
     /// Counts what a carrier has let go as missing again.
     pub fn forget_delivered(&mut self, no: RunNo) {
         self.set_delivered(no, 0);
@@ -230,11 +205,9 @@ impl Store {
             0
         } else {
             let by_all = self.acked_by(no, self.targets(no) - self.out_of_reach()).min(self.needless_end(no));
-            self[no]
-                .declined
-                .clone()
-                .into_iter()
-                .for_each(|bytes| self.let_go(no, bytes.start..bytes.end.min(by_all)));
+            for bytes in self[no].needless() {
+                self.let_go(no, bytes.start..bytes.end.min(by_all));
+            }
             by_all
         };
         self.set_delivered(no, delivered);
@@ -259,16 +232,12 @@ impl Store {
     }
 }
 
-fn kept_key(no: RunNo) -> Vec<u8> {
+pub(super) fn kept_key(no: RunNo) -> Vec<u8> {
     table::key(table::KEPT, &no.to_be_bytes())
 }
 
 fn presumed_key(no: RunNo) -> Vec<u8> {
     [kept_key(no), vec![0]].concat()
-}
-
-fn declined_key(no: RunNo) -> Vec<u8> {
-    [kept_key(no), vec![2]].concat()
 }
 
 fn disputed_key(no: RunNo) -> Vec<u8> {

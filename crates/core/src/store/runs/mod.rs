@@ -12,6 +12,7 @@
 pub(super) mod acks;
 pub(super) mod boots;
 pub(super) mod carry;
+mod declined;
 pub(super) mod given_up;
 pub(super) mod load;
 pub(super) mod missing;

@@ -36,8 +36,11 @@ pub struct Run {
     pub pruned: u64,
     /// On a [carrier](crate::store::Store::is_carried): the bytes before this are not to be sent here, as their recipients have them.
     pub delivered: u64,
-    /// What an observer has skipped to start at the present. It only carries these bytes.
+    /// What an observer has skipped to start at the present.
     pub declined: RangeSet<u64>,
+    /// What it keeps of that for later deltas, and the end of the records whose bases this boot has found.
+    pub(in crate::store) declined_bases: RangeSet<u64>,
+    pub(super) bases_found: u64,
     /// The records before this have been entered in the table of current values.
     pub applied: u64,
     /// By node.
@@ -78,6 +81,8 @@ impl Run {
             pruned: 0,
             delivered: 0,
             declined: RangeSet::new(),
+            declined_bases: RangeSet::new(),
+            bases_found: 0,
             applied: 0,
             acks: (0..team_size).map(ack).collect(),
             skipped: 0,

@@ -127,9 +127,14 @@ impl Store {
     }
 
     /// The end of the durable bytes that are held from `offset` on.
-    pub(in crate::store) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
+    pub(in crate::store) fn held_until(&self, no: RunNo, offset: u64) -> u64 {
         let ends = self.log.held(no).get(&offset).zip(self[no].settled.get(&offset));
-        let end = ends.map_or(offset, |(held, settled)| held.end.min(settled.end));
+        ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
+    }
+
+    /// The same, short of any that are declined.
+    pub(in crate::store) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
+        let end = self.held_until(no, offset);
         self[no].declined.overlapping(offset..end).next().map_or(end, |declined| declined.start.max(offset))
     }
 
