@@ -168,3 +168,9 @@ A tester's observer started with `--from-now`, and got none of ten later message
 
 A tick reads the 1 MiB after the present, since a laptop may leave before any program has read it. Each miss fetches four times its distance, as the base may be a delta too.
 Declined bytes stay a gap to subscribers, and are pruned only with their window.
+
+## An inquiry that stood still in a line
+In seed 2009 of the record check a restored member's waits had no answer for two minutes. On every disk one hole of its lost boot stood open, and the later ones had been given up.
+Each node tells an inquiry twice when it changes. The origin repeats it, but that is no news to its neighbour, so two frames lost further on stopped it until some node arrived.
+A fade of 0.7 s in a line of four does the same. Each node now repeats an open inquiry after pauses that double from 4 s, which is 13 tellings in six hours.
+The record has no frames, so that this was its cause is inferred. My first guess, a lost outcome, was wrong: voids are sent like bytes.

@@ -487,3 +487,24 @@ fn a_carrier_passes_a_stretch_that_a_restored_recipient_has_skipped() {
         assert!(team.history(4, ALL) == skipped, "broadcast: {is_broadcast}");
     }
 }
+
+#[test]
+fn an_inquiry_along_a_line_outlasts_a_fade_at_any_moment() {
+    for fade_at in (4000..9000).step_by(250) {
+        let mut team = Script::new(4, None);
+        team.in_range.fill(false);
+        let receipt = team.write(0, ALL, "", b"lost");
+        team.announce(b"lost");
+        team.group(&[1, 2, 3]);
+        team.line_up();
+        lose(&mut team, &receipt, 9);
+        team.in_range.fill(true);
+        team.run_lossy(fade_at, 0, 0);
+        // Too short for the last two to part and meet again.
+        team.cut.push((2, 3));
+        team.run_lossy(700, 0, 0);
+        team.cut.pop();
+        team.run(20);
+        assert!(matches!(team.answers(0)[..], [Notice::Expired(_)]), "with a fade after {fade_at} ms");
+    }
+}

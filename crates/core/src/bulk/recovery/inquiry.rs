@@ -108,7 +108,7 @@ impl Bulk {
         self.inquiries.0.get_mut(&(no, start, terms)).into_iter().for_each(Rumour::retell);
     }
 
-    /// Drops the inquiries that have had their day, and signs those that had to wait.
+    /// Drops the inquiries that have had their day, repeats those that stand still, and signs those that had to wait.
     pub(super) fn tend_inquiries(&mut self, cx: &mut Context) {
         self.inquiries.0.retain(|&(no, start, terms), inquiry| match inquiry.fact.is_complete {
             true if cx.store.acked_by_all(no) < inquiry.fact.end || inquiry.is_news(cx.links.neighbours) => {
@@ -120,6 +120,12 @@ impl Bulk {
             }
             false => is_valid(cx, no, terms) && first_filled(cx.store, no, start..start + 1).is_none(),
         });
+        // The origin's reminders end at its neighbours, to which they are no news. The pauses double, since a signer may be away for hours.
+        for (_, Rumour { fact, untold, told_at, .. }) in self.inquiries.0.range(..) {
+            if !fact.is_complete && *told_at + PATIENCE.max(*told_at - fact.grown) <= cx.now {
+                untold.add(cx.links.neighbours);
+            }
+        }
         let is_unsigned = |inquiry: &Inquiry| !inquiry.is_complete && !inquiry.signed.contains(cx.store.me);
         let unsigned = self.inquiries.0.range(..).filter(|(_, inquiry)| is_unsigned(&inquiry.fact));
         for key in unsigned.map(|(key, _)| *key).collect::<Vec<_>>() {
