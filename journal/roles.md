@@ -174,3 +174,18 @@ In seed 2009 of the record check a restored member's waits had no answer for two
 Each node tells an inquiry twice when it changes. The origin repeats it, but that is no news to its neighbour, so two frames lost further on stopped it until some node arrived.
 A fade of 0.7 s in a line of four does the same. Each node now repeats an open inquiry after pauses that double from 4 s, which is 13 tellings in six hours.
 The record has no frames, so that this was its cause is inferred. My first guess, a lost outcome, was wrong: voids are sent like bytes.
+
+## Replicating a time-sensitive record behind relays
+Only neighbours were asked to save such a record, and a guest's disk does not count, so a cave robot's wait lasted until the record expired.
+
+| option | verdict |
+| --- | --- |
+| Relays pass on `Save` and `Saved` | Two new items, with their own retries and duplicates. |
+| A probe, as for bulk records | It would reach every node, and lie on each disk for six hours. |
+| A probe that only nodes nearer to its target keep, for 30 s in memory | Chosen. |
+
+It goes to the nearest voter or member among the recipients, and only while a guest is a neighbour and no such keeper is. So a team without guests sends none.
+It may overtake its record, so the keeper holds it until that comes. For a value it names the key and a least version, since relays pass on only some.
+Over four hops of 20 Mbps in the core's tests, 12 waits each took 0.7 to 2.8 s with broadcast, 1.3 to 2.7 s with 10% loss, and 0.5 to 1.5 s without broadcast.
+Beside a key written at 10 Hz some took over 4.5 s, because probes get room in a frame only as summaries do. So a pose that lives 2 s can still end in `unknown`.
+A wait that names a far node still ends in `unknown`.

@@ -9,6 +9,7 @@ use rille_types::{NodeId, NodeSet, Time};
 
 use super::Node;
 use super::write::Accepted;
+use crate::bulk::LoggedProbes;
 use crate::intervals::{Class, ms};
 use crate::{Coders, Notice, store, urgent};
 
@@ -50,6 +51,7 @@ struct Running {
     writes: Vec<Accepted>,
     notices: Vec<Notice>,
     prompters: NodeSet,
+    probes: LoggedProbes,
 }
 
 impl Commits {
@@ -104,6 +106,7 @@ impl Node {
             writes,
             notices: std::mem::take(&mut self.commits.notices),
             prompters: std::mem::take(&mut self.commits.prompters),
+            probes: self.bulk.probes.take_logged(),
         });
         self.counters.commits += 1;
         Some(self.store.begin_commit(wall_ms))
@@ -125,7 +128,7 @@ impl Node {
     /// After an error, fail every open call, drop the node and open it again as a new boot.
     pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
         self.store.finish_commit(outcome)?;
-        let Running { started, ranges, urgent, writes, notices, prompters } =
+        let Running { started, ranges, urgent, writes, notices, prompters, probes } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
         self.store.note_living(now, &ranges);
@@ -140,6 +143,8 @@ impl Node {
         self.notices.extend(notices);
         self.runs_grew(now, &grown);
         self.check_waits(&grown);
+        let (bulk, cx) = self.bulk(now);
+        bulk.answer_logged(&cx, probes);
         for node in prompters.iter().filter(|node| self.bulk.tell_at_once(now, &self.store, *node)) {
             self.prompts.unanswered.insert(node);
         }

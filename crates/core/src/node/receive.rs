@@ -162,7 +162,7 @@ impl Node {
         self.follow_urgent_level(now, from, items);
         let acknowledged = self.bulk.take_acknowledged();
         self.check_waits(&acknowledged);
-        self.take_probe_answers(now);
+        self.follow_probes(now);
         self.wake_subscriptions(&[]);
         Some(Sender::Fresh(from))
     }

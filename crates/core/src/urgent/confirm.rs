@@ -3,6 +3,8 @@
 //! Listeners do not normally write these records to disk: that would cost a commit for each pose. An origin whose
 //! application waits for replication asks them to.
 
+mod far;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use rille_log::work::counted;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
+use self::far::FarQuestion;
 use super::feed::{Feed, Held};
 use super::sweep::Sweeper;
 use super::{Urgent, Whole, assemble};
@@ -64,6 +67,7 @@ struct Wait {
     ends: Time,
     /// The first parts of the records asked about: this one, or newer versions of it.
     asked: Vec<u64>,
+    far: FarQuestion,
 }
 
 impl Confirmations {
@@ -93,7 +97,8 @@ impl Urgent {
         let is_live = self.is_answerable(now, &receipt);
         if is_live {
             let ends = self.expires(receipt.id.kind, now.0 as i64);
-            self.confirmations.waits.insert(call, Wait { receipt, named, ends, asked: Vec::new() });
+            let (asked, far) = Default::default();
+            self.confirmations.waits.insert(call, Wait { receipt, named, ends, asked, far });
         }
         is_live
     }
@@ -200,20 +205,31 @@ impl Urgent {
         self.confirmations.waits = waits;
     }
 
-    /// Logs the sender's record that starts with part `seq`, and for `all` the living records before it.
+    /// Takes a neighbour's question about its record that starts with part `seq`.
     pub fn save(&mut self, store: &mut Store, links: &Links, envelope: Envelope, kind: TypeId, seq: u64) {
         let (origin, boot) = (envelope.sender, envelope.boot);
         let Some(kind) = links.session(origin).kinds.ours(&self.schema, kind) else { return };
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
-        let feed = &self.feeds[index];
-        let Some(Whole { record: asked, earlier, .. }) = assemble(feed, seq) else { return };
+        // Questions are repeated faster than many can be answered.
+        let save = Save { kind, origin, boot, seq };
+        if self.log_asked(store, index, seq)
+            && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
+        {
+            self.confirmations.staged.push(save);
+        }
+    }
+
+    /// Logs a feed's record that starts with part `seq`, and for `all` the living records before it. Returns false if any is lacking.
+    fn log_asked(&mut self, store: &mut Store, index: usize, seq: u64) -> bool {
+        let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
+        let Some(Whole { record: asked, earlier, .. }) = assemble(feed, seq) else { return false };
         let boots =
             earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)).chain([asked.id.boot]);
         let place = |record: &Record| (boots.clone().position(|boot| boot == record.id.boot), record.id.seq);
         let mut records = Vec::new();
         if !feed.is_latest && feed.frontier() <= seq {
             if feed.waiting.contains_key(&seq) || !self.board.streams.has_reached(asked.id) {
-                return;
+                return false;
             }
             // It has not waited for the survivors, which are in the feeds of earlier boots.
             let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(&asked);
@@ -230,11 +246,7 @@ impl Urgent {
             records.sort_by_key(place);
         }
         records.into_iter().for_each(|record| self.log_once(store, record));
-        // Questions are repeated faster than many can be answered.
-        let save = Save { kind, origin, boot, seq };
-        if !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save) {
-            self.confirmations.staged.push(save);
-        }
+        true
     }
 
     /// Logs a record, unless it has been from another feed, or from an earlier place in this one.

@@ -19,7 +19,7 @@ use super::sweep::Sweeper;
 use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
 use crate::link::Links;
 use crate::schema::Schema;
-use crate::wire::Coding;
+use crate::wire::{Coding, ShortKey};
 use crate::{Record, RecordId};
 
 /// A listener knows a part's age only within bounds. It gives the part up no sooner than when this share of its life
@@ -395,6 +395,16 @@ impl Feed {
     /// The highest version of a key that is here, and its first part.
     pub fn newest(&self, key: &str) -> Option<(u64, u64)> {
         self.newest.get(key).copied()
+    }
+
+    /// The same, for a key as a probe names it.
+    pub fn newest_named(&self, name: &ShortKey) -> Option<(u64, u64)> {
+        match name {
+            ShortKey::Whole(key) => self.newest(key),
+            ShortKey::Hash(hash) => {
+                self.newest(self.newest.keys().find(|key| ShortKey::hash_of(key) == Some(*hash))?)
+            }
+        }
     }
 
     /// The highest version of a key that is here, and when it expires.

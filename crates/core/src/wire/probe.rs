@@ -20,6 +20,7 @@ const VALUE: u8 = 4;
 const TOMBSTONE: u8 = 8;
 const HASHED: u8 = 16;
 const FOLLOWING: u8 = 32;
+const LIVING: u8 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
@@ -41,6 +42,9 @@ pub enum Subject {
     Record { boot: BootId, seq: u64 },
     /// A version of the origin's value of a key or of anybody's tombstone, or whatever supersedes that.
     Value { key: ShortKey, is_tombstone: bool, version: u64 },
+    /// A time-sensitive record in the feed of a boot, which the node is to fsync. `number` is its first part, or for a
+    /// `latest` type the least version of the key.
+    Living { boot: BootId, key: ShortKey, number: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,9 +62,36 @@ impl ShortKey {
     pub fn hash_of(key: &str) -> Option<u64> {
         (key.len() > KEY_BYTES).then(|| key_hash(key))
     }
+
+    fn flags(&self) -> u8 {
+        HASHED * u8::from(matches!(self, Self::Hash(_)))
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Whole(key) => out.put_sized(key.as_bytes()),
+            Self::Hash(hash) => out.extend(hash.to_le_bytes()),
+        }
+    }
+
+    fn decode(input: &mut Take, is_hashed: bool) -> Option<Self> {
+        Some(match is_hashed {
+            true => Self::Hash(u64::from_le_bytes(input.array()?)),
+            false => Self::Whole(input.text().filter(|key| key.len() <= KEY_BYTES)?.into()),
+        })
+    }
 }
 
 impl Probe {
+    pub fn is_living(&self) -> bool {
+        matches!(self.subject, Subject::Living { .. })
+    }
+
+    /// The nodes that it is for.
+    pub fn targets(&self) -> NodeSet {
+        if self.answer.is_some() { NodeSet::of(self.origin) } else { self.nodes }
+    }
+
     /// Whether the two are about the same record and nodes.
     pub fn is_like(&self, other: &Self) -> bool {
         (self.origin, self.nodes, self.kind, &self.subject)
@@ -72,10 +103,9 @@ impl Probe {
         let subject = match &self.subject {
             Subject::Record { .. } => 0,
             Subject::Value { key, is_tombstone, .. } => {
-                VALUE
-                    + TOMBSTONE * u8::from(*is_tombstone)
-                    + HASHED * u8::from(matches!(key, ShortKey::Hash(_)))
+                VALUE + TOMBSTONE * u8::from(*is_tombstone) + key.flags()
             }
+            Subject::Living { key, .. } => LIVING + key.flags(),
         };
         let flags = answer + subject + FOLLOWING * u8::from(self.following.is_some());
         out.extend([ItemKind::Probe.tag(&[]), flags, self.origin.0, self.kind.0]);
@@ -87,11 +117,13 @@ impl Probe {
                 out.put_varint(*seq);
             }
             Subject::Value { key, version, .. } => {
-                match key {
-                    ShortKey::Whole(key) => out.put_sized(key.as_bytes()),
-                    ShortKey::Hash(hash) => out.extend(hash.to_le_bytes()),
-                }
+                key.encode(out);
                 out.put_varint(*version);
+            }
+            Subject::Living { boot, key, number } => {
+                out.extend(boot.0);
+                key.encode(out);
+                out.put_varint(*number);
             }
         }
         if let Some((boot, bytes)) = &self.following {
@@ -104,12 +136,14 @@ impl Probe {
         let (flags, origin, kind) = (input.byte()?, take_node(input)?, TypeId(input.byte()?));
         let (has, nodes, life_ticks) = (|flag: u8| flags & flag != 0, take_nodes(input)?, input.varint()?);
         let subject = match has(VALUE) {
+            false if has(LIVING) => Subject::Living {
+                boot: input.boot()?,
+                key: ShortKey::decode(input, has(HASHED))?,
+                number: input.wide_varint()?,
+            },
             false => Subject::Record { boot: input.boot()?, seq: take_offset(input).filter(|seq| *seq > 0)? },
             true => Subject::Value {
-                key: match has(HASHED) {
-                    true => ShortKey::Hash(u64::from_le_bytes(input.array()?)),
-                    false => ShortKey::Whole(input.text().filter(|key| key.len() <= KEY_BYTES)?.into()),
-                },
+                key: ShortKey::decode(input, has(HASHED))?,
                 is_tombstone: has(TOMBSTONE),
                 version: input.wide_varint()?,
             },
@@ -134,8 +168,10 @@ mod tests {
             version: 1 << 62,
         };
         let record = Subject::Record { boot: BootId::from_u64(7), seq: 300 };
-        let subjects = [record, value("tile", true), value(&"€".repeat(85), false)];
-        for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true)]) {
+        let living =
+            Subject::Living { boot: BootId::from_u64(7), key: ShortKey::of("pose"), number: 1 << 62 };
+        let subjects = [record, value("tile", true), value(&"€".repeat(85), false), living];
+        for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true), None]) {
             let probe = Probe {
                 origin: NodeId(127),
                 nodes: NodeSet::from_bits(5),

@@ -7,7 +7,7 @@ use rille_claims::{Change, Outcome, Request};
 use rille_core::{Node, Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::Role::{self, Member, Observer, Relay, Voter};
-use rille_types::{NodeId, Policy, VERSIONS_PER_EPOCH};
+use rille_types::{NodeId, Policy, TypeId, VERSIONS_PER_EPOCH};
 
 use crate::claims::answer;
 use crate::deltas::{noise, versions};
@@ -465,4 +465,82 @@ fn a_wait_for_a_value_from_before_a_restart_ends_behind_a_relay() {
     let calls = receipts.map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
     team.run(10);
     assert!(calls.iter().all(|call| team.notices[0].contains(&Notice::Replicated(*call))));
+}
+
+/// Two voters with a relay, an observer and a relay between them, and a time-sensitive type.
+fn cave(policy: Policy, expiry: u64, broadcast: bool) -> (Script, TypeId) {
+    let mut team = team_of(&[Voter, Relay, Observer, Relay, Voter], None);
+    team.team.radio.broadcast = broadcast;
+    let kind = team.add_urgent_type(policy, Duration::from_secs(expiry));
+    team.line_up();
+    (team, kind)
+}
+
+#[test]
+fn a_time_sensitive_record_is_replicated_through_guests_once_a_voter_has_fsynced_it() {
+    let long_key = "k".repeat(100);
+    for (policy, key, broadcast) in
+        [(Policy::All, "", true), (Policy::All, "", false), (Policy::Latest, &long_key[..], true)]
+    {
+        let (mut team, kind) = cave(policy, 3600, broadcast);
+        team.write(0, kind, key, b"first");
+        let receipt = team.write(0, kind, key, b"second");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.stuck_disks = vec![4];
+        team.run(3);
+        assert_eq!(team.notices[0], []);
+        team.stuck_disks.clear();
+        team.run(1);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+        team.restart(4);
+        assert_eq!(
+            team.export(4, kind),
+            records(["first", "second"])[usize::from(policy == Policy::Latest)..]
+        );
+    }
+}
+
+#[test]
+fn a_wait_behind_guests_outlasts_loss_an_absent_voter_and_a_restart() {
+    for (policy, seed) in [Policy::All, Policy::Latest].into_iter().zip(1..) {
+        let (mut team, kind) = cave(policy, 3600, true);
+        team.write(0, kind, "key", b"earlier");
+        team.run(2);
+        team.in_range[4] = false;
+        let receipt = team.write(0, kind, "key", b"record");
+        team.restart_process(0);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(10);
+        assert_eq!(team.notices[0], []);
+        team.in_range[4] = true;
+        team.run_lossy(40_000, 20, seed);
+        assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+        assert_eq!(team.export(4, kind).pop(), Some(Some(b"record".into())));
+    }
+}
+
+#[test]
+fn each_version_of_a_busy_key_is_replicated_through_guests_that_pass_on_only_some() {
+    let (mut team, kind) = cave(Policy::Latest, 10, true);
+    let write = |_| {
+        let receipt = team.write(0, kind, "pose", b"here");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run_lossy(100, 0, 0);
+        Notice::Replicated(call)
+    };
+    let answers: Vec<_> = (0..50).map(write).collect();
+    team.run(10);
+    assert_eq!(team.answers(0), answers);
+}
+
+#[test]
+fn a_voter_beyond_a_types_hops_confirms_nothing() {
+    let (mut team, kind) = cave(Policy::All, 10, true);
+    team.team.types[kind.index()].limits.as_mut().unwrap().hops = Some(2);
+    (0..5).for_each(|node| team.restart(node));
+    team.run(10);
+    let receipt = team.write(0, kind, "", b"record");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(12);
+    assert_eq!(team.notices[0], [Notice::Unconfirmed(call)]);
 }

@@ -33,6 +33,8 @@ pub struct Script {
     pub notices: Vec<Vec<Notice>>,
     /// Whether a commit lasts until the next step, so that calls can come while it runs.
     pub slow_commits: bool,
+    /// The nodes that begin no commit.
+    pub stuck_disks: Vec<usize>,
     /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
     commits: Vec<Option<Commit>>,
@@ -75,6 +77,7 @@ impl Script {
             cut: Vec::new(),
             notices,
             slow_commits: false,
+            stuck_disks: Vec::new(),
             wall_ms: 1,
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
@@ -218,6 +221,9 @@ impl Script {
                 {
                     self.nodes[to].handle_frame(self.now, &transmit.frame);
                 }
+            }
+            if self.stuck_disks.contains(&from) {
+                continue;
             }
             let node = &mut self.nodes[from];
             let running = &mut self.commits[from];

@@ -4,23 +4,28 @@
 //! A probe for a node out of range spreads as acknowledgements do: each node keeps it, across sleeps
 //! too, and passes it on to those that it meets. The answer takes its place and comes back in the same way. The origin
 //! asks again until it has one, so any of them may be dropped.
+//!
+//! One about a time-sensitive record is kept only for seconds, in memory, by the nodes on its way.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, NodeSet, Time};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::gossip::LIFETIME;
 use crate::RecordId;
+use crate::bulk::summary::relayed_acks::is_nearer;
 use crate::bulk::{Bulk, Context};
 use crate::store::{Section, Store};
 use crate::wire::{Draft, Item, Probe, Subject};
 
-/// The most probes that a node keeps. The oldest give way.
+/// The most probes that a node keeps. The oldest give way, and those about time-sensitive records first.
 const MOST_PROBES: usize = 128;
 /// How long a node tries to send one for a neighbour.
 const DIRECT_LIFETIME: Duration = Duration::from_secs(5);
+/// How long one about a time-sensitive record lives with its answer. That allows a second for each of 15 hops, both ways.
+const LIVING_LIFETIME: Duration = Duration::from_secs(30);
 /// Probes whose lifetimes differ by no more than this were sent at one time.
 const SAME_AGE: Duration = Duration::from_secs(3);
 /// The unit of a lifetime in a frame, in which [`LIFETIME`] takes three bytes. Each hop rounds down by up to this.
@@ -34,7 +39,14 @@ pub struct Probes {
     is_unsaved: bool,
     /// What teammates have answered this node.
     answers: Vec<Probe>,
+    /// The questions to this node about time-sensitive records that it has yet to log. They may overtake those.
+    unlogged: Vec<Kept>,
+    /// The others, which wait for a commit.
+    logged: LoggedProbes,
 }
+
+#[derive(Default)]
+pub struct LoggedProbes(Vec<Kept>);
 
 struct Kept {
     probe: Probe,
@@ -59,15 +71,16 @@ impl Kept {
         }
     }
 
-    fn targets(&self) -> NodeSet {
-        if self.probe.answer.is_some() { NodeSet::of(self.probe.origin) } else { self.probe.nodes }
+    fn is_saved(&self) -> bool {
+        self.is_carried && !self.probe.is_living()
     }
 
     /// The neighbours that it has yet to be sent to. Where the targets are in range, no other needs it.
     fn untold(&self, cx: &Context) -> NodeSet {
         let sharing = cx.links.answering(self.probe.kind);
-        let is_direct = !self.is_carried || (sharing | self.told[1]).covers(self.targets());
-        (if is_direct { sharing & self.targets() } else { sharing }) - self.told[usize::from(self.is_carried)]
+        let is_direct = !self.is_carried || (sharing | self.told[1]).covers(self.probe.targets());
+        (if is_direct { sharing & self.probe.targets() } else { sharing })
+            - self.told[usize::from(self.is_carried)]
     }
 
     /// Whether it is news to a node that has `old`, which is about the same record and nodes.
@@ -105,15 +118,28 @@ impl Probes {
         std::mem::take(&mut self.answers)
     }
 
+    /// Offers `log` each open question about a time-sensitive record. Returns whether it has taken any.
+    pub fn log_living(&mut self, mut log: impl FnMut(&Probe) -> bool) -> bool {
+        let before = self.logged.0.len();
+        self.logged.0.extend(self.unlogged.extract_if(.., |kept| log(&kept.probe)));
+        self.logged.0.len() > before
+    }
+
+    /// The questions that the commit which begins now will answer.
+    pub fn take_logged(&mut self) -> LoggedProbes {
+        std::mem::take(&mut self.logged)
+    }
+
     /// Drops those that have had their day, and saves those that are carried.
     pub(in crate::bulk) fn tend(&mut self, cx: &mut Context) {
         if !std::mem::replace(&mut self.is_loaded, true) {
             self.load(cx.store, cx.now);
         }
         for expired in self.kept.iter().filter(|kept| kept.until <= cx.now) {
-            self.is_unsaved |= expired.is_carried;
+            self.is_unsaved |= expired.is_saved();
         }
         self.kept.retain(|kept| cx.now < kept.until);
+        self.unlogged.retain(|kept| cx.now < kept.until);
         if std::mem::take(&mut self.is_unsaved) {
             let entry = |kept: &Kept| {
                 (
@@ -122,7 +148,7 @@ impl Probes {
                     (kept.until - cx.now).as_secs(),
                 )
             };
-            let carried: Vec<_> = self.kept.iter().filter(|kept| kept.is_carried).map(entry).collect();
+            let carried: Vec<_> = self.kept.iter().filter(|kept| kept.is_saved()).map(entry).collect();
             cx.store.save(Section::Probes, &[], &carried);
         }
     }
@@ -142,8 +168,26 @@ impl Probes {
 impl Bulk {
     /// Plans to send a question of this node's own.
     pub fn send_probe(&mut self, cx: &Context, probe: Probe) {
-        let life = if cx.links.neighbours.covers(probe.nodes) { Duration::ZERO } else { LIFETIME };
+        let life = match () {
+            () if cx.links.neighbours.covers(probe.nodes) => Duration::ZERO,
+            () if probe.is_living() => LIVING_LIFETIME,
+            () => LIFETIME,
+        };
         self.keep_probe(cx, Kept::new(cx.now, probe, life), None);
+    }
+
+    /// Says yes to the questions whose commit has ended.
+    pub fn answer_logged(&mut self, cx: &Context, LoggedProbes(questions): LoggedProbes) {
+        for Kept { probe, until, .. } in questions {
+            self.send_answer(cx, Probe { answer: Some(true), ..probe }, until - cx.now);
+        }
+    }
+
+    fn send_answer(&mut self, cx: &Context, answer: Probe, life: Duration) {
+        let answer = Probe { nodes: NodeSet::of(cx.store.me), ..answer };
+        // Whoever asks again has not had the last answer.
+        self.probes.kept.retain(|kept| !kept.probe.is_like(&answer));
+        self.keep_probe(cx, Kept::new(cx.now, answer, life), None);
     }
 
     fn keep_probe(&mut self, cx: &Context, mut new: Kept, from: Option<NodeId>) {
@@ -166,9 +210,11 @@ impl Bulk {
         }
         new.told = [from.into_iter().collect(); 2];
         self.teller.hasten(cx.now, new.untold(cx));
-        *is_unsaved |= new.is_carried;
+        *is_unsaved |= new.is_saved();
+        if kept.len() >= MOST_PROBES {
+            kept.remove(kept.iter().position(|old| old.probe.is_living()).unwrap_or(0));
+        }
         kept.push_back(new);
-        kept.drain(..kept.len().saturating_sub(MOST_PROBES));
     }
 
     /// `life_ticks`: for how long it is to be carried.
@@ -180,7 +226,9 @@ impl Bulk {
         life_ticks: u64,
     ) {
         let (me, schema) = (cx.store.me, &cx.store.schema);
-        let kind = cx.links.session(from).kinds.ours(schema, probe.kind).filter(|kind| schema.is_bulk(*kind));
+        let fits =
+            |kind: &TypeId| if probe.is_living() { schema.is_urgent(*kind) } else { schema.is_bulk(*kind) };
+        let kind = cx.links.session(from).kinds.ours(schema, probe.kind).filter(fits);
         let is_of_team = schema.team.everyone().covers(probe.nodes | NodeSet::of(probe.origin));
         let Some(kind) = kind.filter(|_| is_of_team) else { return };
         let (probe, life) = (
@@ -191,18 +239,22 @@ impl Bulk {
             Some(_) if probe.origin == me => {
                 // Its question need not spread any further.
                 self.probes.kept.retain(|kept| !kept.probe.is_like(&probe));
-                self.probes.is_unsaved |= life_ticks > 0;
+                self.probes.is_unsaved |= life_ticks > 0 && !probe.is_living();
                 self.probes.answers.push(probe);
+            }
+            None if probe.nodes.contains(me) && probe.is_living() => {
+                let unlogged = &mut self.probes.unlogged;
+                unlogged.retain(|kept| !kept.probe.is_like(&probe));
+                unlogged.push(Kept::new(cx.now, probe, life));
+                unlogged.drain(..unlogged.len().saturating_sub(MOST_PROBES));
             }
             None if probe.nodes.contains(me) => {
                 if let answer @ Some(_) = holds(cx, &probe) {
                     let following = following(cx.store, &probe).filter(|_| answer == Some(true));
-                    let answer = Probe { nodes: NodeSet::of(me), answer, following, ..probe };
-                    // Whoever asks again has not had the last answer.
-                    self.probes.kept.retain(|kept| !kept.probe.is_like(&answer));
-                    self.keep_probe(cx, Kept::new(cx.now, answer, life), None);
+                    self.send_answer(cx, Probe { answer, following, ..probe }, life);
                 }
             }
+            _ if probe.is_living() && !probe.targets().iter().any(|node| is_nearer(cx, node, from)) => {}
             _ if life_ticks > 0 && probe.origin != me => {
                 self.keep_probe(cx, Kept::new(cx.now, probe, life), Some(from))
             }
@@ -222,6 +274,7 @@ fn holds(cx: &mut Context, &Probe { origin, kind, ref subject, .. }: &Probe) -> 
         Subject::Value { ref key, is_tombstone, version } => {
             Some(cx.store.has_version(kind, key, (!is_tombstone).then_some(origin), version))
         }
+        Subject::Living { .. } => None,
     }
 }
 

@@ -402,7 +402,7 @@ fn next_debt(cx: &Context, last: Option<Pair>) -> Option<Pair> {
 }
 
 /// Whether this node is beside `target`, or nearer to it than `neighbour` is.
-fn is_nearer(cx: &Context, target: NodeId, neighbour: NodeId) -> bool {
+pub(in crate::bulk) fn is_nearer(cx: &Context, target: NodeId, neighbour: NodeId) -> bool {
     cx.links.neighbours.contains(target)
         || cx.links.hops_to(cx.now, target) < cx.links.hops_from(neighbour, target)
 }

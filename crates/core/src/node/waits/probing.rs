@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Time};
+use rille_types::{NodeSet, Time, TypeId};
 
 use super::Node;
 use crate::store::Current;
@@ -62,6 +62,7 @@ impl Node {
         let mut due: Vec<_> = due.filter(|(due, _)| *due <= now && !neighbours.is_empty()).collect();
         due.sort_unstable();
         let most = (self.schema.team.radio.rate_bps / RATE_BPS).clamp(1, MOST_AT_ONCE);
+        self.send_living_probes(now, most as usize);
         for (_, call) in due.into_iter().take(most as usize) {
             let Some(&Receipt { id, .. }) = self.waits.receipt(call) else { continue };
             // Nothing is sent again for an `all` record, so only the word of its recipients ends the wait.
@@ -87,9 +88,48 @@ impl Node {
         }
     }
 
-    /// Acts on the answers that have come.
-    pub(in crate::node) fn take_probe_answers(&mut self, now: Time) {
-        for Probe { nodes, kind, subject, answer, following, .. } in self.bulk.probes.take_answers() {
+    /// Asks the nearest voter or member to save the time-sensitive records that only relays and observers hear.
+    fn send_living_probes(&mut self, now: Time, most: usize) {
+        if !self.urgent.has_waits() || (self.links.neighbours & self.store.roles().guests()).is_empty() {
+            return;
+        }
+        let keepers = self.store.keeping_teammates();
+        let mut by_distance = Vec::from_iter((keepers - self.links.out_of_reach(now, keepers)).iter());
+        by_distance.sort_by_cached_key(|node| self.links.hops_to(now, *node));
+        let keeper = |kind: TypeId| {
+            let recipients = self.schema[kind].to.unwrap_or(keepers) & keepers;
+            let nearest = by_distance.iter().copied().find(|node| recipients.contains(*node));
+            nearest.filter(|_| (recipients & self.links.neighbours).is_empty())
+        };
+        for probe in self.urgent.far_probes(now, most, keeper) {
+            let (bulk, cx) = self.bulk(now);
+            bulk.send_probe(&cx, probe);
+        }
+    }
+
+    /// Logs the time-sensitive records that far origins have asked about, as far as they have arrived.
+    fn log_probed_records(&mut self, now: Time) {
+        let log = |probe: &Probe| {
+            self.store.roles().keepers().contains(self.store.me)
+                && self.store.disk_room() > self.store.room_kept_from_urgent()
+                && self.urgent.log_probed(&mut self.store, probe)
+        };
+        if self.bulk.probes.log_living(log) {
+            self.commits.within(now, Duration::ZERO);
+        }
+    }
+
+    /// Acts on the probes and the answers that have come.
+    pub(in crate::node) fn follow_probes(&mut self, now: Time) {
+        self.log_probed_records(now);
+        for probe in self.bulk.probes.take_answers() {
+            if probe.is_living()
+                && probe.answer == Some(true)
+                && self.store.keeping_teammates().covers(probe.nodes)
+            {
+                self.urgent.take_far_answer(&probe, |notice| self.notices.push_back(notice));
+            }
+            let Probe { nodes, kind, subject, answer, following, .. } = probe;
             let is_answered = |(call, question): &(&CallId, &Question)| {
                 question.subject == subject
                     && self.waits.receipt(**call).is_some_and(|receipt| receipt.id.kind == kind)

@@ -1,0 +1,104 @@
+//! Replication of a time-sensitive record whose origin has only relays and observers for neighbours.
+//!
+//! Their disks do not count, so the origin sends the nearest voter or member a [probe](crate::wire::Probe).
+//!
+//! Invariant: that node says yes only after a commit with all that it would log for a neighbour's question.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+
+use super::Wait;
+use crate::store::Store;
+use crate::urgent::Urgent;
+use crate::wire::{Probe, ShortKey, Subject};
+use crate::{CallId, Notice};
+
+/// The time between two probes for one wait doubles from the first to the second of these. Relays take one that comes
+/// within 3 s for the same.
+const FIRST_GAP: Duration = Duration::from_secs(4);
+const LONGEST_GAP: Duration = Duration::from_secs(16);
+
+/// The last probe for a wait.
+#[derive(Default)]
+pub(super) struct FarQuestion {
+    subject: Option<Subject>,
+    due: Time,
+    gap: Duration,
+}
+
+impl Urgent {
+    pub fn has_waits(&self) -> bool {
+        !self.confirmations.waits.is_empty()
+    }
+
+    /// At most `most` probes that are due. `keeper` gives the node to ask about a type, if no neighbour will do.
+    pub fn far_probes(
+        &mut self,
+        now: Time,
+        most: usize,
+        keeper: impl Fn(TypeId) -> Option<NodeId>,
+    ) -> Vec<Probe> {
+        let keepers: Vec<_> = self.schema.ids().map(keeper).collect();
+        let is_due = |(_, wait): &(&CallId, &Wait)| wait.named.is_none() && wait.far.due <= now;
+        // With more waits than probes, the oldest records would all expire before their answers came.
+        let mut due: Vec<_> = (self.confirmations.waits.iter().filter(is_due))
+            .filter_map(|(call, wait)| {
+                Some((wait.far.due, Reverse(*call), keepers[wait.receipt.id.kind.index()]?))
+            })
+            .collect();
+        due.sort_unstable();
+        due.into_iter()
+            .take(most)
+            .filter_map(|(_, Reverse(call), node)| self.far_probe(now, call, node))
+            .collect()
+    }
+
+    fn far_probe(&mut self, now: Time, call: CallId, node: NodeId) -> Option<Probe> {
+        let (receipt, boot) = (&self.confirmations.waits[&call].receipt, self.boot);
+        let (kind, first) = (receipt.id.kind, self.stand_in(now, receipt)?);
+        // Only some versions of a busy key are relayed, so any later one must do.
+        let subject = match self.schema[kind].policy {
+            Policy::Latest => {
+                Subject::Living { boot, key: ShortKey::of(&receipt.key), number: receipt.version }
+            }
+            _ => Subject::Living { boot, key: ShortKey::of(""), number: first },
+        };
+        let far = &mut self.confirmations.waits.get_mut(&call)?.far;
+        let gap = (far.gap * 2).clamp(FIRST_GAP, LONGEST_GAP);
+        *far = FarQuestion { subject: Some(subject.clone()), due: now + gap, gap };
+        Some(Probe {
+            origin: self.me,
+            nodes: NodeSet::of(node),
+            kind,
+            subject,
+            answer: None,
+            following: None,
+        })
+    }
+
+    /// Logs the record that a probe asks about. Returns false if that is not here yet.
+    pub fn log_probed(&mut self, store: &mut Store, probe: &Probe) -> bool {
+        let Subject::Living { boot, ref key, number } = probe.subject else { return false };
+        let Ok(index) = self.find_feed(probe.kind, probe.origin, boot) else { return false };
+        let first = match &self.feeds[index] {
+            feed if feed.is_latest => {
+                feed.newest_named(key).filter(|(version, _)| *version >= number).map(|(_, first)| first)
+            }
+            _ => Some(number),
+        };
+        first.is_some_and(|first| self.log_asked(store, index, first))
+    }
+
+    /// Takes a voter's or a member's yes.
+    pub fn take_far_answer(&mut self, answer: &Probe, mut notify: impl FnMut(Notice)) {
+        let is_answered = |_: &CallId, wait: &mut Wait| {
+            wait.receipt.id.kind == answer.kind && wait.far.subject.as_ref() == Some(&answer.subject)
+        };
+        self.confirmations
+            .waits
+            .extract_if(.., is_answered)
+            .for_each(|(call, _)| notify(Notice::Replicated(call)));
+    }
+}
