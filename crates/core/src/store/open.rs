@@ -94,6 +94,7 @@ impl Store {
         store.load_values();
         store.load_pins();
         store.load_spares();
+        store.load_loans();
         store.load_early();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();

@@ -14,13 +14,23 @@ const STEP_SHARE: u64 = 4;
 impl Store {
     /// Whether a copy of this size can have a loan.
     pub(in crate::store) fn may_lend(&self, bytes: u64) -> bool {
-        let lent: u64 = self.loans().iter().map(|copy| copy.end - copy.start).sum();
+        let lent = self.room.lent;
         (lent == 0 || lent + bytes <= self.step_room() / STEP_SHARE)
             && self.log.room() > self.least_room() + bytes * 9 / 8
     }
 
     pub(in crate::store) fn lend(&mut self, copy: Place) {
         table::save(&mut self.log, &key(copy.run, copy.start), &copy);
+        self.room.lent += copy.end - copy.start;
+    }
+
+    /// Call it once the runs are loaded.
+    pub(in crate::store) fn load_loans(&mut self) {
+        self.room.lent = self.count_lent();
+    }
+
+    pub(super) fn count_lent(&self) -> u64 {
+        self.loans().iter().map(|copy| copy.end - copy.start).sum()
     }
 
     /// The copies that have one.
@@ -32,6 +42,7 @@ impl Store {
     /// Voids a copy, unless damage has taken it or has made it the only one.
     pub fn repay(&mut self, Place { run, start, end }: Place) {
         self.log.delete(&key(run, start));
+        self.room.lent -= end - start;
         if self.get(run).is_some() {
             self.drop_copy(run, start..end);
         }
@@ -40,4 +51,22 @@ impl Store {
 
 fn key(no: RunNo, start: u64) -> Vec<u8> {
     table::key(table::LOAN, &[&no.to_be_bytes()[..], &start.to_be_bytes()].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::runs::reader::tests::store_with_run;
+
+    #[test]
+    fn a_loan_takes_no_more_work_for_the_many_before_it() {
+        let (mut store, run) = store_with_run();
+        (0..2000).for_each(|copy| store.lend(Place { run, start: copy * 30, end: copy * 30 + 30 }));
+        let (may_lend, work) = rille_log::work::measure(|| store.may_lend(30));
+        assert!(may_lend && work < 10, "{work} units");
+        let share = store.step_room() / STEP_SHARE;
+        assert!(!store.may_lend(share - 30));
+        store.loans().into_iter().skip(1).for_each(|copy| store.repay(copy));
+        assert!(store.may_lend(share - 30));
+    }
 }

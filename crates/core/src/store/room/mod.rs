@@ -4,7 +4,7 @@
 //! - The room that a kind of write must leave includes all that is kept for more urgent ones.
 //! - The log never works to less than the team file's budget.
 //! - The transit is the one that is saved.
-//! - The count of the room that task names take is true.
+//! - The counts of the room that task names and loans take are true.
 //! - Only runs of values wait for room in the table.
 
 pub(super) mod absent;
@@ -43,6 +43,8 @@ pub struct Room {
     in_range: NodeSet,
     /// What the entries of the claims take, with their copies in the checkpoints.
     of_tasks: u64,
+    /// The bytes of the copies that have a loan.
+    lent: u64,
     /// The least `disk_budget` that a teammate has said it has.
     least_budget_of_others: Option<u64>,
 }
@@ -67,6 +69,7 @@ impl Store {
         );
         assert_eq!(self.room.transit, table::load(&self.log, &[table::TRANSIT]), "the transit is not saved");
         assert_eq!(self.room.of_tasks, claims::count_room_of_tasks(&self.log), "the room of task names");
+        assert_eq!(self.room.lent, self.count_lent(), "the room of loans");
         self.check_unentered();
     }
 }
