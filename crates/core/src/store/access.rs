@@ -26,6 +26,8 @@ pub enum Section {
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.
     UrgentIncomplete = table::INCOMPLETE,
+    /// `urgent/rivals`.
+    UrgentRivals = table::RIVALS,
     /// `urgent/old_numbers`.
     UrgentLast = table::LAST,
     /// `urgent/lineage`.

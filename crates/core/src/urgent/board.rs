@@ -116,6 +116,11 @@ impl Board {
         post.is_some_and(|number| self.posts.contains_key(&number))
     }
 
+    /// Whether this boot has shown an origin's value of a key, which is then at least what earlier boots have.
+    pub fn has_shown(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
+        self.slots.get(&(kind, key.to_owned(), origin)).is_some_and(|slot| slot.post.is_some())
+    }
+
     /// The highest version of each type, key and origin, and whether it was this boot that has shown it.
     pub fn floors(&self) -> impl Iterator<Item = ((TypeId, &str, NodeId), u64, bool)> {
         let slots = counted(self.slots.iter());

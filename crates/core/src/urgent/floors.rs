@@ -69,7 +69,18 @@ impl Urgent {
     pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
         let RecordId { kind, boot, .. } = record.id;
         self.board.was_beaten(now, record, self.limits(kind).expiry)
-            || boot != self.boot && !self.has_all_floors(record)
+            || boot != self.boot && (!self.has_all_floors(record) || self.lacks_rival(now, record))
+    }
+
+    /// Whether a value that left no floor may still live, and beat this one though it is the earlier.
+    fn lacks_rival(&self, now: Time, record: &Record) -> bool {
+        let (kind, team) = (record.id.kind, self.schema.team.everyone());
+        self.flags.inherited.get(&kind).is_some_and(|until| now < *until + self.limits(kind).expiry)
+            && self
+                .rivals
+                .of(record, team)
+                .iter()
+                .any(|rival| !self.board.has_shown(kind, &record.key, rival))
     }
 
     /// Whether floors would tell of any better value that an earlier boot has shown since this one was written.
@@ -91,7 +102,8 @@ impl Urgent {
             let version = self.board.floor(record).max(record.version);
             self.save_floor(now, store, (record.id.kind, &record.key, record.id.origin), version);
         }
-        has_floor || self.flags.is_unsaved
+        let lacks_note = !self.has_floors(record.id.kind) && self.rivals.note(store, record);
+        has_floor || lacks_note || self.flags.is_unsaved
     }
 
     fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {

@@ -40,6 +40,7 @@ mod receive;
 mod relay;
 mod repeat;
 mod reports;
+mod rivals;
 mod send;
 mod sizes;
 mod streams;
@@ -74,6 +75,7 @@ use self::lineage::OwnBoots;
 pub use self::lineage::{EarlierBoots, MOST_BOOTS};
 use self::load::Load;
 use self::reports::TeamReports;
+use self::rivals::Rivals;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
 use crate::intervals::ms;
@@ -104,6 +106,7 @@ pub struct Urgent {
     feeds: Vec<Feed>,
     pub board: Board,
     flags: FloorFlags,
+    rivals: Rivals,
     pub hold: ValueHold,
     pub boots: OwnBoots,
     pub dating: Dating,
@@ -149,6 +152,7 @@ impl Urgent {
             feeds: Vec::new(),
             board: Board::new(now),
             flags: FloorFlags::default(),
+            rivals: Rivals::load(store),
             hold: ValueHold::begin(store),
             boots: OwnBoots::load(now, store),
             dating: Dating::load(now, store, clock),
@@ -272,7 +276,10 @@ impl Urgent {
     pub fn settle(&mut self, now: Time, staged: AfterCommit) {
         self.flags.is_unsaved = false;
         self.level.posted += staged.posts.len();
-        staged.posts.into_iter().for_each(|post| self.post(now, post));
+        for post in staged.posts {
+            self.rivals.settle(&post.record);
+            self.post(now, post);
+        }
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }
 

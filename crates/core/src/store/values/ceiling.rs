@@ -141,6 +141,11 @@ impl Store {
         }
     }
 
+    /// No time-sensitive value with a higher version has been shown.
+    pub fn highest_shown(&self) -> u64 {
+        self.ceiling.keys.values().map(|ceiling| ceiling.durable).fold(self.clock.top(), u64::max)
+    }
+
     /// Forgets the leads that the clock has passed, with their ceilings, `elapsed` after the last call.
     pub fn sweep_leads(&mut self, elapsed: Duration) {
         self.clock.sweep(elapsed);

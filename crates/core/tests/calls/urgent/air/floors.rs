@@ -25,6 +25,18 @@ fn write_keys(team: &mut Script, node: usize, kind: TypeId) {
     }
 }
 
+/// Leaves a node no room for another floor. The team gets one more type for that.
+pub fn fill_for_floors(team: &mut Script, node: usize) {
+    let wall_ms = std::mem::replace(&mut team.wall_ms, 1);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    let in_range = std::mem::replace(&mut team.in_range, vec![false; team.nodes.len()]);
+    team.fill(node);
+    write_keys(team, node, kind);
+    team.in_range = in_range;
+    team.run(10);
+    team.wall_ms = wall_ms;
+}
+
 #[test]
 fn the_floors_of_a_teammates_keys_leave_room_for_poses() {
     let (mut team, kind) = with_full_node();

@@ -20,6 +20,7 @@ mod recordings;
 mod relays;
 mod reports;
 mod restarts;
+mod rivals;
 mod room;
 mod survivors;
 mod total;

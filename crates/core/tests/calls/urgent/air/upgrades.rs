@@ -15,7 +15,7 @@ fn restart_from_format_3(team: &mut Script, last: &Receipt, tags: &[u8]) {
     let mut log = Log::open(Arc::new(team.disks[0].clone()), None).unwrap();
     log.put(b"I", &[&[3], &log.get(b"I").unwrap()[1..]].concat());
     let keys: Vec<_> = log.entries_from(b"").map(|(key, _)| key.to_vec()).collect();
-    keys.iter().filter(|key| b"<=>?".contains(&key[0])).for_each(|key| log.delete(key));
+    keys.iter().filter(|key| b"<=>?/".contains(&key[0])).for_each(|key| log.delete(key));
     let number = &keys.iter().find(|key| key[0] == b'g').expect("a note of births")[1..3];
     log.put(&[b"N", number].concat(), &postcard::to_stdvec(&last.version).unwrap());
     tags.iter().for_each(|tag| log.put(&[&[*tag], number, &[0]].concat(), &[1; 32]));

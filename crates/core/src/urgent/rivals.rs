@@ -1,0 +1,97 @@
+//! Keeps a key's winner from falling after a crash has taken a value that had no [floor](super::floors) (P4).
+//!
+//! A later write of another origin can have a lower version, since a restart or a fast clock puts versions ahead. All that was
+//! shown is below the disk's ceiling, but so is every fresh pose for some seconds. So the disk also notes which origins have
+//! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, so that only a writer's
+//! first value of a key waits for a commit.
+//!
+//! Invariant: no brief value is shown unless its origin is durably noted for its key, or its version is marked as unnoted.
+
+use std::collections::BTreeMap;
+
+use rille_types::{NodeSet, TypeId};
+use rustc_hash::FxHashMap;
+
+use crate::Record;
+use crate::intervals::Class;
+use crate::key::key_hash;
+use crate::store::{Section, Store};
+
+/// A type's keys share this many notes, which bounds those to some tens of kB. Keys that share one only have more rivals.
+const NOTES: u64 = 1024;
+
+pub struct Rivals {
+    /// The notes that are known to be durable, by their types and numbers.
+    durable: FxHashMap<(TypeId, u16), NodeSet>,
+    /// No earlier boot has shown a higher version.
+    ceiling: u64,
+    /// For each type, the version up to which earlier boots may have shown values without noting their origins.
+    unnoted: BTreeMap<TypeId, u64>,
+}
+
+fn note_of(record: &Record) -> (TypeId, u16) {
+    (record.id.kind, (key_hash(&record.key) % NOTES) as u16)
+}
+
+impl Rivals {
+    pub(super) fn load(store: &mut Store) -> Self {
+        let ceiling = store.highest_shown();
+        let note = |(entry, _): (&[u8], _)| {
+            let [high, low, first, second] = *entry else { return None };
+            let kind = store.kind_of(u16::from_be_bytes([high, low]))?;
+            Some(((kind, u16::from_be_bytes([first, second])), store.load(Section::UrgentRivals, entry)?))
+        };
+        let durable = store.section(Section::UrgentRivals).filter_map(note).collect();
+        let mut unnoted = BTreeMap::new();
+        for kind in store.schema.clone().urgent_latest() {
+            let key = store.type_prefix(kind);
+            let saved = store.load(Section::UrgentRivals, &key).unwrap_or(0);
+            let is_open = saved == u64::MAX || store.stored_format < 4;
+            if is_open {
+                store.save(Section::UrgentRivals, &key, &ceiling);
+            }
+            unnoted.insert(kind, if is_open || store.schema.is_lasting(kind) { ceiling } else { saved });
+        }
+        Self { durable, ceiling, unnoted }
+    }
+
+    /// Stages the note of a brief value that is to be shown. Returns whether that must wait for a commit.
+    pub(super) fn note(&self, store: &mut Store, record: &Record) -> bool {
+        let ((kind, number), origin) = (note_of(record), record.id.origin);
+        if self.noted(record).contains(origin) {
+            return false;
+        }
+        let prefix = store.type_prefix(kind);
+        let key = [&prefix[..], &number.to_be_bytes()].concat();
+        match store.load::<NodeSet>(Section::UrgentRivals, &key) {
+            Some(staged) if staged.contains(origin) => {}
+            // No pruning frees a note, so a new one stays out of the room that poses and the transit rely on.
+            None if !store.has_room(Class::MissionCritical) => {
+                store.save(Section::UrgentRivals, &prefix, &u64::MAX)
+            }
+            staged => {
+                store.save(Section::UrgentRivals, &key, &(staged.unwrap_or_default() | NodeSet::of(origin)))
+            }
+        }
+        true
+    }
+
+    /// Notes that what was staged for a value is durable.
+    pub(super) fn settle(&mut self, record: &Record) {
+        self.durable.entry(note_of(record)).or_default().insert(record.id.origin);
+    }
+
+    fn noted(&self, record: &Record) -> NodeSet {
+        self.durable.get(&note_of(record)).copied().unwrap_or_default()
+    }
+
+    /// Those of the `team` of which an earlier boot may have shown a value that beats this one.
+    pub(super) fn of(&self, record: &Record, team: NodeSet) -> NodeSet {
+        let writers = match self.unnoted.get(&record.id.kind) {
+            _ if record.version > self.ceiling => NodeSet::EMPTY,
+            Some(unnoted) if record.version <= *unnoted => team,
+            _ => self.noted(record),
+        };
+        writers - NodeSet::of(record.id.origin)
+    }
+}
