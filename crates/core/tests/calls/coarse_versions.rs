@@ -22,7 +22,18 @@ fn scattered(size: usize) -> Script {
 
 /// Adds a record with 0.5.0's version to a node's log, a second after the last write, and restarts the node.
 fn write_coarse(team: &mut Script, node: usize, kind: TypeId, key: &str, payload: &[u8]) -> Receipt {
+    write_coarse_in_epoch(team, node, kind, (key, payload), 0)
+}
+
+fn write_coarse_in_epoch(
+    team: &mut Script,
+    node: usize,
+    kind: TypeId,
+    (key, payload): (&str, &[u8]),
+    epoch: u64,
+) -> Receipt {
     team.wall_ms += 1000;
+    let version = (epoch << 43) + team.wall_ms;
     let marker = format!("marker {}", team.wall_ms);
     let mut id = team.write(node, kind, "marker", marker.as_bytes()).id;
     team.disks[node].crash(0);
@@ -33,7 +44,7 @@ fn write_coarse(team: &mut Script, node: usize, kind: TypeId, key: &str, payload
         bytes[..bytes.len() - 4].ends_with(marker.as_bytes()).then_some((no, held.end))
     };
     let (no, end) = (0..100).find_map(has_marker).expect("the type's run");
-    let body = [&postcard::to_stdvec(&(key, team.wall_ms)).unwrap(), payload].concat();
+    let body = [&postcard::to_stdvec(&(key, version)).unwrap(), payload].concat();
     let mut record = [postcard::to_stdvec(&(body.len() << 2 | 1)).unwrap(), body].concat();
     // The sequence of a time-sensitive value is no offset.
     let salt =
@@ -45,7 +56,7 @@ fn write_coarse(team: &mut Script, node: usize, kind: TypeId, key: &str, payload
     log.commit(0).unwrap();
     team.restart_process(node);
     id.seq += record.len() as u64;
-    Receipt { id, key: key.into(), version: team.wall_ms }
+    Receipt { id, key: key.trim_end_matches('\0').into(), version }
 }
 
 fn delete(team: &mut Script, node: usize) {
@@ -178,4 +189,61 @@ fn the_first_values_of_a_clock_at_zero_are_like_any_others() {
     team.nodes[0]
         .read(team.now, &Read { kind: LATEST, keys: Keys::One(key), each_origin: false, floors })
         .unwrap();
+}
+
+/// Node 1 has lost a disk, so that its stream has two pasts.
+fn after_lost_disk() -> Script {
+    let mut team = scattered(2);
+    team.write(1, LATEST, "other", b"from the lost disk");
+    team.group(&[0, 1]);
+    team.run(3);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(10);
+    team.group(&[]);
+    team
+}
+
+#[test]
+fn a_wait_does_not_take_the_copy_of_its_value_or_of_a_successor_for_a_lost_disks() {
+    for key in ["key", "key\0"] {
+        let mut team = after_lost_disk();
+        team.write(0, LATEST, "key", b"earlier");
+        let first = write_coarse_in_epoch(&mut team, 1, LATEST, ("key", b"later"), 1);
+        let receipts = [first, write_coarse_in_epoch(&mut team, 1, LATEST, (key, b""), 1)];
+        team.group(&[0, 1]);
+        for _ in 0..2 {
+            team.run(10);
+            assert_ne!(team.get(1, LATEST, "key"), Some(b"earlier".into()));
+            let waits = receipts.clone().map(|it| team.nodes[1].wait_replicated(team.now, it).unwrap());
+            team.run(10);
+            assert_eq!(team.answers(1), waits.map(Notice::Replicated), "{key:?}");
+            team.restart(1);
+        }
+    }
+}
+
+#[test]
+fn an_earlier_write_does_not_win_while_the_backlog_behind_it_is_entered() {
+    let mut team = scattered(2);
+    team.write(0, LATEST, "key", b"earlier");
+    let keys: Vec<_> = (0..40_000).map(|key| key.to_string()).collect();
+    for batch in keys.chunks(10_000) {
+        let records: Vec<_> = batch.iter().map(|key| (key.as_str(), &[0; 100][..])).collect();
+        team.write_all(0, LATEST, &records).unwrap();
+    }
+    write_coarse(&mut team, 1, LATEST, "key", b"later");
+    let begin_commit = |team: &mut Script, node: usize| {
+        team.call_write(node, NONE, &[("", b"")]).unwrap();
+        team.nodes[node].poll_commit(team.now, team.wall_ms).unwrap()
+    };
+    // So node 0 sends no copy of its own.
+    let _endless = begin_commit(&mut team, 0);
+    team.group(&[0, 1]);
+    for _ in 0..6 {
+        let slow = begin_commit(&mut team, 1);
+        team.run(1);
+        team.nodes[1].handle_commit(team.now, slow.run()).unwrap();
+        assert_eq!(team.get(1, LATEST, "key").unwrap(), b"later");
+    }
+    assert_eq!(team.read_each(1, LATEST, Keys::One("key".into())).records.len(), 2);
 }

@@ -317,8 +317,9 @@ impl Node {
             return Verdict::Lost;
         }
         let current = own.or(tombstone);
-        let is_overtaken =
-            |value: &Current| store.has_overtaken(*value, written) && store.has_other_past(written);
+        let is_overtaken = |value: &Current| {
+            store.has_overtaken(store.original(key, *value), written) && store.has_other_past(written)
+        };
         let Some(value) = current.filter(|value| !is_overtaken(value)) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
             return if may_come || store.versions.is_pending(kind, key) {

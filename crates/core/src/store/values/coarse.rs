@@ -15,7 +15,8 @@ use super::tombstone::{deleted_key, plain_key};
 use super::versions::LAST_EPOCH;
 use crate::store::Store;
 use crate::store::record::Content;
-use crate::store::table::Current;
+use crate::store::table::{self, Current};
+use crate::wire::Ancestry;
 
 /// Today's version of a coarse one's epoch and time. Any other stays as it is.
 pub fn refined(version: u64) -> u64 {
@@ -71,6 +72,27 @@ impl Store {
             entries.iter().any(|(_, other)| is_misranked(*value, *other)) && !entries.iter().any(supersedes)
         };
         entries.iter().map(|(_, value)| *value).filter(is_due).collect()
+    }
+
+    /// Notes the place of an own value that gives way to its copy, and forgets that when the copy gives way in turn.
+    pub(super) fn note_original(&mut self, key: &str, loser: Current, winner: Current) {
+        if is_misranked(loser, winner) {
+            let entry = self.original_entry(key, loser);
+            table::save(&mut self.log, &entry, &loser);
+        } else if self.original(key, loser) != loser {
+            self.log.delete(&self.original_entry(key, loser));
+        }
+    }
+
+    /// The coarse value of which an own one is a copy, or else itself. Only its place shows which of this node's disks wrote it.
+    pub fn original(&self, key: &str, value: Current) -> Current {
+        let is_copy = self[value.run].ancestry == Ancestry::Proxy;
+        is_copy.then(|| table::load(&self.log, &self.original_entry(key, value))).flatten().unwrap_or(value)
+    }
+
+    fn original_entry(&self, key: &str, value: Current) -> Vec<u8> {
+        let prefix = self.type_key(table::ORIGINAL, self[value.run].name.kind);
+        [&prefix[..], &refined(value.version).to_be_bytes(), plain_key(key).as_bytes()].concat()
     }
 
     /// A copy of a value under its refined version, unless that takes room or bytes that are not here yet.

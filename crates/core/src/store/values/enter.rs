@@ -19,17 +19,17 @@ use crate::store::table::{self, Current};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
-    /// Enters a run's newly durable records, as far as `budget` goes. This boot's own writes have been limited by their
-    /// commit, and must be read back at once. Returns the values that this node must write again, under these versions.
+    /// Enters a run's newly durable records, as far as `budget` goes. This boot's own writes and copies have been limited by
+    /// their commit, and must be read back at once. Returns the values that this node must write again, under these versions.
     pub fn apply(&mut self, no: RunNo, budget: &mut EntryBudget) -> Vec<Content> {
         let (mut reader, mut again, before) = (Reader::default(), Vec::new(), self[no].applied);
-        let mut is_read = false;
+        let (mut is_read, is_own) = (false, self.is_current(no) || self[no].name.boot == self.proxy_boot());
         self.values.put_off.remove(&no);
         while !self.is_deferred(no) {
             let start = self[no].applied;
             let step = reader.next(self, no, start);
             let bytes = if let Step::Record { end, .. } = step { end - start } else { 0 };
-            if !matches!(step, Step::Wait { .. }) && !self.is_current(no) && !budget.spend(bytes) {
+            if !matches!(step, Step::Wait { .. }) && !is_own && !budget.spend(bytes) {
                 self.values.put_off.insert(no);
                 break;
             }
@@ -146,6 +146,9 @@ impl Store {
     fn give_way(&mut self, key: &str, loser: Current, winner: Current, again: &mut Vec<Content>) {
         again.extend(self.weigh_own_loss(key, loser, winner));
         let RunName { kind, origin, .. } = self[loser.run].name;
+        if origin == self.me {
+            self.note_original(key, loser, winner);
+        }
         // Waits for a deleted value follow its tombstone, and their node need not know that one's successor.
         if self.schema.is_bulk(kind) && (origin != self[winner.run].name.origin || deleted_key(key).is_some())
         {
@@ -175,7 +178,7 @@ impl Store {
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
             || is_misranked(loser, winner)
-            || !self.has_overtaken(winner, (loser.run, loser.end))
+            || !self.has_overtaken(self.original(key, winner), (loser.run, loser.end))
             || self.versions.is_pending(kind, key)
         {
             return None;
@@ -225,11 +228,14 @@ impl Store {
         Some(copy)
     }
 
+    /// Names this boot's proxy runs. Under its own name, a copy of an own value would pass for a new write.
+    fn proxy_boot(&self) -> BootId {
+        BootId(self.boot.0.map(|byte| !byte))
+    }
+
     /// Appends a record to this boot's proxy run in the stream of run `of`.
     pub(in crate::store) fn append_to_proxy(&mut self, of: RunNo, content: &Content) -> Current {
-        // Under this boot's own name, a copy of an own value would pass for a new write.
-        let boot = BootId(self.boot.0.map(|byte| !byte));
-        let no = self.meet(RunName { boot, ..self[of].name }, Ancestry::Proxy);
+        let no = self.meet(RunName { boot: self.proxy_boot(), ..self[of].name }, Ancestry::Proxy);
         let start = self[no].end;
         self.append(no, content);
         Current { version: content.version, run: no, start, end: self[no].end }
