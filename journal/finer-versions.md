@@ -49,6 +49,14 @@ air leaves the bit out. A team that had used 511 epochs under 0.5.0 has versions
 
 A time-sensitive value outlives an upgrade only on its origin, which sends it again as a survivor. So that is simply sent under the refined version, and old marks and floors are refined to match.
 
+The record check then objected to two rolling upgrades, and reading found a third case.
+
+| case | cause | fix |
+| --- | --- | --- |
+| Seed 2036: `confirm` called four copied writes lost | A copy's run follows nothing. On a node whose stream had forked at an earlier restore, it passed for a value of the lost past. | The table keeps the original's place while the copy is current. Comparing versions would have missed a wait whose *successor* was copied. |
+| Seed 3028: 15 later writes had lower versions in their receipts | The checker compared the two scales as numbers. On refined versions it has no objection. | None. The manual says not to compare them. |
+| The earlier write won for some commits | A backlog behind it used up the step's budget before the copy was entered. | A node's own copies are outside that budget, like its writes. |
+
 ## Restarts that added up
 
 A boot starts at its ceiling, 4 s ahead. Teammates took that for a faster clock, put their own ceilings 4 s above it, and started there. So after ten restarts in turn a write beat one that was made 10 s later.

@@ -32,6 +32,12 @@ The wait in a paused node's socket is now counted, however short the pause. The 
 What remains is the wait inside such a client. The reviewer holds that refusing the write fixes it. That was not done, because every fixed script must go on passing, and `pauses-add-up` demands that such writes are delivered.
 No node can both deliver them and tell which have waited. The entry stays among the known issues, and was not counted as one that holds up work on speed.
 
+A third review (model-labelled), by a model that wrote none of the above, moved it to the assumptions. The two histories are in the table below. What it added:
+
+- "A record of unknown age is expired" does not settle it. The `.proto` of 0.5.0 makes the field optional, and defines the age of a write without it. So the fresh write is one that P3 and P6 cover, and refusing it breaks a documented program.
+- The start of the client's process is the only sound bound that a node can read. It expires every write of a program that has run for longer than the expiry.
+- The age of the connection is no bound, nor is its last answer, nor the node's own start: a program can be frozen between its call and gRPC's send, with its node up all along.
+
 ## Impossible
 
 | entry | one history | the other | what was tried against it |
@@ -40,6 +46,7 @@ No node can both deliver them and tell which have waited. The entry stays among 
 | `known-13-gap-to-some` | A record's only disk is destroyed. | A backup of it lies in a drawer. | The team must give the gap in both. The restored node could withhold the record until it meets a teammate, but subscriptions must work alone, and an image cannot be told from a sleep. |
 | `known-16-expired-then-delivered` | The same. | The same. | Answering "unknown" would be true in both, but a program could then never learn that it must write again. "No disk of the team has it" is true in both too. |
 | `known-14-record-of-earlier-boot-comes-late` | An absent teammate is dead, and has nothing. | It has a record of the origin's lost disk. | Holding new records until all have answered keeps the order, and lets any new disk stop a stream for as long as one rover is away. Subscriptions must go on, and order across a disk's loss was never promised. |
+| `known-24-write-without-time-waits-in-client` | A program starts, and writes at once without `called_us`. gRPC holds the request for 12 s, until the node is up. | It starts, sleeps for 12 s, and then writes. | The process, the connection and the bytes are the same. The first record must not be delivered, and the second must. The reviews above have the designs that were weighed. |
 | A hole waits for every teammate | The silent node is dead. | It sleeps with the only copy of a replicated record. | Any timeout loses that record. |
 | `known-9-reboot-expires-living-record`, and the gap for such records | Power is off for a second, and no teammate's clock spans that. | It is off for a day. | A real-time clock would tell, but P5 must hold with wrong wall clocks. The gap could wait for an absent relay, which P6 forbids for the next record. |
 | A cloned virtual machine | A node is restored from an image. | The image runs beside it, out of range, with the same devices. | Asking the operator at every boot would end unattended sleeps. |

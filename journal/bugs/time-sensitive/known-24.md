@@ -20,6 +20,6 @@ The rest has no fix, and is among the assumptions of P5:
 - **A client that gives no `called_us`.** A request that was made just now and one that waited 12 s in the client are the same bytes.
   Refusing such writes would end programs that were made from the `.proto` of earlier versions. Both client libraries give the time.
 
-`tests/bugs/open/known-24-write-without-time-waits-in-client.py` shows the last.
+`tests/bugs/assumed/known-24-write-without-time-waits-in-client.py` shows the last.
 
-A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand).
+A later review found [a design that would remove it](../../impossible.md#those-that-do-not-stand), by refusing documented programs. A third kept it among the assumptions.
