@@ -39,8 +39,15 @@ have died since the last sweep, so it grows with the rate, and is no longer coun
 Copying them into a new epoch listed the whole table for each 2,048 copies: 0.12 s with 50,000. It now goes round the table, 4,096 entries in a step, with a commit between steps.
 The hold ends after a lap that finds nothing. Reading the held runs would have skipped teammates' entries, but misses the values behind a damaged place. Copies are in the order of their versions only within a step.
 
+## Survivors
+
+Dating them after a power cut published all in one step: 0.11 to 0.19 s with 50,000. `urgent/revival` now reads or publishes 4,096 in a step, every 8 ms, so a few still take one step.
+A stream's own new records wait for the last step, since they must follow its survivors. Other types no longer wait.
+
+Its test found three more passes. A question about being level went over every floor that had no value (46,000 units). Each frame went over the parts that had been taken back, and the next sweep over every new key.
+The first was traced with a debugger, after the other two had been guessed from reading and changed no count.
+
 ## What still grows
 
-- Dating survivors after a power cut publishes all of them in one step: 0.11 to 0.19 s.
 - A feed's parts lie in one array. Its sweep takes about 0.4 ms, and a frame that fills a hole in its middle took up to 18 ms. A type's 64 MiB bound both.
 - The calls of applications are not checked. Status, the list of tasks and the start of a subscription pass over all that they are about.

@@ -10,3 +10,5 @@ Whether the tester's had this cause is not known.
 **What is left.** Another of those runs took 66 s. A relay three hops from the writer did not pass an acknowledgement on, and a wait asked only its neighbours for that, [until its question went on](../../roles.md#far-acknowledgements). In 660 such runs with time-sensitive values no wait hung, though the tester had seen one.
 
 **Test.** `a_relay_whose_answer_was_lost_sends_it_along_the_way_of_the_next_question`.
+
+The wait for a time-sensitive value [has since been shown](wait-for-survivor-hangs.md).

@@ -214,6 +214,7 @@ impl Node {
         self.frame_at()
             .min(self.tick_at)
             .min(self.tidying.due())
+            .min(self.urgent.revivals.due())
             .min(self.commits.due())
             .min(self.claims.poll_at())
             .min(self.bulk.wants.poll_at())
@@ -314,6 +315,9 @@ impl Node {
         if self.tick_at <= now {
             (self.tick_at, self.ticks) = (now + TICK, self.ticks + 1);
             self.tick(now);
+        } else if self.urgent.revivals.due() <= now {
+            self.urgent.revive(now, &mut self.store);
+            self.wake_subscriptions(&[]);
         } else if self.tidying.due() <= now {
             self.tidy(now);
         }

@@ -4,6 +4,7 @@
 //! clock that it names, so after a power cut the ages are unknown until `urgent/dating` finds them. Notes go oldest first, or one would cover too much.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
@@ -54,9 +55,27 @@ struct BirthNote {
 /// An own record of an earlier boot.
 pub struct Survivor {
     pub record: Record,
-    /// The earliest that it can have been born, in microseconds of the present clock, if that is known.
-    pub born: Option<i64>,
+    pub age: SurvivorAge,
 }
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum SurvivorAge {
+    /// The earliest that it can have been born, in microseconds of the present clock.
+    Born(i64),
+    Unknown,
+    Expired,
+}
+
+/// The records under one note that have yet to be read.
+pub struct UnreadSurvivors {
+    next: RecordId,
+    run: RunNo,
+    bytes: Range<u64>,
+    age: SurvivorAge,
+}
+
+/// Bytes that may hold a newer value cannot be read, so none of its type survives.
+pub struct UnreadValue;
 
 impl Store {
     /// Notes the birth of an own time-sensitive record that starts at `start` of a run.
@@ -153,17 +172,16 @@ impl Store {
         self.births.notes.values().flatten().any(|note| note.clock == clock)
     }
 
-    /// The own records of a type that earlier boots have written and that may still live, in order. Of a `latest` type, only
-    /// the newest of each key.
+    /// Where the own records of a type are that earlier boots have written and that may still live, in order.
     ///
     /// `date` is given an earlier clock and a time on it. It returns the earliest that this can have been on the present one,
     /// and whether that is final.
-    pub fn survivors(
+    pub fn find_survivors(
         &mut self,
         now: Time,
         kind: TypeId,
         date: impl Fn(u64, u64) -> Option<(i64, bool)>,
-    ) -> Vec<Survivor> {
+    ) -> VecDeque<UnreadSurvivors> {
         let clock = self.births.clock;
         let date = |note: &BirthNote, time| {
             if Some(note.clock) == clock { Some((time as i64, true)) } else { date(note.clock, time) }
@@ -175,52 +193,61 @@ impl Store {
             }
         }
         self.drop_useless(now, kind, &mut notes);
-        self.births.notes.insert(kind, notes.clone());
-        let boot = self.boot;
-        let is_latest = self.schema[kind].policy == Policy::Latest;
-        let (mut found, mut reader) = (Vec::new(), Reader::default());
-        for (index, note) in notes.iter().enumerate().filter(|(_, note)| note.boot != boot) {
-            let next = notes.get(index + 1).filter(|next| next.run == note.run);
-            let end = next.map_or(self[note.run].top(), |next| next.start);
-            let mut id = RecordId { kind, origin: self.me, boot: note.boot, seq: note.seq };
-            let mut place = note.start;
-            while place < end {
-                place = match reader.next(self, note.run, place) {
-                    Step::Record { mut content, end } => {
-                        if is_latest {
-                            content.version = super::refined(content.version);
-                        }
-                        let seq = if is_latest { content.version } else { id.seq };
-                        found
-                            .extend(content.into_record(RecordId { seq, ..id }).map(|record| (record, note)));
-                        id.seq += 1;
-                        end
-                    }
-                    // Superseded values have been dropped here.
-                    Step::Gap { end } if is_latest => end,
-                    // A newer value may have been here.
-                    Step::Wait { .. } if is_latest => {
-                        self.forget_births(kind);
-                        return Vec::new();
-                    }
-                    // Only the next note tells how many records are missing.
-                    _ => end,
-                };
-            }
-        }
-        let newest: BTreeMap<_, _> = (found.iter().filter(|_| is_latest))
-            .map(|(record, _)| (record.key.clone(), record.version))
-            .collect();
-        let lives = |(record, note): &(Record, &BirthNote)| {
-            note.useless_at > now && newest.get(&record.key).is_none_or(|version| *version == record.version)
-        };
         // Every node reckons from the birth, so that is put back by as much as the type's lifetime has been raised.
         let expiry = self.schema[kind].limits.map_or(0, |limits| limits.expiry.as_micros() as u64);
-        let dated = |(record, note): (Record, &BirthNote)| {
-            let born = note.expires.checked_sub(expiry)?.min(note.born);
-            Some(Survivor { record, born: date(note, born).map(|(born, _)| born) })
+        let unread = |(index, note): (usize, &BirthNote)| {
+            let next = notes.get(index + 1).filter(|next| next.run == note.run);
+            let born = note.expires.checked_sub(expiry).filter(|_| note.useless_at > now);
+            UnreadSurvivors {
+                next: RecordId { kind, origin: self.me, boot: note.boot, seq: note.seq },
+                run: note.run,
+                bytes: note.start..next.map_or(self[note.run].top(), |next| next.start),
+                age: match born.map(|born| date(note, born.min(note.born))) {
+                    Some(Some((born, _))) => SurvivorAge::Born(born),
+                    Some(None) => SurvivorAge::Unknown,
+                    None => SurvivorAge::Expired,
+                },
+            }
         };
-        found.into_iter().filter(lives).filter_map(dated).collect()
+        let found = notes.iter().enumerate().filter(|(_, note)| note.boot != self.boot).map(unread).collect();
+        self.births.notes.insert(kind, notes);
+        found
+    }
+
+    /// Reads the next of the records that [`find_survivors`](Self::find_survivors) has found.
+    pub fn next_survivor(
+        &mut self,
+        unread: &mut VecDeque<UnreadSurvivors>,
+        reader: &mut Reader,
+    ) -> Result<Option<Survivor>, UnreadValue> {
+        while let Some(UnreadSurvivors { next, run, bytes, age }) = unread.front_mut() {
+            if bytes.is_empty() || self.get(*run).is_none() {
+                unread.pop_front();
+                continue;
+            }
+            let is_latest = self.schema[next.kind].policy == Policy::Latest;
+            match reader.next(self, *run, bytes.start) {
+                Step::Record { mut content, end } => {
+                    if is_latest {
+                        content.version = super::refined(content.version);
+                    }
+                    let id = RecordId { seq: if is_latest { content.version } else { next.seq }, ..*next };
+                    (next.seq, bytes.start) = (next.seq + 1, end);
+                    if let Some(record) = content.into_record(id) {
+                        return Ok(Some(Survivor { record, age: *age }));
+                    }
+                }
+                // Superseded values have been dropped here.
+                Step::Gap { end } if is_latest => bytes.start = end,
+                Step::Wait { .. } if is_latest => {
+                    self.forget_births(next.kind);
+                    return Err(UnreadValue);
+                }
+                // Only the next note tells how many records are missing.
+                _ => bytes.start = bytes.end,
+            }
+        }
+        Ok(None)
     }
 
     fn save_note(&mut self, kind: TypeId, note: &BirthNote) {

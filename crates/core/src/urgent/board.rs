@@ -218,10 +218,21 @@ impl Board {
 
     /// The unexpired current values of a type, from key `first` on.
     pub fn values(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = &Record> {
+        self.keys(now, kind, first).filter_map(|(_, value)| value)
+    }
+
+    /// The same with their keys, and the keys that have only a floor.
+    pub fn keys(
+        &self,
+        now: Time,
+        kind: TypeId,
+        first: &str,
+    ) -> impl Iterator<Item = (&str, Option<&Record>)> {
+        let value =
+            move |slot: &KeySlot| Some(&self.posts.get(&slot.post?).filter(|post| post.lives(now))?.record);
         counted(self.slots.range((kind, first.to_owned(), NodeId(0))..))
             .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
-            .filter_map(|(_, slot)| Some(&self.posts.get(&slot.post?)?.record))
-            .filter(move |record| record.expires > Some(now))
+            .map(move |((_, key, _), slot)| (key.as_str(), value(slot)))
     }
 
     /// Drops what has expired, and tells `forgotten` each key whose floor goes too.

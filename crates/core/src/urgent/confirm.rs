@@ -111,7 +111,9 @@ impl Urgent {
     fn is_answerable(&self, now: Time, receipt: &Receipt) -> bool {
         let is_held =
             self.thinning.get(&receipt.id.kind).is_some_and(|thinning| thinning.is_held(&receipt.key));
-        is_held && receipt.id.boot == self.boot || self.stand_in(now, receipt).is_some()
+        is_held && receipt.id.boot == self.boot
+            || self.revivals.has(receipt.id.kind)
+            || self.stand_in(now, receipt).is_some()
     }
 
     /// The first part of the living own record that would answer a wait for `receipt`.
@@ -186,13 +188,15 @@ impl Urgent {
             audience & links.neighbours & links.talkers(),
             links.all_neighbours,
         ) {
-            self.fill_questions(now, draft);
+            self.fill_questions(now, links.all_neighbours, draft);
         }
     }
 
-    fn fill_questions(&mut self, now: Time, draft: &mut Draft) {
+    fn fill_questions(&mut self, now: Time, neighbours: NodeSet, draft: &mut Draft) {
         let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
-        for wait in waits.values_mut() {
+        // Only a neighbour can answer, and the waits for absent nodes pile up until they would fill the frame.
+        for wait in waits.values_mut().filter(|wait| wait.named.is_none_or(|node| neighbours.contains(node)))
+        {
             let receipt = &wait.receipt;
             let (kind, Some(seq)) = (receipt.id.kind, self.asked_about(now, receipt)) else { continue };
             if asked.insert((kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
@@ -210,6 +214,7 @@ impl Urgent {
         let (origin, boot) = (envelope.sender, envelope.boot);
         let Some(kind) = links.session(origin).kinds.ours(&self.schema, kind) else { return };
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
+        self.feeds[index].want_again(seq);
         // Questions are repeated faster than many can be answered.
         let save = Save { kind, origin, boot, seq };
         if self.log_asked(store, index, seq)

@@ -304,6 +304,12 @@ impl Feed {
         self.note_change();
     }
 
+    /// Notes that the newest record is a survivor. Those come once, and faster than sweeps should go.
+    pub fn note_own_survivor(&mut self) {
+        self.survivors_end = self.top();
+        self.sweeper.ignore_growth();
+    }
+
     /// Takes what another copy of a part shows of its age.
     pub fn tighten(&mut self, copy: &Held) {
         if let Some(part) = self.get_mut(copy.seq).filter(|part| part.born < copy.born) {
@@ -468,6 +474,17 @@ impl Feed {
             if let Some(parts) = self.record_at(first).filter(|parts| !self.parts[parts.start].superseded) {
                 self.forget(parts);
             }
+        }
+    }
+
+    /// Stops acknowledging the dropped parts of a value that its origin still asks about. They were dropped for a copy in the feed
+    /// of another boot, which only seemed to be the later.
+    pub fn want_again(&mut self, first: u64) {
+        let count = self.get_mut(first).map_or(1, |head| head.count);
+        let dropped = (first..first.saturating_add(count)).find(|seq| self.get_mut(*seq).is_none());
+        if let Some(seq) = dropped.filter(|seq| self.is_latest && self.has(*seq)) {
+            self.done.remove(seq..seq + 1);
+            self.note_change();
         }
     }
 

@@ -102,7 +102,11 @@ impl Urgent {
     pub(super) fn is_held(&self, links: &Links, feed: &Feed) -> bool {
         let is_value_held =
             feed.is_latest && !matches!(self.hold.stage, ValueStage::NewLog | ValueStage::Ended);
-        links.has_echoed && feed.is_own && (is_value_held || self.undated.contains(&feed.kind))
+        let awaits_survivors = || {
+            self.undated.as_ref().is_some_and(|kinds| kinds.contains(&feed.kind))
+                || self.revivals.has(feed.kind)
+        };
+        links.has_echoed && feed.is_own && (is_value_held || !feed.is_latest && awaits_survivors())
     }
 
     /// Takes a teammate's greeting. If it ends the hold of a node that has lost a past, returns the values to write again.

@@ -54,6 +54,11 @@ struct OwedValue {
 }
 
 impl UrgentLevel {
+    /// Has the values noted anew when each question is repeated.
+    pub(super) fn forget_questions(&mut self) {
+        self.questions = PerNode::default();
+    }
+
     pub(super) fn withhold(&mut self, record: &Record) {
         let until = self.withheld.entry(record.id.kind).or_default();
         *until = record.expires.unwrap_or(*until).max(*until);
@@ -66,6 +71,7 @@ impl Urgent {
         let UrgentLevel { answered, posted, withheld, .. } = &self.level;
         self.schema[kind].policy != Policy::Latest
             || answered.get(&kind).is_some_and(|staged| staged <= posted)
+                && !self.revivals.has(kind)
                 && withheld.get(&kind).is_none_or(|until| *until <= now)
     }
 
@@ -83,7 +89,9 @@ impl Urgent {
         let session = links.session(from);
         let is_same =
             |question: &UrgentQuestion| question.boot == session.boot && question.at >= session.heard_since;
-        if self.level.questions[from].as_ref().is_some_and(is_same) {
+        // The question is repeated, and the answer must cover the survivors too.
+        let is_early = self.schema.urgent_latest().any(|kind| self.revivals.has(kind));
+        if is_early || self.level.questions[from].as_ref().is_some_and(is_same) {
             return;
         }
         let owed = self.schema.urgent_latest().map(|kind| (kind, self.owed_page(now, kind, "")));
@@ -99,9 +107,9 @@ impl Urgent {
             expires: *expires,
             part: None,
         };
-        let mut living = self.board.values(now, kind, first);
-        let values = living.by_ref().take(PAGE_VALUES).map(note).collect();
-        OwedPage { values, next: living.next().map(|value| value.key.clone()) }
+        let mut keys = self.board.keys(now, kind, first);
+        let values = keys.by_ref().take(PAGE_VALUES).filter_map(|(_, value)| value).map(note).collect();
+        OwedPage { values, next: keys.next().map(|(key, _)| key.to_owned()) }
     }
 
     /// The types of which a node has all that was here at its question.
@@ -116,8 +124,12 @@ impl Urgent {
                 *owed = self.owed_page(now, kind, &next);
             }
         }
-        let kinds =
-            question.owed.iter().filter(|(_, owed)| owed.values.is_empty()).map(|(kind, _)| *kind).collect();
+        let kinds = question
+            .owed
+            .iter()
+            .filter(|(_, owed)| owed.values.is_empty() && owed.next.is_none())
+            .map(|(kind, _)| *kind)
+            .collect();
         self.level.questions[node] = Some(question);
         kinds
     }

@@ -40,6 +40,7 @@ mod receive;
 mod relay;
 mod repeat;
 mod reports;
+mod revival;
 mod rivals;
 mod send;
 mod sizes;
@@ -48,7 +49,7 @@ mod survivors;
 mod sweep;
 mod thinning;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,6 +76,7 @@ use self::lineage::OwnBoots;
 pub use self::lineage::{EarlierBoots, MOST_BOOTS};
 use self::load::Load;
 use self::reports::TeamReports;
+use self::revival::Revivals;
 use self::rivals::Rivals;
 pub use self::sizes::{Measured, Sizes};
 use self::thinning::Thinning;
@@ -111,8 +113,9 @@ pub struct Urgent {
     pub boots: OwnBoots,
     pub dating: Dating,
     inquiries: PastInquiries,
-    /// The `all` types whose parts wait for the first session, which may date records that come before them.
-    undated: Vec<TypeId>,
+    /// Until the first session, the `all` types whose parts wait for it, since it may date records that come before them.
+    undated: Option<BTreeSet<TypeId>>,
+    pub revivals: Revivals,
     confirmations: Confirmations,
     /// For each radio.
     questions: Vec<Questions>,
@@ -157,7 +160,8 @@ impl Urgent {
             boots: OwnBoots::load(now, store),
             dating: Dating::load(now, store, clock),
             inquiries: PastInquiries::default(),
-            undated: Vec::new(),
+            undated: Some(BTreeSet::new()),
+            revivals: Revivals::default(),
             confirmations: Confirmations::default(),
             hubs: radios().map(|_| Hubs::default()).collect(),
             questions: radios().map(|_| Questions::default()).collect(),

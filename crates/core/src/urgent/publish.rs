@@ -168,7 +168,7 @@ impl Urgent {
                 self.thinning.entry(id.kind).or_default().hold(value);
                 self.release(now, id.kind, false);
             }
-            Some(outgoing) => self.add_to_feed(now, outgoing),
+            Some(outgoing) => self.add_to_stream(now, outgoing),
             None => {}
         }
         self.post(now, Post::new(record, self.boots.before(now, id)));
@@ -290,7 +290,7 @@ impl Urgent {
             });
         }
         if record.id.boot != own.boot {
-            own.survivors_end = own.top();
+            own.note_own_survivor();
         }
         if own.is_latest {
             own.note_version(&record, first);

@@ -22,6 +22,11 @@ impl<K> Default for Sweeper<K> {
 }
 
 impl<K: Ord + Clone> Sweeper<K> {
+    /// Has the next sweep take no share of the new entries.
+    pub fn ignore_growth(&mut self) {
+        self.length = usize::MAX;
+    }
+
     /// Removes those of the next entries that are not to be kept.
     pub fn retain<V>(&mut self, map: &mut BTreeMap<K, V>, mut keep: impl FnMut(&K, &V) -> bool) {
         let entries = SWEEP_ENTRIES + 2 * map.len().saturating_sub(self.length);

@@ -20,6 +20,7 @@ mod recordings;
 mod relays;
 mod reports;
 mod restarts;
+mod revival;
 mod rivals;
 mod room;
 mod survivors;
@@ -27,6 +28,7 @@ mod total;
 mod type_tables;
 mod upgrades;
 mod versions;
+mod waits;
 
 use std::time::Duration;
 

@@ -1,0 +1,44 @@
+//! A wait for a time-sensitive value is answered once the node that it names is a neighbour.
+
+use rille_core::Notice;
+use rille_types::NodeId;
+
+use super::*;
+
+#[test]
+fn a_node_that_took_a_survivors_boot_for_the_earlier_one_still_answers() {
+    for (broadcast, bytes) in [(false, 10), (true, 10), (true, 2000)] {
+        let (mut team, kind) = team(3, broadcast, Policy::Latest, 600);
+        let receipt = team.write(0, kind, "mode", &noise(1, bytes));
+        while team.get(2, kind, "mode").is_none() {
+            team.step();
+        }
+        team.restart_process(0);
+        // The relay's bound on the new boot's age grows looser while it is alone.
+        team.group(&[0, 1]);
+        team.run(2);
+        team.group(&[]);
+        team.run(200);
+        team.group(&[1, 2]);
+        team.run(5);
+        team.group(&[0, 2]);
+        let wait = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        team.run(5);
+        assert_eq!(team.answers(0), [Notice::Replicated(wait)], "{broadcast} {bytes}");
+    }
+}
+
+#[test]
+fn waits_for_an_absent_node_keep_none_for_a_neighbour_from_being_asked() {
+    let (mut team, kind) = team(3, true, Policy::Latest, 600);
+    team.group(&[0, 1]);
+    for key in 0..600 {
+        let receipt = team.write(0, kind, &key.to_string(), b"");
+        team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        play(&mut team, 20, |from, to, _| from + to == 1);
+    }
+    let receipt = team.write(0, kind, "mode", b"");
+    let wait = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(2);
+    assert_eq!(team.answers(0), [Notice::Replicated(wait)]);
+}
