@@ -77,7 +77,7 @@ impl Node {
             }
         }
         let found = records.len();
-        records.retain(|record| read.each_origin || !self.urgent.may_have_lost(now, record));
+        records.retain(|record| read.each_origin || !self.urgent.is_doubtful_winner(now, record));
         let on_page = |(key, _): &(&str, _)| wanted(key) && next.as_deref().is_none_or(|next| *key < next);
         let is_missing = |key: &str| {
             read.each_origin || records.binary_search_by(|record| record.key.as_str().cmp(key)).is_err()

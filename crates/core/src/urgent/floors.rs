@@ -65,11 +65,13 @@ impl Urgent {
         self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 
-    /// Whether the best value here of its key may have lost to another origin's that is no longer here.
-    pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
-        let RecordId { kind, boot, .. } = record.id;
+    /// Whether the best value here of its key may have lost to another origin's that is no longer here, or a crash would leave
+    /// no sign of it.
+    pub fn is_doubtful_winner(&self, now: Time, record: &Record) -> bool {
+        let RecordId { kind, origin, boot, .. } = record.id;
         self.board.was_beaten(now, record, self.limits(kind).expiry)
             || boot != self.boot && (!self.has_all_floors(record) || self.lacks_rival(now, record))
+            || origin != self.me && !self.has_floors(kind) && !self.rivals.is_noted(record)
     }
 
     /// Whether a value that left no floor may still live, and beat this one though it is the earlier.

@@ -262,11 +262,12 @@ impl Urgent {
 
     /// Whether something here waits for a commit.
     pub fn has_staged(&self) -> bool {
-        !self.staged.is_empty() || !self.confirmations.staged.is_empty()
+        !self.staged.is_empty() || !self.confirmations.staged.is_empty() || self.rivals.has_staged()
     }
 
     /// Stages what each commit says of time-sensitive records, and takes what waits for it.
     pub fn begin_commit(&mut self, now: Time, store: &mut Store) -> AfterCommit {
+        self.rivals.begin_commit(now);
         self.boots.begin_commit(now, store);
         self.dating.note_reading(now, store, true);
         self.save_brief_floors(now, store);
@@ -280,10 +281,8 @@ impl Urgent {
     pub fn settle(&mut self, now: Time, staged: AfterCommit) {
         self.flags.is_unsaved = false;
         self.level.posted += staged.posts.len();
-        for post in staged.posts {
-            self.rivals.settle(&post.record);
-            self.post(now, post);
-        }
+        self.rivals.settle(now);
+        staged.posts.into_iter().for_each(|post| self.post(now, post));
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }
 

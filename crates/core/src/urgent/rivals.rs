@@ -5,31 +5,42 @@
 //! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, so that only a writer's
 //! first value of a key waits for a commit.
 //!
-//! Invariant: no brief value is shown unless its origin is durably noted for its key, or its version is marked as unnoted.
+//! Invariant: no brief value wins a read unless its origin is durably noted for its key, or its version is marked as unnoted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use rille_types::{NodeSet, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use crate::Record;
-use crate::intervals::Class;
+use crate::intervals::{Class, ms};
 use crate::key::key_hash;
 use crate::store::{Section, Store};
 
 /// A type's keys share this many notes, which bounds those to some tens of kB. Keys that share one only have more rivals.
 const NOTES: u64 = 1024;
+/// P6 has room for the writer's commits and the reader's if each takes this long. After a slower one a value does not wait for its
+/// note, and only reads of the winner do.
+const SLOW_COMMIT: Duration = ms(50);
 
+/// A note's type and number.
+type RivalNote = (TypeId, u16);
+
+#[derive(Default)]
 pub struct Rivals {
-    /// The notes that are known to be durable, by their types and numbers.
-    durable: FxHashMap<(TypeId, u16), NodeSet>,
+    durable: FxHashMap<RivalNote, NodeSet>,
     /// No earlier boot has shown a higher version.
     ceiling: u64,
     /// For each type, the version up to which earlier boots may have shown values without noting their origins.
     unnoted: BTreeMap<TypeId, u64>,
+    /// The origins that the next commit notes, and those that the running one does, with its start.
+    staged: Vec<(RivalNote, NodeId)>,
+    committing: (Time, Vec<(RivalNote, NodeId)>),
+    is_disk_slow: bool,
 }
 
-fn note_of(record: &Record) -> (TypeId, u16) {
+fn note_of(record: &Record) -> RivalNote {
     (record.id.kind, (key_hash(&record.key) % NOTES) as u16)
 }
 
@@ -52,13 +63,13 @@ impl Rivals {
             }
             unnoted.insert(kind, if is_open || store.schema.is_lasting(kind) { ceiling } else { saved });
         }
-        Self { durable, ceiling, unnoted }
+        Self { durable, ceiling, unnoted, ..Self::default() }
     }
 
     /// Stages the note of a brief value that is to be shown. Returns whether that must wait for a commit.
-    pub(super) fn note(&self, store: &mut Store, record: &Record) -> bool {
+    pub(super) fn note(&mut self, store: &mut Store, record: &Record) -> bool {
         let ((kind, number), origin) = (note_of(record), record.id.origin);
-        if self.noted(record).contains(origin) {
+        if self.is_noted(record) {
             return false;
         }
         let prefix = store.type_prefix(kind);
@@ -73,12 +84,28 @@ impl Rivals {
                 store.save(Section::UrgentRivals, &key, &(staged.unwrap_or_default() | NodeSet::of(origin)))
             }
         }
-        true
+        self.staged.push(((kind, number), origin));
+        !self.is_disk_slow
     }
 
-    /// Notes that what was staged for a value is durable.
-    pub(super) fn settle(&mut self, record: &Record) {
-        self.durable.entry(note_of(record)).or_default().insert(record.id.origin);
+    pub(super) fn has_staged(&self) -> bool {
+        !self.staged.is_empty()
+    }
+
+    pub(super) fn begin_commit(&mut self, now: Time) {
+        self.committing = (now, std::mem::take(&mut self.staged));
+    }
+
+    pub(super) fn settle(&mut self, now: Time) {
+        let (began, notes) = std::mem::take(&mut self.committing);
+        self.is_disk_slow = now - began > SLOW_COMMIT;
+        for (note, origin) in notes {
+            self.durable.entry(note).or_default().insert(origin);
+        }
+    }
+
+    pub(super) fn is_noted(&self, record: &Record) -> bool {
+        self.noted(record).contains(record.id.origin)
     }
 
     fn noted(&self, record: &Record) -> NodeSet {

@@ -111,3 +111,22 @@ fn only_a_writers_first_value_of_a_key_waits_for_the_readers_disk() {
         [true, true, false]
     );
 }
+
+#[test]
+fn on_a_slow_disk_only_reads_of_the_winner_wait_for_that() {
+    let (mut team, kind) = reader_beside_one_writer(None);
+    for is_known_as_slow in [false, true] {
+        team.call_write(1, crate::team::NONE, &[("", b"")]).unwrap();
+        let slow = team.nodes[1].poll_commit(team.now, team.wall_ms).unwrap();
+        team.run(1);
+        if is_known_as_slow {
+            team.write(0, kind, "drill", b"first");
+            team.run(1);
+            assert_eq!(team.history(1, kind), records(["first"]));
+            assert_withheld(&mut team, kind);
+        }
+        team.nodes[1].handle_commit(team.now, slow.run()).unwrap();
+    }
+    team.step();
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"first");
+}
