@@ -110,6 +110,19 @@ With a step of 400 bytes, 400 `disks` seeds and 200 of `roles` had no violation 
 That is only half a cure. In the second run, wiped nodes voted after 6 to 36 s, but two after 72 and 83 s, and a newcomer after 53 s. The audit's retired node runs on, had pruned nothing, and
 probably sent those two the whole history. Why it does not prune was not traced.
 
+A retired node that ran on did not reproduce this in the core's tests, but an absent member does, since nobody prunes then.
+I tried having a boot on a new or restored disk skip, once, each run of claim messages of which it lacks over 64 KiB, if the origin is in reach to send a snapshot.
+
+| simulated, at 1 Mbps | reading | skipping |
+| --- | --- | --- |
+| A wiped voter's first answer, after five made seven claims a second for 500 s on a full channel | 4.6 s | 0.6 s |
+| The same with a member away | 26.3 s | 0.9 s |
+| Eight overloaded lines with 10 or 40 tasks, a disk fault and a newcomer: settling | 25 to 144 s | 19 to 144 s |
+| Four with 3,000 tasks | 50, 52, 74 and 198 s | 60, 72, 96 and over 300 s |
+
+It was left out. With many tasks the snapshots cost more than the history, since each crosses the whole team, and a new disk cannot know their size.
+In the worst run a relay fell behind its neighbour's pruning 17 times, against 4, and each gap asks for a snapshot. Pruning with room to spare should wait for guests in range before this is tried again.
+
 ## The checker
 Builds that were broken on purpose, on 200 seeds of `--focus roles`:
 
