@@ -409,3 +409,14 @@ One more commit at a team's start, for the notes of `urgent/rivals`, failed two 
 | --- | --- | --- | --- |
 | `slots_grow_on_a_channel_that_is_slower_than_declared`: of 15 seeds, median under 0.1 and worst under 0.2 | Of 45 seeds, median 0.078, three over 0.2, worst 0.256 | 0.079, five, 0.264 | 45 seeds: median under 0.09, upper quartile under 0.12, worst under 0.3. The last is laxer. |
 | `patchy_short_loses_no_air_to_guards_where_frames_never_collide`: seed 1 over 0.82 | Seeds 1 to 6: 0.823, 0.875, 0.774, 0.842, 0.840, 0.886 | 0.817, and the others the same | The mean of seeds 1 to 4 over 0.82. It is 0.827. |
+
+| commit | what | verdict |
+| --- | --- | --- |
+| 4f9c913c | `slots_grow_on_a_channel_that_is_slower_than_declared` plays 45 seeds for 15. The worst may have 0.3 of its frames collide, where it might have 0.2. | **Eased,** after d17a0a9c made it fail. Its author found that 3 of 45 seeds broke the old limit before, and 5 after, so that held by luck. The median's limit is stricter, and the quartile's is new, but up to 11 seeds may now pass 0.2. |
+| 4f9c913c | `patchy_short_loses_no_air_to_guards_where_frames_never_collide` takes the mean of four seeds, with the same limit. | Changed after a failure, and about as strict: the mean had 0.008 to spare, and seed 1 had 0.003. Seed 1 alone now fails. |
+| 0d4d5b72 | The swarm's docks settle for longer, after a seed ran out of time. | Rightly corrected. The time left out the backlogs that this focus adds, and now counts them as every other does. |
+| 04c574fe | An observer's test no longer demands that it gets no delta on a declined base. | Rightly corrected: that was the loss itself. The old assertions stay for a base that is gone. |
+| a90963c9 | A new test of waits behind relays had its `expiry` raised from 2 s to 10 s before it landed. | It shows nothing for shorter lives. Such a wait can end in "unknown", and the guide gives the delay. |
+| 32e260ec | A write without `called_us` moved from the open bugs to the assumptions. | The behaviour and the script are unchanged. 0.5.0 had the assumption too. |
+| 2280f144 | An idle slow radio no longer excuses `OverRate`. | Stricter. It ends the laxness of a12edd82. |
+| 2f5343fb | A test of a wiped node was split, and a new variant is expected to fail. | As strict. The variant is a listed bug. |
