@@ -59,7 +59,7 @@ fn delay_on_the_way_to_a_listener_is_not_taken_for_a_queue() {
     }
 }
 
-/// About one seed in ten has over a fifth of its frames collide, so the limits are for the median, the upper quartile and the worst.
+/// About one seed in ten has over a fifth of its frames collide, so the limits are for the median, two upper quantiles and the worst.
 #[test]
 fn slots_grow_on_a_channel_that_is_slower_than_declared() {
     let mut scenario =
@@ -71,7 +71,7 @@ fn slots_grow_on_a_channel_that_is_slower_than_declared() {
         report.air.collided_share
     });
     shares.sort_by(f64::total_cmp);
-    assert!(shares[22] < 0.09 && shares[33] < 0.12 && shares[44] < 0.3, "{shares:?}");
+    assert!(shares[22] < 0.09 && shares[33] < 0.12 && shares[39] < 0.2 && shares[44] < 0.3, "{shares:?}");
 }
 
 /// `c` has only a cable to `b`, which relays.
