@@ -120,7 +120,7 @@ I tried having a boot on a new or restored disk skip, once, each run of claim me
 | Eight overloaded lines with 10 or 40 tasks, a disk fault and a newcomer: settling | 25 to 144 s | 19 to 144 s |
 | Four with 3,000 tasks | 50, 52, 74 and 198 s | 60, 72, 96 and over 300 s |
 
-It was left out. With many tasks the snapshots cost more than the history, since each crosses the whole team, and a new disk cannot know their size.
+It was left out, and is commit d3a249cd. With many tasks the snapshots cost more than the history, since each crosses the whole team, and a new disk cannot know their size.
 In the worst run a relay fell behind its neighbour's pruning 17 times, against 4, and each gap asks for a snapshot. Pruning with room to spare should wait for guests in range before this is tried again.
 
 ## The checker
