@@ -412,9 +412,10 @@ One more commit at a team's start, for the notes of `urgent/rivals`, failed two 
 
 | commit | what | verdict |
 | --- | --- | --- |
-| 4f9c913c | `slots_grow_on_a_channel_that_is_slower_than_declared` plays 45 seeds for 15. The worst may have 0.3 of its frames collide, where it might have 0.2. | **Eased,** after d17a0a9c made it fail. Its author found that 3 of 45 seeds broke the old limit before, and 5 after, so that held by luck. The median's limit is stricter, and the quartile's is new, but up to 11 seeds may now pass 0.2. |
+| 4f9c913c | `slots_grow_on_a_channel_that_is_slower_than_declared` plays 45 seeds for 15. The worst may have 0.3 of its frames collide, where it might have 0.2. | **Eased,** after d17a0a9c made it fail. Its author found that 3 of 45 seeds broke the old limit before, and 5 after, so that held by luck. The median's limit is stricter, the quartile's is new, and 6072589f keeps 0.2 for all but five seeds. The worst stays laxer. |
 | 4f9c913c | `patchy_short_loses_no_air_to_guards_where_frames_never_collide` takes the mean of four seeds, with the same limit. | Changed after a failure, and about as strict: the mean had 0.008 to spare, and seed 1 had 0.003. Seed 1 alone now fails. |
 | 0d4d5b72 | The swarm's docks settle for longer, after a seed ran out of time. | Rightly corrected. The time left out the backlogs that this focus adds, and now counts them as every other does. |
+| "Let a read show the checker that a teammate has a value" | A wait for a value is right if a teammate's read gives it, even while that node's subscribers wait. | Rightly corrected, and checked before it landed. P2 speaks of the teammate's disk. The read must be on a node that the wait spoke of. |
 | 04c574fe | An observer's test no longer demands that it gets no delta on a declined base. | Rightly corrected: that was the loss itself. The old assertions stay for a base that is gone. |
 | a90963c9 | A new test of waits behind relays had its `expiry` raised from 2 s to 10 s before it landed. | It shows nothing for shorter lives. Such a wait can end in "unknown", and the guide gives the delay. |
 | 32e260ec | A write without `called_us` moved from the open bugs to the assumptions. | The behaviour and the script are unchanged. 0.5.0 had the assumption too. |
