@@ -20,8 +20,8 @@ use self::template::Choices;
 
 /// Make a team: a commented team file, a key, and a directory for each node
 ///
-/// Run it again after editing the team file, to refresh the copies in the node directories. It keeps every key
-/// and log. A node directory that has gone is made again without a log, as for a replaced disk.
+/// Run it again after editing the team file, to refresh the copies in the node directories. It keeps the keys
+/// and every log. A node directory that has gone is made again without a log, as for a replaced disk.
 /// If the team has added nodes, copy a robot's newcomers.toml beside the team file first.
 #[derive(clap::Args)]
 pub struct Args {
@@ -147,8 +147,9 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
         node.index() < team.founders().len() || node_dir.name_file().exists()
     };
     for (node, node_dir) in node_dirs(dir, team).filter(is_due) {
-        // Nothing tells which of two keys is the newer, and an old one may be in other hands.
-        let own = read_keys(&node_dir).unwrap_or_else(|_| keys.clone());
+        // Only a change that the team's directory has begun shows that its key is the newer. An old one may be in other hands.
+        let own = read_keys(&node_dir).ok().filter(|own| keys.old.as_ref() != Some(&own.current));
+        let own = own.unwrap_or_else(|| keys.clone());
         furnish_node(&node_dir, text, newcomers, &own, &team.nodes[node.index()])?;
         let note = if own.current != keys.current {
             "  (its key differs from the team's: run `rille key change` on the one that is out of date)"
