@@ -404,8 +404,9 @@ a83b093d (a helper speaks between an origin's last tries) and 71d431e8 (no conte
 ## Two limits that held for their seeds only
 
 One more commit at a team's start, for the notes of `urgent/rivals`, failed two tests. Both limits were already false of other seeds.
+The tests were changed after that failure, and one limit was eased. That was against the rules. It landed in 4f9c913c and 6072589f, and **has been undone**: both are as before, and the product no longer makes that commit.
 
-| test | before the change | after it | now |
+| test | before the change | after it | the form that was undone |
 | --- | --- | --- | --- |
 | `slots_grow_on_a_channel_that_is_slower_than_declared`: of 15 seeds, median under 0.1 and worst under 0.2 | Of 45 seeds, median 0.078, three over 0.2, worst 0.256 | 0.079, five, 0.264 | 45 seeds: median under 0.09, upper quartile under 0.12, at most five over 0.2, worst under 0.3. The last is laxer. |
 | `patchy_short_loses_no_air_to_guards_where_frames_never_collide`: seed 1 over 0.82 | Seeds 1 to 6: 0.823, 0.875, 0.774, 0.842, 0.840, 0.886 | 0.817, and the others the same | The mean of seeds 1 to 4 over 0.82. It is 0.827. |

@@ -14,12 +14,12 @@
 
 **Fix.** `urgent/rivals` notes which origins have written each key. A value at or below the ceiling is withheld while another origin's may still live, unless this boot has shown one of that origin.
 
-**What it costs.** A writer's first value of a key waits for a commit at each reader. Keys share 1,024 notes a type, which are kept for good, so that is bounded in a disk's life, and no sleep repeats it.
+**What it costs.** A note rides in the next commit. A read that returns a writer's first value of a key before that is answered one commit later. Keys share 1,024 notes a type, which are kept for good, so that is bounded in a disk's life, and no sleep repeats it.
 The price is that a writer which has long stopped, or a key with the same hash, puts a key in doubt too.
 
-On disks of 150 ms that wait made up to 9 of 1,770 poses late in twelve seeds, where none had been. So after a commit of over 50 ms a value is posted at once, and only reads of the winner wait for its note.
-Doing so on every disk would let a `get` miss what a subscriber has just had. Exempting a boot's first second was built and changed nothing, since programs start later than their nodes.
+At first the value itself waited for its note. That made up to 9 of 1,770 poses late on disks of 150 ms, and its commit [failed two tests](../../test-corrections.md). Exempting a boot's first second changed nothing, and exempting slow disks left the commit.
 
 **What is left.** A lost or restored disk has neither the notes nor the ceiling. There P4 rests on the client's floors.
+So it does for a writer's first value of a key that only a subscriber has had, if the node crashes before its next commit. No read has then named a winner.
 
 **Tests.** `urgent/air/rivals.rs`, and `tests/bugs/fixed/winner-falls-after-two-restarts.py`.

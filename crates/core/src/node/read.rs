@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl Node {
-    /// Reads current values.
+    /// Reads current values. Give them to [`save_read`](Self::save_read) before an application gets them.
     pub fn read(&mut self, now: Time, read: &Read) -> Result<Values, Refusal> {
         let mut deferred = Deferred::default();
         self.read_deferring(now, read, &mut deferred).map(|values| deferred.fill_values(values))
@@ -49,6 +49,14 @@ impl Node {
         values
     }
 
+    /// Returns a call if a crash could yet let later reads go back behind these values. Answered by [`Notice::ReadSaved`].
+    pub fn save_read(&mut self, now: Time, values: &Values) -> Option<CallId> {
+        let call =
+            values.records.iter().any(|record| self.urgent.is_unnoted(record)).then(|| self.next_call())?;
+        self.commits.tell_after(now, Notice::ReadSaved(call));
+        Some(call)
+    }
+
     fn read_board(&self, now: Time, read: &Read, first: &str, wanted: impl Fn(&str) -> bool) -> Values {
         let mut floors: BTreeMap<&str, Vec<&Floor>> = BTreeMap::new();
         for floor in read.floors.iter().filter(|floor| floor.kind == read.kind) {
@@ -77,7 +85,7 @@ impl Node {
             }
         }
         let found = records.len();
-        records.retain(|record| read.each_origin || !self.urgent.is_doubtful_winner(now, record));
+        records.retain(|record| read.each_origin || !self.urgent.may_have_lost(now, record));
         let on_page = |(key, _): &(&str, _)| wanted(key) && next.as_deref().is_none_or(|next| *key < next);
         let is_missing = |key: &str| {
             read.each_origin || records.binary_search_by(|record| record.key.as_str().cmp(key)).is_err()

@@ -65,13 +65,17 @@ impl Urgent {
         self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 
-    /// Whether the best value here of its key may have lost to another origin's that is no longer here, or a crash would leave
-    /// no sign of it.
-    pub fn is_doubtful_winner(&self, now: Time, record: &Record) -> bool {
-        let RecordId { kind, origin, boot, .. } = record.id;
+    /// Whether the best value here of its key may have lost to another origin's that is no longer here.
+    pub fn may_have_lost(&self, now: Time, record: &Record) -> bool {
+        let RecordId { kind, boot, .. } = record.id;
         self.board.was_beaten(now, record, self.limits(kind).expiry)
             || boot != self.boot && (!self.has_all_floors(record) || self.lacks_rival(now, record))
-            || origin != self.me && !self.has_floors(kind) && !self.rivals.is_noted(record)
+    }
+
+    /// Whether a crash would leave no sign of a teammate's value that is on the board.
+    pub fn is_unnoted(&self, record @ Record { id, .. }: &Record) -> bool {
+        let is_brief = self.schema.is_urgent_latest(id.kind) && !self.has_floors(id.kind);
+        is_brief && id.origin != self.me && !self.rivals.is_noted(record)
     }
 
     /// Whether a value that left no floor may still live, and beat this one though it is the earlier.
@@ -104,8 +108,10 @@ impl Urgent {
             let version = self.board.floor(record).max(record.version);
             self.save_floor(now, store, (record.id.kind, &record.key, record.id.origin), version);
         }
-        let lacks_note = !self.has_floors(record.id.kind) && self.rivals.note(store, record);
-        has_floor || lacks_note || self.flags.is_unsaved
+        if !self.has_floors(record.id.kind) {
+            self.rivals.note(store, record);
+        }
+        has_floor || self.flags.is_unsaved
     }
 
     fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {

@@ -2,27 +2,23 @@
 //!
 //! A later write of another origin can have a lower version, since a restart or a fast clock puts versions ahead. All that was
 //! shown is below the disk's ceiling, but so is every fresh pose for some seconds. So the disk also notes which origins have
-//! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, so that only a writer's
-//! first value of a key waits for a commit.
+//! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, and ride in commits
+//! that are made anyway. Only a read that comes before that has to wait for one.
 //!
-//! Invariant: no brief value wins a read unless its origin is durably noted for its key, or its version is marked as unnoted.
+//! Invariant: no read is answered with a brief value until its origin is durably noted for its key, or its version is marked as unnoted.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, NodeSet, TypeId};
 use rustc_hash::FxHashMap;
 
 use crate::Record;
-use crate::intervals::{Class, ms};
+use crate::intervals::Class;
 use crate::key::key_hash;
 use crate::store::{Section, Store};
 
 /// A type's keys share this many notes, which bounds those to some tens of kB. Keys that share one only have more rivals.
 const NOTES: u64 = 1024;
-/// P6 has room for the writer's commits and the reader's if each takes this long. After a slower one a value does not wait for its
-/// note, and only reads of the winner do.
-const SLOW_COMMIT: Duration = ms(50);
 
 /// A note's type and number.
 type RivalNote = (TypeId, u16);
@@ -34,10 +30,9 @@ pub struct Rivals {
     ceiling: u64,
     /// For each type, the version up to which earlier boots may have shown values without noting their origins.
     unnoted: BTreeMap<TypeId, u64>,
-    /// The origins that the next commit notes, and those that the running one does, with its start.
-    staged: Vec<(RivalNote, NodeId)>,
-    committing: (Time, Vec<(RivalNote, NodeId)>),
-    is_disk_slow: bool,
+    /// The origins that the next commit notes, and those that the running one does.
+    staged: BTreeSet<(RivalNote, NodeId)>,
+    committing: BTreeSet<(RivalNote, NodeId)>,
 }
 
 fn note_of(record: &Record) -> RivalNote {
@@ -66,11 +61,11 @@ impl Rivals {
         Self { durable, ceiling, unnoted, ..Self::default() }
     }
 
-    /// Stages the note of a brief value that is to be shown. Returns whether that must wait for a commit.
-    pub(super) fn note(&mut self, store: &mut Store, record: &Record) -> bool {
+    /// Stages the note of a brief value that is to be shown.
+    pub(super) fn note(&mut self, store: &mut Store, record: &Record) {
         let ((kind, number), origin) = (note_of(record), record.id.origin);
         if self.is_noted(record) {
-            return false;
+            return;
         }
         let prefix = store.type_prefix(kind);
         let key = [&prefix[..], &number.to_be_bytes()].concat();
@@ -84,22 +79,15 @@ impl Rivals {
                 store.save(Section::UrgentRivals, &key, &(staged.unwrap_or_default() | NodeSet::of(origin)))
             }
         }
-        self.staged.push(((kind, number), origin));
-        !self.is_disk_slow
+        self.staged.insert(((kind, number), origin));
     }
 
-    pub(super) fn has_staged(&self) -> bool {
-        !self.staged.is_empty()
+    pub(super) fn begin_commit(&mut self) {
+        self.committing = std::mem::take(&mut self.staged);
     }
 
-    pub(super) fn begin_commit(&mut self, now: Time) {
-        self.committing = (now, std::mem::take(&mut self.staged));
-    }
-
-    pub(super) fn settle(&mut self, now: Time) {
-        let (began, notes) = std::mem::take(&mut self.committing);
-        self.is_disk_slow = now - began > SLOW_COMMIT;
-        for (note, origin) in notes {
+    pub(super) fn settle(&mut self) {
+        for (note, origin) in std::mem::take(&mut self.committing) {
             self.durable.entry(note).or_default().insert(origin);
         }
     }

@@ -59,19 +59,19 @@ fn delay_on_the_way_to_a_listener_is_not_taken_for_a_queue() {
     }
 }
 
-/// About one seed in ten has over a fifth of its frames collide, so the limits are for the median, two upper quantiles and the worst.
+/// A quarter of single seeds have more collisions, so the limit is for the median, with a higher one for the worst.
 #[test]
 fn slots_grow_on_a_channel_that_is_slower_than_declared() {
     let mut scenario =
         saturated(r#"access = "carrier-sense""#, &format!("{{ rate_bps = 500_000, {CHAIN} }}"));
-    let mut shares: [f64; 45] = std::array::from_fn(|index| {
+    let mut shares: [f64; 15] = std::array::from_fn(|index| {
         scenario.seed = index as u64 + 1;
         let report = play(&scenario);
         assert!(report.air.account.useful > 0.35, "{report}");
         report.air.collided_share
     });
     shares.sort_by(f64::total_cmp);
-    assert!(shares[22] < 0.09 && shares[33] < 0.12 && shares[39] < 0.2 && shares[44] < 0.3, "{shares:?}");
+    assert!(shares[7] < 0.1 && shares[14] < 0.2, "{shares:?}");
 }
 
 /// `c` has only a cable to `b`, which relays.
