@@ -413,8 +413,9 @@ The tests were changed after that failure, and one limit was eased. That was aga
 
 | commit | what | verdict |
 | --- | --- | --- |
-| 4f9c913c | `slots_grow_on_a_channel_that_is_slower_than_declared` plays 45 seeds for 15. The worst may have 0.3 of its frames collide, where it might have 0.2. | **Eased,** after d17a0a9c made it fail. Its author found that 3 of 45 seeds broke the old limit before, and 5 after, so that held by luck. The median's limit is stricter, the quartile's is new, and 6072589f keeps 0.2 for all but five seeds. The worst stays laxer. |
-| 4f9c913c | `patchy_short_loses_no_air_to_guards_where_frames_never_collide` takes the mean of four seeds, with the same limit. | Changed after a failure, and about as strict: the mean had 0.008 to spare, and seed 1 had 0.003. Seed 1 alone now fails. |
+| 4f9c913c | `slots_grow_on_a_channel_that_is_slower_than_declared` plays 45 seeds for 15. The worst may have 0.3 of its frames collide, where it might have 0.2. | **Eased,** after d17a0a9c made it fail. Its author found that 3 of 45 seeds broke the old limit before, and 5 after, so that held by luck. **Mended:** 48e4675d removed the commit that had moved the figure, and the test is exactly as it was. |
+| 4f9c913c | `patchy_short_loses_no_air_to_guards_where_frames_never_collide` takes the mean of four seeds, with the same limit. | Changed after a failure, and about as strict: the mean had 0.008 to spare, and seed 1 had 0.003. 48e4675d put this test back too. |
+| 48e4675d | Two tests of d17a0a9c and f570531f became one, since a read now waits for its note. | As strict for reads. A winner that only subscribers have had is no longer guarded, except by their floors, and the promises say so. The simulator's application does not wait for that commit, which errs on the strict side. |
 | 0d4d5b72 | The swarm's docks settle for longer, after a seed ran out of time. | Rightly corrected. The time left out the backlogs that this focus adds, and now counts them as every other does. |
 | "Let a read show the checker that a teammate has a value" | A wait for a value is right if a teammate's read gives it, even while that node's subscribers wait. | Rightly corrected, and checked before it landed. P2 speaks of the teammate's disk. The read must be on a node that the wait spoke of. |
 | 04c574fe | An observer's test no longer demands that it gets no delta on a declined base. | Rightly corrected: that was the loss itself. The old assertions stay for a base that is gone. |
