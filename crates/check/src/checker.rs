@@ -35,7 +35,7 @@ pub struct Checker {
     joiners: Order,
     skips: Skips,
     /// When a wait said that one of some nodes has a value, which none of their applications had seen yet.
-    values_unread: Vec<(Time, Entry, NodeSet)>,
+    values_unread: Vec<(Time, RecordId, Entry, NodeSet)>,
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
     held_unread: Vec<(Time, RecordId, NodeSet)>,
     latest: Latest,
@@ -119,6 +119,9 @@ impl Checker {
                     p2_replicated::received(&self.facts, &mut self.violations, at, &entry, node);
                     self.held(at, id, &entry, NodeSet::of(node));
                 }
+            }
+            Observation::Readable(id, node) => {
+                self.values_unread.retain(|(_, value, _, nodes)| *value != id || !nodes.contains(node));
             }
             Observation::Expired(id) => self.expired(at, id, None),
             Observation::NotReceived(id, node) => self.expired(at, id, Some(node)),
@@ -233,7 +236,7 @@ impl Checker {
     fn held(&mut self, at: Time, id: RecordId, entry: &Entry, nodes: NodeSet) {
         if self.is_latest(id.kind) {
             if !p2_replicated::may_hold_value(&self.facts, &self.latest, entry, nodes) {
-                self.values_unread.push((at, *entry, nodes));
+                self.values_unread.push((at, id, *entry, nodes));
             }
         } else if !self.is_urgent(id.kind)
             && (nodes & (entry.write.given - NodeSet::of(id.origin))).is_empty()
@@ -245,7 +248,7 @@ impl Checker {
     /// A node may keep a value that it holds from its subscribers until its next commit is over.
     fn judge_unread_values(&mut self, now: Time) {
         let sync = self.facts.setup.slowest_sync;
-        for (at, entry, nodes) in self.values_unread.extract_if(.., |(at, ..)| *at + sync < now) {
+        for (at, _, entry, nodes) in self.values_unread.extract_if(.., |(at, ..)| *at + sync < now) {
             p2_replicated::value_held(&self.facts, &self.latest, &mut self.violations, at, &entry, nodes);
         }
     }

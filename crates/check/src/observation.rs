@@ -202,6 +202,9 @@ pub enum Observation {
     Replicated(RecordId),
     /// A wait for the named node to have a record ended in "replicated".
     Received(RecordId, NodeId),
+    /// As a wait for a `latest` value ended, a read on this node gave that value or a newer one. Its subscribers may get it
+    /// much later, since they first wait for the records of its origin's earlier boots.
+    Readable(RecordId, NodeId),
     /// A wait for replication ended in "expired".
     Expired(RecordId),
     /// A wait for this node to have the record ended in "expired".

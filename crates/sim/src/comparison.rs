@@ -28,25 +28,28 @@ pub fn with_mirror(crew: &mut Crew, scenario: &Scenario, node: NodeId, now: Time
 }
 
 /// Objects if `holders` read nothing as new as a value that one is said to have, though their disks have had no fault.
+///
+/// Returns the holder that reads the value, or `None` if one cannot be judged.
 pub fn with_receipt(
     crew: &mut Crew,
     scenario: &Scenario,
     holders: NodeSet,
     receipt: &Receipt,
     now: Time,
-) -> Option<String> {
-    let mut lacks = true;
-    holders
-        .iter()
-        .for_each(|holder| crew.with(holder, |machine| lacks = lacks && machine.lacks(receipt, now)));
+) -> Result<Option<NodeId>, String> {
+    for holder in holders.iter() {
+        let mut reads = None;
+        crew.with(holder, |machine| reads = machine.reads(receipt, now));
+        if reads != Some(false) {
+            return Ok(reads.map(|_| holder));
+        }
+    }
     let Receipt { key, version, .. } = receipt;
-    lacks.then(|| {
-        let names: Vec<_> = holders.iter().map(|holder| &*scenario.team.nodes[holder.index()]).collect();
-        let (holder, kind) = (names.join(" or "), &scenario.team.types[receipt.id.kind.index()].name);
-        format!(
-            "was told that {holder} has its {kind} {key:?} of version {version}, which {holder} does not read"
-        )
-    })
+    let names: Vec<_> = holders.iter().map(|holder| &*scenario.team.nodes[holder.index()]).collect();
+    let (holder, kind) = (names.join(" or "), &scenario.team.types[receipt.id.kind.index()].name);
+    Err(format!(
+        "was told that {holder} has its {kind} {key:?} of version {version}, which {holder} does not read"
+    ))
 }
 
 /// The comparisons of neighbours. Nodes that stay connected end with the same values, whoever else is away.

@@ -400,19 +400,15 @@ impl Machine {
         Some(values.map(|record| ((record.id.kind, record.key, record.id.origin), record.version)).collect())
     }
 
-    /// Whether it reads nothing as new as `receipt`, from a disk that has had no fault.
-    pub fn lacks(&mut self, Receipt { id, key, version }: &Receipt, now: Time) -> bool {
+    /// Whether it reads something as new as `receipt`. `None` if it does not answer, or its disk has had a fault.
+    pub fn reads(&mut self, Receipt { id, key, version }: &Receipt, now: Time) -> Option<bool> {
         let read =
             Read { kind: id.kind, keys: Keys::One(key.clone()), each_origin: true, floors: Vec::new() };
-        let process = self.process.as_mut().filter(|_| !self.has_had_disk_fault);
-        process.and_then(|process| process.node.read(self.clock.monotonic(now), &read).ok()).is_some_and(
-            |values| {
-                !values
-                    .records
-                    .iter()
-                    .any(|record| record.id.origin == id.origin && record.version >= *version)
-                    && !values.deletions.iter().any(|deletion| deletion.version >= *version)
-            },
+        let process = self.process.as_mut().filter(|_| !self.has_had_disk_fault)?;
+        let values = process.node.read(self.clock.monotonic(now), &read).ok()?;
+        Some(
+            values.records.iter().any(|record| record.id.origin == id.origin && record.version >= *version)
+                || values.deletions.iter().any(|deletion| deletion.version >= *version),
         )
     }
 

@@ -15,7 +15,7 @@ use crate::comparison::Comparisons;
 use crate::crew::Crew;
 use crate::judge::Judge;
 use crate::machine::{Machine, Stint};
-use crate::recorder::{Effect, Path, PathCounts};
+use crate::recorder::{Effect, Path, PathCounts, record_id};
 use crate::setup::{SetupError, prepare};
 use crate::trace;
 use crate::{comparison, operator};
@@ -212,10 +212,10 @@ impl Simulation {
             return;
         }
         for (at, node, holders, receipt) in trusted {
-            if let Some(evidence) =
-                comparison::with_receipt(&mut self.crew, &self.scenario, holders, &receipt, at)
-            {
-                self.judge.show(at, Observation::Failure(node, evidence));
+            match comparison::with_receipt(&mut self.crew, &self.scenario, holders, &receipt, at) {
+                Ok(Some(holder)) => self.judge.show(at, Observation::Readable(record_id(receipt.id), holder)),
+                Ok(None) => {}
+                Err(evidence) => self.judge.show(at, Observation::Failure(node, evidence)),
             }
         }
     }

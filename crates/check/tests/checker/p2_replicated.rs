@@ -59,6 +59,18 @@ fn a_subscriber_may_get_a_value_one_commit_after_a_wait_has_ended() {
 }
 
 #[test]
+fn a_read_shows_that_a_teammate_has_a_value_but_only_for_that_teammate() {
+    for (reader, violations) in [(B, 0), (C, 1)] {
+        let mut story = Story::new();
+        let value = story.write(A, TILE);
+        story.at(1.0).observe(Observation::Received(value.id, B));
+        story.observe(Observation::Readable(value.id, reader));
+        story.at(9.0).deliver(&value, &[A, B, C]);
+        assert_eq!(story.finish().violation_count, violations);
+    }
+}
+
+#[test]
 fn damage_may_lose_only_what_was_not_replicated_before_it() {
     let mut story = Story::new();
     let [safe, _, later] = [1.0, 2.0, 3.0].map(|at| story.at(at).write(A, FINDING));
