@@ -52,6 +52,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [depots](depots.md) | Who sends what a sleeper has missed? | The nodes that lack nothing themselves. |
 | [serial-radio](serial-radio.md) | Must slots be guarded where frames never collide? | No: a hub sees hidden nodes wait for each other. |
 | [split-teams](split-teams.md) | How do groups out of hearing share one channel in time? | Each learns of the others from its neighbours' waits. |
+| [late-tail](late-tail.md) | Why are a few poses of a shift nearly late? | A skipped home slot, and last tries that wait together. |
 | [air-account](air-account.md) | How much picture can a better choice of frames still give? | About a point, in a model that knows everything. |
 | [faint-links](faint-links.md) | Who repeats a record for a listener that barely hears its origin? | The neighbours between them. |
 | [turns](turns.md) | How do bytes cross that never make the best mix? | By turns. |
