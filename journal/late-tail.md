@@ -42,7 +42,7 @@ A gap between a node's own frames made waits of 100 ms a quarter rarer. A strong
 
 ## Split groups share unfairly
 The group that sends less waits longer for the other, so [counting that wait](split-teams.md) has it yield ever more. With two groups of four, one sent over three times
-the other's bulk on 9 of 24 seeds. `groups_that_never_hear_each_other_both_get_air` has that limit, so any change of timing may fail it.
+the other's bulk on 10 of 24 seeds. `groups_that_never_hear_each_other_both_get_air` has that limit, so any change of timing may fail it.
 The fair share weighs the wait by the group's own load, up to two. All 24 ratios were then between 0.45 and 1.34.
 
 ## What the changes since af501517 cost
