@@ -102,6 +102,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
 | [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
+| [figures-0.6](figures-0.6.md) | How does 0.6.0 compare with its peers, with 0.5.0 and with the first version? |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |
 | [impossible](impossible.md) | Which known issues can no design remove, and which break no promise? |
