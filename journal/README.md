@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, what was tried with its numbers, and the choice. An entry stays when its design is
 replaced. Entries name files as they were then. `bugs/` has a file for each bug, by area, and
-[results-0.6](results-0.6.md) the goals of the coming release beside what was measured.
+[results-0.6](results-0.6.md) the goals of that release beside what was measured, after [earlier tallies](progress-0.6.md).
 
 ## Storage
 
@@ -80,7 +80,6 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
 | [key-change](key-change.md) | Which key seals a frame during a change? | The old one only for a listener that lacks the new. |
 | [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |
-| [prompts](prompts.md) | How soon can a write be replicated? | In 10 to 60 ms, by a design that is taken out for now. |
 | [files](files.md) | How does a large file cross? | A client inside the daemon, with a window and markers. |
 | [wants](wants.md) | How does a needed value pass the backlog? | It keeps its place in its run, and is shown early. |
 | [ros2-bridge](ros2-bridge.md) | How do ROS 2 topics cross? | Its own DDS was replaced by [bridge-on-librcl](bridge-on-librcl.md). |
@@ -102,6 +101,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
 | [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
+| [record-check](record-check.md) | What does an independent record of real teams under faults show? |
 | [figures-0.6](figures-0.6.md) | How does 0.6.0 compare with its peers, with 0.5.0 and with the first version? |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |

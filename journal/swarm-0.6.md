@@ -19,6 +19,9 @@ Three seeds have 739 of the late ones, with their batches of ten: 95002728, 9500
 | 95003467 | A subscriber got an origin's newest value, with a lower version than one that had expired 20 s before. | The origin had four disk faults in 17 s, the last three with a neighbour cut off. That is outside the conditions under which no reader goes back, but the checker's rule has none, and stays so. Open: `version-falls-after-many-lost-disks`. |
 | 95004376 | One needless `OverRate`, 7 s after a flood of a higher priority had ended, among changing links. | Not traced. Open: `refused-after-flood`. |
 
+The default focus later reached 9,990 seeds, with 129 that were only late, 442 late deliveries in a million, and one more violation. In 95008265 a node said `in_step` after 16 s beside a neighbour
+that had a deletion which it lacked. That is not traced. On 8cf0c320, 900 seeds of `disks`, 550 of `restarts`, 500 of `contacts` and 350 of `roles` had no violation but lateness.
+
 ## The range before it
 
 Seeds from 91,000,000 up, with the same processor time for each focus. It began on c6d82f65, went on with 0d4d5b72 and a fix of the loans, and ended on 2f5343fb with the [gap for crowds](#two-tries-at-lateness), which is not released.

@@ -1,0 +1,120 @@
+# The independent record check
+
+The swarm and the audit share their authors' blind spots. So a model that wrote none of the product listed its promises, played teams of real processes
+under faults, and judged what their applications sent and got with a checker of its own. All labels and causes here are model-labelled.
+The harness is no part of the repository.
+
+**On the last two builds, no team lost confirmed data or gave a wrong answer.** Earlier, scripts showed one loss and one wrong answer, and both are fixed. Four stalls of waits or tokens are open.
+
+## Promises and rules
+
+| | promise | rules |
+| --- | --- | --- |
+| P1 | A saved write survives its node's crash. A batch is whole or absent. A refused write changes nothing. | `lost`, `own-write-absent`, `batch-torn`, `refused-delivered` |
+| P2 | A write is replicated only once another node has it, and then survives any one disk. "Lost" has a listed cause, and silence is "unknown". | `lost`, `received-but-absent`, `received-never-delivered`, `received-out-of-reach`, `needless-lost`, `needless-unknown`, `wait-hangs` |
+| P3 | `all` records come once, in their origin's order. A token resumes exactly. A cursor repeats only what was not acknowledged. Gaps are told, and have a cause. | `twice`, `order`, `silent-skip`, `needless-gap`, `cursor-repeat`, `identity` |
+| P4 | `latest` values never regress, with floors on an old disk too. A write beats what its node had. Versions never change. All nodes end with the highest value. | `regress`, `floor-regress`, `winner-regress`, `write-too-low`, `older-wins`, `later-write-loses`, `version-changed`, `disagree`, `final-value`, `winner-not-highest`, `fold` |
+| P5 | No record is delivered past its expiry, by its true age. | `expired-delivered`, `deadline-too-late`, `age-too-low` |
+| P6 | A time-sensitive record reaches a neighbour in 500 ms. | `late`: on links with at most 10% loss, 3 s from any fault, unless the host held a process up for over 150 ms then |
+| P7 | A task is never granted twice, and only with a majority. Fences rise. A refusal names the holder. `my_tasks` is exact. | `double-grant`, `claim-without-majority`, `fence`, `granted-after-completion`, `wrong-holder`, `my-tasks` |
+| Coding | Tiles and small messages come back as written, with their own keys. | `payload`, `lost` |
+| Living records | One reaches everybody unless its origin loses power or its disk. It outlives a power cut if a teammate can date it. | `living-missed`, `living-value-missed`, `dated-missed` |
+| Deletions | Deleted values leave every node, and do not come back. | `undeleted`, `vanished`, `disagree`, `fold` |
+| Reads | A scan is in order. A node in step has had what a neighbour had. One that knows that it is behind does not answer. | `scan-order`, `never-in-step`; without relays, `in-step-too-soon` and `answers-while-behind` |
+| Recipients, `none` | Only recipients and the writer get a type with `to`. `none` records stay local. | `not-a-recipient` |
+| Pruning | Nothing owed is dropped, nor what a cursor has yet to pass. Full nodes drain. | `needless-gap`, `lost` |
+| Roles | All of the above hold with members, observers and relays, and while roles change. Only a voter or a member makes a record replicated. A relay takes no writes. Dead relays hold nothing up. | all; `received-out-of-reach`, `relay-writes` |
+| Observers | One gets what has not been pruned, and a gap for the rest. With `--from-now` it gets all later records. | `lost`, `needless-gap`, `silent-skip` |
+| `hops` | A record goes that far, and no further. | `within-hops-missed`, `beyond-hops` |
+| Commands | One is handed over at most once, before its deadline, only by its addressee, and in its caller's order. The caller gets that one's reply, or "unknown" at its timeout. | `command-twice`, `-overdue`, `-misdelivered`, `-order`, `-payload`, `-wrong-reply`, `-refused-but-handed`, `-gives-up`, `-outstays`, `-unanswered-in-calm` |
+| Wants | A want gives only what it names, never goes back, and ends at the winner. Reads show what it has shown, after a crash too. `fetch` gives a newer value. | `not-wanted`, `want-regress`, `want-fold`, `regress`, `vanished`, `fetch` |
+| Files | One appears only whole and checked, once, at its recipients. It resumes after any fault. "Delivered" and "lost" are true. A name never goes back. An offer comes only when asked for. | `file-payload`, `-twice`, `-misdelivered`, `-stuck`, `-vanished`, `-delivered-but-absent`, `-needless-lost`, `-regress`, `-older-after-newer`, `-unasked` |
+| Keys | A change locks nobody out, survives a kill, and shows in the team's view. | all; `key-not-taken`, `key-view-stale` |
+| Several radios | All of the above hold, whichever radios are up. | all |
+| Upgrade | Directories, tokens, cursors and floors of 0.5.0 open whole, robot by robot. Types can be added so too. | all |
+
+Each of these rules has objected to a record that was spoiled for it, in 78 trials.
+
+## Method
+
+Most teams have two or three voters, a member, an observer and up to three relays, on a mesh, a cable and a slow radio or serial modem. Each robot's Python program writes up to 15 types with
+uneven keys, subscribes in five ways, reads, waits, claims, wants, calls and serves commands, and sends files, all at once. An operator keeps changing the key.
+
+For 45 to 100 s, nodes are killed, stopped, paused and rebooted with other clocks, and their disks are wiped, restored or damaged, one at a time. Links change between meshes, lines, stars and splits,
+with up to 50% loss and 1.2 s of delay. The team then settles, mostly as a line, and all is read once more. Seeds draw the faults, but timing is real, so no run repeats exactly.
+
+Variants add a budget of 4 MiB, power cuts on ext4 images, no broadcast, small MTUs, replayed frames, changes of role, added guests, `--from-now`, real multicast on up to three interfaces,
+and an upgrade from 0.5.0 robot by robot. On earlier builds there were also 28 to 32 running nodes, and 128 places of which most were dead relays.
+
+| | earlier builds, from 6700a97d | 27046209 | 8cf0c320 |
+| --- | --- | --- | --- |
+| Teams | 173 | 30 | 16 |
+| Saved writes and deletions | 741,939 | 116,228 | 63,992 |
+| Deliveries | 12,787,455 | 2,052,247 | 1,084,080 |
+| Reads | 1,682,733 | 344,563 | 178,393 |
+| Waits answered | 441,879 | 72,161 | 40,696 |
+| Grants | 8,321 | 1,549 | 809 |
+| Commands | 145,327 | 21,776 | 11,442 |
+| Wants | 11,870 | 1,888 | 1,024 |
+| Files sent | 12,319 | 1,889 | 1,057 |
+| Whole changes of the key | 398 | 64 | 40 |
+| Kills and clean stops | 3,256 | 447 | 245 |
+| Power cuts and reboots | 1,480 | 189 | 91 |
+| Of those, with unsynced data dropped | 559 | 74 | 48 |
+| Pauses | 1,032 | 138 | 61 |
+| Changes of the links | 2,379 | 339 | 182 |
+| Disks wiped, restored or damaged | 220 | 56 | 30 |
+| Nodes upgraded from 0.5.0 | 86 | 11 | 4 |
+| Timed warnings | 48,623 | 8,838 | 4,001 |
+| Late or missing | 4,349 | 57 | 0 |
+| Of those, while the host held something up | 1,970 | 57 | 0 |
+| Teams with an objection | 18 | 2 | 1 |
+
+Two of the earlier builds were taken from working trees between commits.
+
+## What scripts found
+
+Reading the newest code found more than the teams did. Each script passed with its trigger left out. None of these was in a release.
+
+| find | cause | fix |
+| --- | --- | --- |
+| An observer with `--from-now` got none of ten later messages or tiles, and missed messages even as a member. | They were deltas on records that it had declined. | 04c574fe |
+| A file's name gave the older file for good, after its sender's wipe or a cancel, if some clock had been fast. | The order rested on times that the sender forgot. | 3abd541b |
+| A retired origin's half-sent file stayed `receiving` for ever. | Only the origin could call it lost. | 71f92db3 |
+| An idle node sends 277 frames a second, in 6.7% of a core, with 126 teammates absent from a unicast radio with `shared = false`. | Each is called twice a second. | None. The guide says so. |
+
+Scripts found nothing in these: hubs that die or pause at a writer's last value, or carry `hops = 1`; deltas at a former relay, a former carrier and a wiped member; files of all four
+classes under kills and wipes; carried files of high priority; files over a gateway; `chown -R` during an upgrade; and waits through relays, checked by export after a kill.
+After `chown -R` of every killed node, claims were right with guests absent. `latest` reads waited, and status asked for `rille resume`.
+
+## Every objection
+
+| seeds | objection | traced to |
+| --- | --- | --- |
+| 4030 | A `--from-now` observer's gap ended inside a record. | The product. Not seen since 1af6d631 and 04c574fe. |
+| 5025 | A restored voter's stored tokens gave no more of one stream, and 48 of its waits had no answer after 110 s. A new subscription and a teammate had the records. | **The product, open.** Status said that they waited for word from a relay which had been added, and had never run. That is the listed wait for a dead teammate, but a dead relay should not need retiring. Seen once, on 27046209. No script was tried. |
+| 5025 | A wiped voter's two waits for records of its lost disk had no answer. | **The product, open.** Its status named nothing, and the cause is not known. |
+| 4264, 4310, 4314, 5107 | A wait for a long-lived time-sensitive record named a neighbour, and had no answer until the team ended, 17 s or more later. | **The product, open.** In the first three the neighbour had saved the record, and had three interfaces, two of which heard nobody. In 5107, on 8cf0c320, it had two on one network, and four waits hung. No team with emulated radios showed it. A guess is that a frame on a deaf interface takes the answer. Two scripts did not reproduce it. |
+| 4273 | A `--from-now` observer had confirmed two records up to 3 s before it gave them. | The product, a delay. Their declined bases came about 6 s after its start. |
+| 4201 | One warning took 2.9 s on a link with 10% loss, during a change of the key. | The product, where P6 is statistical. A second neighbour's long delay was a wrong guess. |
+| 4176 | Four warnings were late or missing, with 128 places, no broadcast and full disks. | Probably the product, since the host was fairly calm. Not isolated. |
+| 4009, 4020, 4021, 4025, 4026, 4028, 4029 | Late warnings, and one timeout that came 2.5 s late. | The host, by inference. Its load was 150 to 290, and one team's nodes waited 27 of 33 s for a processor. These teams ran before the harness recorded such waits. |
+| 4007 | Records, values and files were missing at the end. | The host and the harness, by inference: a starved line still owed megabytes after the 80 s that it was given. Teams now get more time while they drain, and that profile then passed. |
+| 4036 | Two waits and 26 commands had no answer in a line of 32. | The host and the harness. Some process waited for a processor all the time, and the team was still draining at its limit. |
+| 4244 | Eight commands ended in "unknown" when their node was killed, up to 13 s after the call. | The host. Each fsync took 0.5 to 1.5 s, so their saves had not been confirmed. |
+| 5029 | A last command had no reply. | The product refused the reply with `OverRate`, in the burst of all robots' last commands. The caller's "unknown" was right. |
+| 4050 | A last command had no reply. | The harness. The serving program had ended. |
+
+The fourth open stall drew no objection. In 5003, on 27046209, three waits for `latest` values from before a member's restore were answered rightly, but only 125 s after the last fault, with nothing owed for the last 70 s. The cause is not known.
+
+## What was wrong with the check
+
+- Earlier runs had 44% of their warnings late, and put that down to load without measuring it. `nice` did nothing, because the kernel shared the processors between sessions first.
+  The harness now records each fsync's time and each wait for a processor. That excuse is generous on a busy host, so **this check says little about P6**.
+- Starved teams seldom became sound between disk faults, so 48 earlier teams had only 28 of those. Large writes now pause while a team heals.
+- Two older objections were the checker's. In 2047 a value had waited in a client's buffer across a restore. In 3028 it compared versions of 0.5.0 and 0.6.0 on different scales.
+
+## Not tried
+
+Retirement, revocation and copies of a node under load; added nodes that run; more than 32 running nodes; two disk faults at once; restores that a node cannot notice; the Rust and C clients and the bridge;
+real radios, collisions and a limited rate. A record of calls cannot judge the shares of wants, thinning and admission, the choice of a radio, or P6 behind 1 GB.
