@@ -129,3 +129,17 @@ Of three earlier runs on f7328bbb I kept only the second half of that table, whi
 
 The costs of keys and tasks in the limits are of one run of three nodes on c6d82f65, on a tmpfs at a load of 45. 100,000 completed tasks took 48 to 57 MB of memory and 19 MB of disk.
 A million local keys took 147 MB and 0.8 s to open. A million shared ones took 195 MB at a receiver, and both millions 2.4 to 3.7 s to open.
+
+## Late records and faults
+
+These [faults are open](../docs/known-issues.md#late-records-and-claims). `rille sim crates/sim/tests/late/NAME.toml --seed N` plays each, here with seeds 1 to 3.
+
+| scenario | late |
+| --- | --- |
+| `accepted-flood-is-late` | 2 of 721 |
+| `faded-channel-is-late` | 15 of 27,365 |
+| `large-team-meets` | 53 of 20,832 |
+| `loss-bursts-without-broadcast` | 80 of 5,625 |
+| `hidden-nodes-with-jitter` | 80 of 14,280 |
+| `large-record-is-late` | 13 of 118 |
+| `slow-disk`, whose fsync takes 300 ms | 232 of 579 |

@@ -12,7 +12,7 @@ The released code is that of 8cf0c320. Figures are of that commit where a row sa
 | The same in 5,000 of each other focus | 32,363 over eleven foci and several builds, with eight violations. Only `disks` and `contacts` reached 5,000. | Missed |
 | `rille run kestrel-short`; the old cases | On 8cf0c320, 79.8 / 67.2 with no violation. All 15 scripts passed on f7328bbb. | Met |
 | A shorter core | About 47,500 lines, from 34,500 | Missed |
-| [An independent record check](record-check.md) | No loss or wrong answer on the last two builds. Two stalls of waits are open. | |
+| [An independent record check](record-check.md) | No loss or wrong answer on the last two builds. Four stalls of waits or tokens are open. | |
 
 ## The main job
 

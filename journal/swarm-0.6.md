@@ -20,7 +20,7 @@ Three seeds have 739 of the late ones, with their batches of ten: 95002728, 9500
 | 95004376 | One needless `OverRate`, 7 s after a flood of a higher priority had ended, among changing links. | Not traced. Open: `refused-after-flood`. |
 
 The default focus later reached 9,990 seeds, with 129 that were only late, 442 late deliveries in a million, and one more violation. In 95008265 a node said `in_step` after 16 s beside a neighbour
-that had a deletion which it lacked. That is not traced. On 8cf0c320, 900 seeds of `disks`, 550 of `restarts`, 500 of `contacts` and 350 of `roles` had no violation but lateness.
+that had a deletion which it lacked. That is not traced, and the seed passes on 8cf0c320, probably only by its timing. On that commit, 900 seeds of `disks`, 550 of `restarts`, 500 of `contacts` and 350 of `roles` had no violation but lateness.
 
 ## The range before it
 
