@@ -110,6 +110,17 @@ With a step of 400 bytes, 400 `disks` seeds and 200 of `roles` had no violation 
 That is only half a cure. In the second run, wiped nodes voted after 6 to 36 s, but two after 72 and 83 s, and a newcomer after 53 s. The audit's retired node runs on, had pruned nothing, and
 probably sent those two the whole history. Why it does not prune was not traced.
 
+A retired node that ran on did not reproduce this in the core's tests, but an absent member does, since nobody prunes then. Five voters on a full 1 Mbps made seven claims a second for 500 s, and one was wiped:
+
+| time to its first answer | before | now |
+| --- | --- | --- |
+| All in range | 4.6 s | 0.6 s |
+| A member away all along | 26.3 s | 0.9 s |
+
+A boot on a disk that is new or behind now skips a run of claim messages of which it lacks over 64 KiB, once, if the origin is in reach to send a snapshot.
+That does not stop the stream for the nodes behind it, as I had thought: voids of claim messages are passed on, and the snapshot mends their chains too.
+Pruning for absent nodes in spite of room was weighed and not built. A node that only a carrier reaches could then find each snapshot pruned.
+
 ## The checker
 Builds that were broken on purpose, on 200 seeds of `--focus roles`:
 

@@ -209,7 +209,7 @@ impl Bulk {
             teller: Teller::new(links, outlets, size),
             follow_ups: FollowUps::new(size),
             hearsay: RelayedAcks::new(&intervals, outlets.len()),
-            holes: Holes::default(),
+            holes: Holes::new(store),
             inquiries: Inquiries::load(store),
             present: None,
             ways: WayWatch::default(),

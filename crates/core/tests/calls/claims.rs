@@ -243,10 +243,9 @@ fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_c
     assert_eq!(team.nodes[3].status(team.now).pending_claims.len(), 1);
 }
 
-#[test]
-fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
-    let mut team = Script::new(3, None);
-    assert_eq!(answer(&mut team, 2, Request::Claim("kept".into())), Some(Outcome::Granted { fence: 1 }));
+/// Checks that the third node reads little of that history.
+fn wipe_after_long_history(team: &mut Script) {
+    assert_eq!(answer(team, 2, Request::Claim("kept".into())), Some(Outcome::Granted { fence: 1 }));
     for _ in 0..200 {
         for request in [Request::Claim, Request::Release] {
             team.nodes[0].claim(team.now, request("a task with a long name ".repeat(10))).unwrap();
@@ -255,7 +254,27 @@ fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
     team.run(60);
     team.replace_disk(2, rille_log::SimDisk::new(9));
     team.run(5);
-    assert_eq!(answer(&mut team, 2, Request::Mine), Some(Outcome::Mine(vec![("kept".into(), 1)])));
+    assert_eq!(answer(team, 2, Request::Mine), Some(Outcome::Mine(vec![("kept".into(), 1)])));
     let [read, history] = [2, 1].map(|node| team.nodes[node].counters().bulk_useful);
     assert!(history > 400_000 && read < 110_000, "{read} of {history} bytes");
+}
+
+#[test]
+fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
+    wipe_after_long_history(&mut Script::new(3, None));
+}
+
+#[test]
+fn a_wiped_node_skips_the_history_that_is_kept_for_an_absent_one_which_can_claim_through_it() {
+    let mut team = Script::new(5, None);
+    team.run(3);
+    team.in_range[4] = false;
+    wipe_after_long_history(&mut team);
+    team.cut = [0, 1, 3].into_iter().flat_map(|node| [(node, 4), (4, node)]).collect();
+    team.in_range[4] = true;
+    team.run(3);
+    assert_eq!(
+        answer(&mut team, 4, Request::Claim("kept".into())),
+        Some(Outcome::Refused { holder: NodeId(2) })
+    );
 }

@@ -1,6 +1,6 @@
 //! Gives up on bytes that nobody has, so that they do not block their stream for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use rille_log::RunNo;
 use rille_types::{Role, Time};
 
 use crate::bulk::{Bulk, Context};
+use crate::store::{Stage, Store};
 use crate::wire::{Ancestry, RunName};
 
 /// How long a hole must stand before anything is said about it.
@@ -18,11 +19,17 @@ const ABSENCE: Duration = Duration::from_secs(30);
 const FORGOTTEN: Duration = Duration::from_secs(300);
 /// The holes of one run that are inquired about at once.
 const AT_ONCE: usize = 8;
+/// A new disk reads up to this many bytes of a node's claim messages. That is some 500 grants, and a second of a full 1 Mbps.
+const CLAIMS_HISTORY_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub struct Holes {
     /// The first hole of each run that has one.
     stuck: BTreeMap<RunNo, Stuck>,
+    /// Whether this boot began on a disk that is new or behind.
+    is_disk_new: bool,
+    /// The runs of claim messages whose history has been skipped or found short. What comes later may be the snapshot.
+    weighed: BTreeSet<RunNo>,
     pub given_up: u64,
 }
 
@@ -37,6 +44,13 @@ struct Stuck {
 }
 
 impl Holes {
+    pub fn new(store: &Store) -> Self {
+        Self {
+            is_disk_new: matches!(store.first_stage(), Some(Stage::Behind | Stage::NewLog)),
+            ..Self::default()
+        }
+    }
+
     /// Whether a run's first hole has long stood still.
     pub fn stands(&self, now: Time, no: RunNo) -> bool {
         self.stuck.get(&no).is_some_and(|stuck| stuck.since + PATIENCE < now)
@@ -51,6 +65,10 @@ impl Bulk {
     /// Reminds neighbours of holes that stand, and inquires about those that may be beyond filling.
     pub(in crate::bulk) fn chase_holes(&mut self, cx: &mut Context) {
         self.tend_inquiries(cx);
+        // The way to a far origin may become known only after the summaries.
+        for no in Vec::from_iter(self.holes.stuck.keys().copied()) {
+            self.skip_claims_history(cx, no);
+        }
         let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
@@ -80,6 +98,24 @@ impl Bulk {
                 } else {
                     self.inquire(cx, no, hole);
                 }
+            }
+        }
+    }
+
+    /// Has a disk that is new or behind skip a long history of claim messages, as teammates keep while one of them is away.
+    /// The gap makes it ask for a snapshot, so the origin must be in reach.
+    pub(in crate::bulk) fn skip_claims_history(&mut self, cx: &mut Context, no: RunNo) {
+        let RunName { kind, origin, .. } = cx.store[no].name;
+        let may_skip = self.holes.is_disk_new
+            && kind == cx.store.schema.claims
+            && !self.holes.weighed.contains(&no)
+            && cx.store[no].ancestry != Ancestry::Unknown
+            && (origin == cx.store.me || cx.links.nearer_to(cx.now, origin).is_some());
+        if may_skip {
+            self.holes.weighed.insert(no);
+            let history = cx.store[no].prefix()..cx.store.known_end(no);
+            if history.end > history.start + CLAIMS_HISTORY_BYTES {
+                self.give_up(cx, no, history, "a snapshot comes sooner than these claim messages");
             }
         }
     }

@@ -228,6 +228,7 @@ impl Bulk {
         view.known.insert(from);
         self.wake(no);
         self.find_present(cx, no, summary.prefix);
+        self.skip_claims_history(cx, no);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
         if summary.ack.is_rooted {
             self.take_ancestors(cx, from, no);
