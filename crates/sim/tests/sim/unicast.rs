@@ -42,6 +42,19 @@ fn bulk_leaves_time_for_the_many_copies_of_a_record() {
 }
 
 #[test]
+fn tries_do_not_feed_the_collisions_of_a_crowded_channel() {
+    let body = r#"
+        duration = "40s"
+        check_deadline = false
+        radio = { broadcast = false, rate_bps = 400_000, loss = 0, unicast_retries = 0, access = "carrier-sense" }
+        load = [{ type = "warning", nodes = ["a", "b", "c", "d", "e", "f"], every = "240ms", bytes = 15 }]"#;
+    let late =
+        [1, 2, 3].map(|seed| play(&scenario("abcdefgh", &format!("seed = {seed}\n{body}"))).urgent.late);
+    // Of 21,000. Without a gap for the crowd, 1,100 are late.
+    assert!(late.iter().sum::<u64>() < 800, "{late:?}");
+}
+
+#[test]
 fn relays_do_not_wait_for_an_origin_whose_link_is_far_worse() {
     let settle = |seed| {
         let body = format!(

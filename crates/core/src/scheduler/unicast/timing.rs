@@ -58,6 +58,10 @@ const HUB_GAP: Duration = Duration::from_millis(80);
 const FORWARD_GAP: Duration = Duration::from_millis(250);
 /// Beside faster links with bulk, a slow one waits for this many times its frame's air.
 const SLOW_TURNS: u32 = 8;
+/// A round of frames, one for each neighbour, may wait these seconds for other nodes. Beyond that, the copies for one
+/// teammate are this many times the excess apart. `journal/swarm-0.6.md` has the runs.
+const FREE_ROUND_WAIT: f64 = 0.02;
+const CROWDED_FACTOR: f64 = 6.0;
 
 /// What the next frame for one teammate is worked out from.
 struct AskingPeer<'a> {
@@ -74,6 +78,8 @@ struct AskingPeer<'a> {
     is_blind: bool,
     is_cut_off: bool,
     is_jammed: bool,
+    /// The least gap between copies on a crowded channel. Collisions pass for losses, and more tries would add to them.
+    crowded_gap: Duration,
     /// Until when all bulk waits.
     stalled_until: Time,
 }
@@ -89,6 +95,8 @@ impl Unicast {
             self.peers[node.index()].is_missing_frames() && !links.session(*node).is_overdue(now)
         });
         let is_jammed = missing.count() >= JAM_WITNESSES.max(links.neighbours.len() / 2 + 1);
+        let excess = self.radio.contention(now) * links.neighbours.len() as f64 - FREE_ROUND_WAIT;
+        let crowded_gap = seconds(excess.max(0.0) * CROWDED_FACTOR).min(DEADLINE / 4);
         medium.outlets.iter().zip(demands).enumerate().filter_map(move |(index, (outlet, demand))| {
             let node = outlet.to?;
             let peer = &self.peers[node.index()];
@@ -106,6 +114,7 @@ impl Unicast {
                 is_blind,
                 is_cut_off,
                 is_jammed,
+                crowded_gap,
                 stalled_until,
             })
         })
@@ -300,7 +309,7 @@ impl AskingPeer<'_> {
                 .div_f64(medium.tuning.value_share)
                 .min(medium.tries(self.links.losses.risk(self.node)).gap()),
         };
-        demand.record.min(demand.value).max(peer.last_record + gap)
+        demand.record.min(demand.value).max(peer.last_record + gap.max(self.crowded_gap))
     }
 
     fn has_copy_due(&self) -> bool {
@@ -311,7 +320,7 @@ impl AskingPeer<'_> {
     fn retry_at(&self) -> Time {
         let (peer, Some(records)) = (self.peer, self.demand.unacknowledged) else { return Time::NEVER };
         // The receipts that would show a jam wait behind it, and each further try would add to it.
-        let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap() };
+        let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap().max(self.crowded_gap) };
         let [usual, in_burst] =
             [self.tries().gap_after_first(), self.tries().in_burst().gap()].map(|gap| gap.max(least));
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
