@@ -11,13 +11,14 @@ use super::slotted::clock::SlotClock;
 use super::slotted::election::Election;
 use super::slotted::grid::Grid;
 use super::slotted::plan::{Plan, Round};
+use super::slotted::slots::Slots;
 use super::slotted::table::{Entry, Table};
 use super::slowdown::Slowdown;
 use super::{Demand, Scheduler, Traffic, Tuning, share};
 use crate::intervals::ms;
 use crate::link::Links;
 use crate::schema::Schema;
-use crate::wire::{Bid, Schedule};
+use crate::wire::{Bid, Clock, Schedule};
 
 const TUNING: &Tuning = &Tuning::DEFAULT;
 const ENDLESS: Bid = Bid { worth: 128, backlog: Bid::MOST_BACKLOG };
@@ -255,4 +256,21 @@ fn nearly_every_third_node_of_a_line_wins_each_cell() {
     let election = chain(30, &grid);
     let won: usize = (0..900).map(|cell| election.winners(cell, grid.owners(cell)).len()).sum();
     assert!(won > 8500, "{won}");
+}
+
+#[test]
+fn a_jump_of_the_clock_costs_no_home_slot() {
+    let intervals = links(team(8, 1_000_000, 1500)).intervals;
+    for lead in [100, 400, 60_000, 77_000_000] {
+        let mut slots = Slots::new(NodeId(3), 8, &intervals, *TUNING, Time::ZERO);
+        let home = slots.next_home(Time::ZERO + ms(1000));
+        let now = home - Duration::from_micros(300);
+        let micros = slots.clock.read(now) + lead;
+        let clock = Clock { micros, slowness: 0, sees_hidden: false, sees_serial: None };
+        slots.hear_home(now, NodeId(2), clock, lead, &[]);
+        assert!((now..=home).contains(&slots.next_home(now)), "{lead}");
+        // Later slots follow the new clock.
+        let later = slots.clock.read(slots.next_home(home + ms(1)));
+        assert_eq!(later, slots.grid.next_home(NodeId(3), later), "{lead}");
+    }
 }

@@ -9,7 +9,7 @@ mod hidden;
 mod own_queue;
 pub(super) mod plan;
 mod serial;
-mod slots;
+pub(super) mod slots;
 pub(super) mod table;
 mod timing;
 

@@ -53,6 +53,8 @@ pub struct Slots {
     /// The nodes whose entries it passes on.
     relayed: NodeSet,
     pub clock: SlotClock,
+    /// The start of a home slot over which the clock has jumped, by this node's own clock.
+    kept_home: Time,
     hidden: Hidden,
     pub serial: Serial,
     table: Table,
@@ -95,6 +97,7 @@ impl Slots {
             chosen: None,
             relayed: NodeSet::all(size),
             clock: SlotClock::new(now),
+            kept_home: Time::NEVER,
             hidden: Hidden::new(tuning.hidden_after, now),
             serial: Serial::default(),
             table: Table::new(size, &tuning),
@@ -256,7 +259,18 @@ impl Slots {
 
     /// When this node's next home slot starts, from `from` on.
     pub fn next_home(&self, from: Time) -> Time {
-        self.clock.local(self.grid.next_home(self.me, self.clock.read(from)))
+        let home = self.clock.local(self.grid.next_home(self.me, self.clock.read(from)));
+        if from <= self.kept_home { home.min(self.kept_home) } else { home }
+    }
+
+    /// Moves the clock forward. A home slot that it jumps over keeps its time, or records would lose a round. The frame that
+    /// brings a small lead often ends just before that slot.
+    fn advance_clock(&mut self, now: Time, lead: i64) {
+        let home = self.next_home(now);
+        self.clock.advance(lead);
+        if self.next_home(now) > home {
+            self.kept_home = home;
+        }
     }
 
     /// The same by the clock of a node that is heard here and does not hear this one. Two groups whose clocks differ
@@ -342,7 +356,7 @@ impl Slots {
 
     /// Takes the clock of a fresh home frame, which is ahead by `lead`, and its table.
     pub fn hear_home(&mut self, now: Time, from: NodeId, clock: Clock, lead: i64, entries: &[TableEntry]) {
-        self.clock.advance(lead);
+        self.advance_clock(now, lead);
         self.peers[from].spoke_at = clock.micros;
         if clock.sees_hidden {
             self.hidden.hear_of(now);
