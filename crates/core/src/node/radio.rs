@@ -66,6 +66,7 @@ impl RadioState {
             capacity: medium.capacity(),
             is_slow: medium.is_slow(),
             is_idle: medium.is_idle(now),
+            is_contended: medium.is_contended(),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
         }
     }

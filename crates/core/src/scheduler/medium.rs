@@ -281,6 +281,11 @@ impl Medium {
             || self.delay.queue(now) > self.queue_target()
     }
 
+    /// Whether bulk fills open slots, so that frames of several nodes often wait at once.
+    pub fn is_contended(&self) -> bool {
+        self.intervals.broadcast && !self.is_guarded && self.is_busy
+    }
+
     /// Whether no bulk waits, and frames do not either.
     pub fn is_idle(&self, now: Time) -> bool {
         !self.is_busy && self.delay.queue(now) < self.queue_target() / 4.0

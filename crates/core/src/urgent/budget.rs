@@ -56,6 +56,8 @@ pub struct Channel {
     pub is_bulk_in_the_way: bool,
     /// Whether no bulk waits, and frames do not either.
     pub is_idle: bool,
+    /// Whether bulk fills open slots, so that frames of several nodes often wait at once.
+    pub is_contended: bool,
     /// Whether home slots fill each round, and few rounds fit the deadline.
     pub is_slow: bool,
 }
@@ -133,6 +135,7 @@ impl Budget {
                 capacity: 1.0,
                 is_bulk_in_the_way: true,
                 is_idle: false,
+                is_contended: false,
                 is_slow: false,
             },
         }

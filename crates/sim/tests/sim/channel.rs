@@ -62,6 +62,26 @@ fn no_pose_is_late_when_a_busy_team_splits_into_pairs() {
     assert!(report.air.busy_share > 0.85, "{report}");
 }
 
+/// No two neighbours have a helper here, and each hears three of the five others.
+#[test]
+fn missed_poses_leave_time_for_a_long_wait_on_a_busy_channel() {
+    let crossed = scenario(
+        "abcdef",
+        r#"duration = "60s"
+        topology = [{ at = "0s", groups = [
+          ["a", "b"], ["a", "d"], ["a", "f"], ["c", "b"], ["c", "d"], ["c", "f"], ["e", "b"], ["e", "d"], ["e", "f"],
+        ] }]
+        load = [
+          { type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "tile", nodes = ["a", "c", "e"], backlog = 100, bytes = 30000 },
+        ]"#,
+    );
+    let report = play(&crossed);
+    // Home frames alone, one a round at 10% loss, bring all but a thousandth in about 295 ms.
+    assert!(report.urgent.delay_ms.p999.is_some_and(|millis| millis < 275.0), "{report}");
+    assert!(report.air.busy_share > 0.95, "{report}");
+}
+
 #[test]
 fn small_values_between_superseded_ones_keep_the_channel_busy() {
     let churn = scenario(
