@@ -110,7 +110,7 @@ def play(case: str, scratch: Path) -> None:
     environment = os.environ | {
         "RILLE": str(BINARY),
         "RILLE_ROS2": str(BINARY.with_name("rille-ros2")),
-        "PYTHONPATH": str(HERE / "labs"),
+        "PYTHONPATH": os.pathsep.join(filter(None, [str(HERE / "labs"), os.environ.get("PYTHONPATH")])),
         "XDG_STATE_HOME": str(scratch),
     }
     log = scratch / "output"

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Ancestry;
 
 /// The version of everything in this file, and of the records in runs.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// [`Identity`].
 pub const IDENTITY: u8 = b'I';
