@@ -5,6 +5,7 @@ for good. With --once the block fails a single read, and is sound afterwards.
 
 --control overwrites the same block with zeros instead.
 """
+# Variants: --once
 
 import contextlib
 import os

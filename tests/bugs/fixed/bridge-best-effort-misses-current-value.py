@@ -5,6 +5,7 @@ A rover has written one map on each of 20 bulk `latest` topics. Each has one bes
 start before the bridge, and ten after it. There is no fault. Expected: each gets its map within 20 s.
 With --latched the subscribers are transient-local. With --control they are reliable.
 """
+# Variants: --latched
 
 import sys
 import time

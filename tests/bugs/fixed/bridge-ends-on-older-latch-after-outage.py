@@ -5,6 +5,7 @@ Two programs publish on the transient-local /map: A "1", B "2", and two seconds 
 last two. Expected: its subscriber ends with "3". With --control the node stays on. With --restart it stays on, and its bridge is
 restarted afterwards. With --freeze, B is stopped afterwards for longer than its lease, and a late subscriber must then get both messages.
 """
+# Variants: --freeze, --restart
 
 import signal
 import sys

@@ -5,6 +5,7 @@ Two programs publish on /tf_static, and both messages are replicated. The node i
 blank disk), and it and its bridge start out of range. After the teammate is back, the first program ends. Expected: a late subscriber
 gets the message of the second, which still runs. With --control the node is only restarted.
 """
+# Variants: --wipe
 
 import subprocess
 import sys

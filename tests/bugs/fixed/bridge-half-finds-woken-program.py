@@ -4,6 +4,7 @@ A program publishes, subscribes, and is frozen for 5 s longer than its lease. Th
 or with --subscribers that for its subscribers. Expected: messages flow both ways again, and a healthy subscriber gets each of its own once.
 With --control nothing is dropped. Needs nft.
 """
+# Variants: --subscribers
 
 import signal
 import sys

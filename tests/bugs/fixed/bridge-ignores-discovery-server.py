@@ -2,6 +2,7 @@
 
 Expected: messages are carried both ways. With --control the variable is unset.
 """
+# Variants: --kilted
 
 import os
 import subprocess

@@ -4,6 +4,7 @@ A best-effort viewer watches a map that is replaced eight times. 15 s after the 
 Expected: it gets the last map alone. With --left the first subscriber is reliable, and ends after the last map, so the
 late one is alone. With --control it is reliable and stays.
 """
+# Variants: --left
 
 import sys
 import time

@@ -2,6 +2,7 @@
 
 Expected: all arrive, and most take under a second from the teammate's node to the subscriber. With --control they have 30 kB.
 """
+# Variants: --kilted
 
 import statistics
 import threading

@@ -2,6 +2,7 @@
 
 Expected: it gets at least four, as it does from a ROS publisher on its own robot. With --control they have 30 kB.
 """
+# Variants: --kilted
 
 import time
 

@@ -4,6 +4,7 @@ A `transient-local` topic waits for two subscribers. One program is frozen for l
 comes. It is thawed, and both get all. Later a third, healthy subscriber joins, which is transient-local, and five more messages come.
 Expected: all three get them. With --early the third joins at the thaw. With --control no program is frozen.
 """
+# Variants: --early
 
 import signal
 import sys

@@ -4,6 +4,7 @@
 A subscriber acknowledges five messages, and the bridge is restarted. Later the node gets a blank disk and is refilled, while the bridge runs on. Then the
 subscriber is restarted. Expected: it gets only the sixth message. `--afterwards`: the bridge is restarted 3 s after the refill instead. `--control` keeps the disk.
 """
+# Variants: --afterwards
 
 import sys
 import time

@@ -4,6 +4,7 @@ Expected: a teammate gets most of the two slow ones' messages, as they ask for a
 With --topics each has a topic of its own, of the same type. With --slow-disk the node's fsync takes 60 ms.
 With --ros a subscriber behind the teammate's bridge counts the messages. With --control the first publishes at 50 Hz.
 """
+# Variants: --kilted, --slow-disk, --slow-disk --ros
 
 import sys
 import threading

@@ -4,6 +4,7 @@ Both robots' bridges are stopped for 55 s. Meanwhile the rover writes warnings t
 history and a map. Expected: the lander's volatile subscribers get all once and in order, and the newest map. With --control the pause is 5 s.
 With --shorter it is 25 s, which outlasts only the programs' leases.
 """
+# Variants: --shorter
 
 import signal
 import sys

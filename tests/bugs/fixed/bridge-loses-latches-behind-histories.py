@@ -4,6 +4,7 @@ Twenty publishers in four programs have a history of 100, and have each sent as 
 There is no fault. That is played on five topics. Expected: the node has each publisher's last message.
 With --deep one topic has histories of 400, which together overfill a subscription of Fast DDS. With --control the publishers have a history of 1.
 """
+# Variants: --deep
 
 import sys
 import time

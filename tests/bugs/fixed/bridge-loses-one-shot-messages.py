@@ -5,6 +5,7 @@ Expected: the node has all sixty. With --control twenty programs each stay for 4
 With --kilted a message is lost now and then, which is a limit of ROS. So it is with --plain, where a plain ROS subscriber takes the
 place of the bridge. With --linger the programs stay for 0.5 s.
 """
+# Variants: --kilted --linger
 
 import subprocess
 import sys

@@ -5,6 +5,7 @@ lease has run out the teammate sends a message, and then the program starts agai
 Expected: the program gets each message. With --control it has two subscribers.
 With --arriving the file says `subscribers = 8`, and the bridge starts after them: they must get the backlog at once.
 """
+# Variants: --arriving
 
 import sys
 import time

@@ -4,6 +4,7 @@ Expected: a teammate's messages go on reaching the subscriber, as those of a loc
 With --down the interface goes down instead, and with --other a cable beside it. --localhost sets ROS_AUTOMATIC_DISCOVERY_RANGE,
 --long waits 120 s, --back restores the address at the end, and --control changes nothing.
 """
+# Variants: --kilted
 
 import os
 import subprocess

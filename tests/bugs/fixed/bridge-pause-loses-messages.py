@@ -10,6 +10,7 @@ Whether a woken process still gets the earlier ones, and whether the publisher e
 --long --udp decides both. The messages wait in sockets, the timer that would end the publisher's lease is late, and the publisher's request
 to be told everything anew is dropped. The bridge must then get each message that the plain subscriber gets, and go on. Needs nft.
 """
+# Variants: --long, --long --udp
 
 import signal
 import sys

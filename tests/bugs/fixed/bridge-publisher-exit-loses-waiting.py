@@ -5,6 +5,7 @@ them all, and ends in an orderly way. Expected: the node has all 50 once it is b
 With --control the program stays. With --latest the type is `latest`, and the last message must be the current one.
 With --slow-disk the node runs throughout, with fsyncs of 400 ms (strace), and ten programs in turn publish 300 each.
 """
+# Variants: --latest
 
 import sys
 import time

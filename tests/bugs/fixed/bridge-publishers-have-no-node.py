@@ -2,6 +2,7 @@
 
 Expected: the node /rille_bridge, with the type's hash. With --control it asks about a publisher of its own.
 """
+# Variants: --kilted
 
 from connectors_lab import CONTROL, need, robots, verdict
 

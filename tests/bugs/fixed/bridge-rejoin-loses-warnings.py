@@ -4,6 +4,7 @@ A rover sends 15 warnings a second, which live for 60 s. On the lander an unrela
 Expected: the lander's subscriber, in another process, gets them all. With --control nothing is frozen.
 With --restart the bridge is stopped with SIGTERM and started at once instead.
 """
+# Variants: --restart
 
 import signal
 import sys

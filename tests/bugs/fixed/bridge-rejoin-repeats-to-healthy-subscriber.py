@@ -4,6 +4,7 @@ A backlog waits for two subscribers. One is frozen for longer than its DDS lease
 with every message. The other gets only the first of the ten twice, and none if they are transient-local.
 With --latched the topic is transient-local. With --control the freeze lasts 2 s.
 """
+# Variants: --latched
 
 import signal
 import sys

@@ -4,6 +4,7 @@ The bridge is stopped for so long that Fast DDS gives its port up, and two progr
 again at its own next heartbeat. They take turns in being first, so in some rounds "old" arrives last. Expected, in each of six rounds:
 the teammate's subscriber ends on "new". With --latched the topic is transient-local. With --control the bridge is not stopped.
 """
+# Variants: --latched
 
 import signal
 import sys

@@ -4,6 +4,7 @@
 A subscriber acknowledges five messages. Its node gets a blank disk and is refilled, while the bridge runs on. Later the subscriber is
 restarted. Expected: it gets only the sixth message. With --control the node keeps its disk. With --restart the bridge stops with the node.
 """
+# Variants: --restart
 
 import sys
 import time

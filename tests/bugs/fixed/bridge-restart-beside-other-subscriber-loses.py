@@ -5,6 +5,7 @@ four findings arrive meanwhile. Expected: they wait, as the topic lacks subscrib
 With --echo the file gives no number, and the other subscriber is a best-effort viewer, so nobody acknowledges them.
 With --control there is only the planner.
 """
+# Variants: --echo
 
 import sys
 import time

@@ -6,6 +6,7 @@ With --bulk the messages are a backlog. With --kill the bridge gets SIGKILL, and
 With --gone the slow subscriber is killed instead, and the other must still get all.
 With --one-way a firewall takes the place of the freeze: the bridge finds the subscriber at once, which does not learn of its publisher. Needs nft and Fast DDS.
 """
+# Variants: --bulk, --gone, --one-way
 
 import signal
 import subprocess

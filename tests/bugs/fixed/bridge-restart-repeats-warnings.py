@@ -4,6 +4,7 @@ A rover sends five warnings that live for 30 s, and the lander's subscriber gets
 with SIGTERM and started again, and the rover sends a sixth. Expected: the subscriber has 0-5. With --control only the node restarts.
 With --bridge only the bridge does. With --freeze neither does, but an unrelated ROS program is frozen for longer than its lease.
 """
+# Variants: --freeze
 
 import signal
 import sys

@@ -4,6 +4,7 @@ A latched map is deleted on the lander, and both nodes have the deletion. The ro
 Expected: the map stays deleted. With --move the bridge runs on, and another publisher of the topic leaves.
 With --control nothing happens after the deletion.
 """
+# Variants: --move
 
 import sys
 import time

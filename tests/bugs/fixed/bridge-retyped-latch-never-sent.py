@@ -5,6 +5,7 @@
 subscriber on the teammate gets the map. With --control the bridges also get an empty state directory. With --new-team the file
 stays, and the team is made anew in the same directories, as for the next mission.
 """
+# Variants: --new-team
 
 import shutil
 import sys

@@ -4,6 +4,7 @@ One program has a sensor-data publisher on a topic with a bulk type and no `qos`
 transient-local subscriber of a volatile topic, and a subscriber of another type. Expected: a line for each, with its topic,
 node and cause. With --control all four suit, and the log is silent.
 """
+# Variants: --kilted
 
 import time
 

@@ -3,6 +3,7 @@
 A rover publishes warnings (expiry 2 s) early in a pause of its bridge. Expected: none of those reaches the teammate, and
 later ones do, as do notes in both directions. With --long the pause outlasts the bridge's lease.
 """
+# Variants: --long
 
 import signal
 import sys

@@ -4,6 +4,7 @@ No fault. A reliable, volatile subscriber (the ROS default) runs on the robot an
 publishers, all found beforehand, each send one message and stay. Expected: both subscribers get all three.
 With --control one publisher sends all three. With --busy the teammate's program is frozen for four seconds around each message.
 """
+# Variants: --busy
 
 import signal
 import sys

@@ -5,6 +5,7 @@ Beside the real subscriber of /n1/notes, one program subscribes to it as std_msg
 messages. With --control the second program has the right type. With --best-effort the mistaken one is best-effort and alone,
 and the real one starts after it has left.
 """
+# Variants: --best-effort
 
 import sys
 import time

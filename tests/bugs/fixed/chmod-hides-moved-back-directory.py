@@ -5,6 +5,7 @@ That directory is set aside while its copy runs, and replicates "new". The origi
 Two seconds later it gets `chmod 755`, or with `--chown` a `chown` without `-R`. No file in it is added, removed or replaced.
 Expected: the node, alone, is catching up. `--control` leaves that command out.
 """
+# Variants: --chown
 
 import os
 import shutil

@@ -7,6 +7,7 @@ the node runs, and the node is stopped with SIGTERM just after its next pose. Be
 - with `--export`, `rille export -o` writes a file in it.
 Expected: the node, alone, is catching up. `--control` stops the node before the move instead.
 """
+# Variants: --export
 
 import contextlib
 import os

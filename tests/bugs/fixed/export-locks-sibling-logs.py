@@ -6,6 +6,7 @@ Three stopped nodes' directories are collected with `cp -a`. Each is exported to
 - With `--read-only`, there is no reader, and the user may write only the directory around the copies.
 Expected: every export exits with 0, and no file of a copy is renamed. `--control` puts the files in another directory.
 """
+# Variants: --moved, --read-only
 
 import fcntl
 import os

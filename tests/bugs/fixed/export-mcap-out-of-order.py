@@ -5,6 +5,7 @@ and exported as MCAP, and the file is read with the very lines of export.md. Exp
 With --control the link loses nothing. With --clock it loses nothing either, but the lander restarts half-way with its
 clock an hour back. Needs the package mcap.
 """
+# Variants: --clock
 
 import json
 import os

@@ -3,6 +3,7 @@
 The file then shows as lost. With --kept its origin still has it, and it comes again.
 With --control the manifest is back first. Needs the Python client.
 """
+# Variants: --kept
 
 import sys
 import time

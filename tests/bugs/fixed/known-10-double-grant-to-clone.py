@@ -5,6 +5,7 @@ Expected: the clone is granted nothing, also after a restart, until the operator
 another path. With `--volume` it is mounted at the original's, and with `--board` it is the same files on a board with another serial.
 `--control` has another node claim.
 """
+# Variants: --board, --volume
 
 import shutil
 import sys

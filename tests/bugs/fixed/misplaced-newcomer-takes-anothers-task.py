@@ -6,6 +6,7 @@ with m2 alone (`--swap`: with m2 before m1). Once its status says that it has m1
 Expected: no grant, and no record in m1's name. `--control` writes the list by hand in the right order.
 With `--early` m2 writes a record before it meets the team. With `--checksum` the list has one that fits, so that m2 starts.
 """
+# Variants: --checksum, --early
 
 import sys
 import zlib

@@ -4,6 +4,7 @@ but a teammate whose clock is two hours fast has once sent some other file.
 Expected: the name stands for the new file. With --control all clocks are right. With --cancel there is no disk fault: the
 sender's own clock is fast at first, and it cancels the old file, which one recipient has whole. Needs the Python client and libfaketime.
 """
+# Variants: --cancel
 
 import shutil
 import sys

@@ -7,6 +7,7 @@ A directory is set aside while its copy runs, and replicates "new". The original
 - with `--init`, it is the team's directory, and `rille init` makes a missing node's directory again.
 Expected: the node, alone, is catching up. `--control` puts that file elsewhere, or leaves the command out.
 """
+# Variants: --init, --socket
 
 import shutil
 import sys

@@ -7,6 +7,7 @@ file back, as the message says, and starts it out of range. Expected: it reads i
 `--team`: a and b both get the wrong file, and then run together while c is away.
 `--control`: no start in between.
 """
+# Variants: --team
 
 import subprocess
 import sys

@@ -6,6 +6,7 @@ and n1 meet n2 and n3 while n4 is away. m1's directory is made again by repeatin
 Expected: no grant. `--control` removes the mark of a first start from m1's new directory, as the command does when it knows that m1 has run.
 With `--two` the team has four founders and `disk_faults = 0`, and only n0 and m1 lose their disks.
 """
+# Variants: --two
 
 import shutil
 import sys

@@ -5,6 +5,7 @@ restarts cleanly, and it meets c while b is away. All clocks are right, and c ha
 Expected (B3, R3; api.md "Expiry" and "When a wait expires"): a still delivers the warning, c gets it, and the wait for c says so.
 `--control`: c has had no new disk, so nothing is stamped again. `--clock`: the same, but a's clock is a minute behind.
 """
+# Variants: --clock
 
 import sys
 import time

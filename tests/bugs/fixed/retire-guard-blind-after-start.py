@@ -5,6 +5,7 @@ Four nodes are in range of each other. n0 restarts, and at once is told to retir
 `systemctl restart rille && rille retire ... --patience 10s`. Expected: it is refused. Up to three tries are made.
 `--control` waits three seconds after the restart. With `--slow` no frame arrives in the first three seconds, as on a slow, crowded radio.
 """
+# Variants: --slow
 
 import subprocess
 import sys

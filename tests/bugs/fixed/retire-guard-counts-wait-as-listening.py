@@ -5,6 +5,7 @@ Four nodes are in range of each other. n0's node is down, and `rille retire n3 -
 all along. Expected: the command is refused. `--control` gives the command only 1 s before n0 is back. With `--freeze` n0 is paused instead, with its radio off, and the command has no
 `--patience`. No frame arrives in n0's first second, as while a radio joins its network, unless with `--fast`.
 """
+# Variants: --freeze
 
 import signal
 import subprocess

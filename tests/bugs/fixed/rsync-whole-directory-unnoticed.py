@@ -6,6 +6,7 @@ The node has been restarted once before, so the backup has an old `stopped`. Wit
 
 --control copies only `log/` back.
 """
+# Variants: --delete
 
 import subprocess
 import sys

@@ -3,6 +3,7 @@
 Expected: while two awake neighbours have a link, records are replicated. `--control` has the sleeper awake during the
 change. With `--edited` the newcomer's list has been changed by hand, and the sleeper must not take it up.
 """
+# Variants: --edited
 
 import sys
 

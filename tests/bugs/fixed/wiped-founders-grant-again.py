@@ -7,6 +7,7 @@ Assumptions): the task is not granted again.
 --two: two founders grow to five, and both lose their logs.
 --control: one founder fewer loses its log.
 """
+# Variants: --two
 
 import sys
 import time

@@ -6,6 +6,7 @@ and its process stops cleanly. Its program writes a second warning at once. That
 Expected: n2 gets both warnings within 20 s, as the relay n1 does. With --control the second call is made after the start.
 With --more a third warning follows, which turns the loss into a gap.
 """
+# Variants: --more
 
 import sys
 import time
