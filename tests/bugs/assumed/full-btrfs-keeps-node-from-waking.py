@@ -8,13 +8,12 @@ of the script's own. Another program fills it with one file, and the node sleeps
 
 import contextlib
 import itertools
-import os
 import sys
 
-if not os.environ.get("IN_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
-
 import lab
+
+lab.own_mounts()
+
 from operator_lab import CONTROL, put, run, start
 
 a, _ = lab.team(2)

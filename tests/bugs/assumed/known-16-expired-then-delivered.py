@@ -22,7 +22,7 @@ a.start()
 team.join()
 with a.client() as client:
     if client.wait_replicated(receipt, timeout=60):
-        lab.setup_failed("the wait did not say expired")
+        lab.give_up("the wait did not say expired")
 if not lab.CONTROL:
     a.kill(), a.wipe()
     shutil.copytree(team.home / "backup", a.dir / "log")

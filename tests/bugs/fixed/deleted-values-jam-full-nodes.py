@@ -13,7 +13,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 types = {
     "tile": dict(policy="latest", urgency="key"),
@@ -51,7 +52,7 @@ def settle():
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0, n1 = client("n0"), client("n1")
     n0.wait_replicated(n0.write("finding", "", b""))
     threading.Thread(target=consume, daemon=True).start()
@@ -65,7 +66,7 @@ try:
     if "--restart" in sys.argv:
         for n in team.names:
             team.kill(n)
-            team.start(n)
+            team.start(n, wait=False)
         settle()
     found = dict(
         tiles=tiles(),
@@ -75,8 +76,8 @@ try:
         claim=attempt(lambda: n0.claim("t", timeout=4)),
     )
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
+    leave(2, f"set-up failed: {error!r}")
+leave(
     int(found["tiles"] != [10] * 3 or found["finding"] != "works"),
     f"{now() - began - 30:.0f} s after the last tile: {found}",
 )

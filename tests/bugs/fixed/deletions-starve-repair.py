@@ -24,7 +24,7 @@ lab.need(lambda: all(node.value(KIND, KEY) for node in team.nodes), 20, "version
 
 team.groups([a, b, c])
 if not writer.wait_received(writer.write(KIND, KEY, b"version 1"), "c", timeout=20):
-    lab.setup_failed("c did not get version 1")
+    lab.give_up("c did not get version 1")
 team.groups([a, b])
 for tile in range(30):
     writer.write(KIND, f"tile-{tile}", os.urandom(20_000))

@@ -16,7 +16,7 @@ client = rover.client()
 sent = [str(number) for number in range(20)]
 for receipt in client.write_batch([("reading", "imu", text.encode()) for text in sent]):
     if not client.wait_replicated(receipt, timeout=20):
-        lab.setup_failed("a reading expired")
+        lab.give_up("a reading expired")
 lander.stop()
 export = lab.subprocess.run([lab.RILLE, "export", lander.dir, "--type", "reading"], capture_output=True)
 texts = [json.loads(line).get("text") for line in export.stdout.splitlines()]

@@ -8,7 +8,6 @@ clock an hour back. Needs the package mcap.
 # Variants: --clock
 
 import json
-import os
 import random
 import select
 import socket
@@ -16,13 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-import traceback
 
-sys.excepthook = lambda *error: (
-    traceback.print_exception(*error),
-    "lab" in globals() and lab._end(),
-    os._exit(2),
-)
 import rille
 from mcap.reader import make_reader
 

@@ -20,7 +20,7 @@ for key in "12345":
         a.kill()
         a.start()
         time.sleep(2)
-    writer.wait_replicated(writer.write("alert", key, b"rockfall"), timeout=20) or lab.setup_failed(
+    writer.wait_replicated(writer.write("alert", key, b"rockfall"), timeout=20) or lab.give_up(
         "not replicated"
     )
 b.stop()

@@ -11,7 +11,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 policy = "latest" if "--latest" in sys.argv else "all"
 team = Team(
@@ -29,7 +30,7 @@ def listen(n):
 
 try:
     team.groups(["n0", "n1"], ["n1", "n2"])
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     for n in got:
         threading.Thread(target=listen, args=(n,), daemon=True).start()
     n0 = rille.Client(team.dir("n0"), patience=30)
@@ -39,7 +40,7 @@ try:
         while not sent or sent[0] not in got["n2"]:
             if now() > began + 20:
                 counts = {n: len(got[n] & set(sent)) for n in got}
-                team.verdict(
+                leave(
                     1,
                     f"after restart {boot}, n0 has written {len(sent)} warnings in 20 s, and these have come: {counts}",
                 )
@@ -51,7 +52,7 @@ try:
         time.sleep(1.5)
         if "--control" not in sys.argv:
             team.kill("n0")
-            team.start("n0")
+            team.start("n0", wait=False)
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(0, "all warnings have reached n2")
+    leave(2, f"set-up failed: {error!r}")
+leave(0, "all warnings have reached n2")

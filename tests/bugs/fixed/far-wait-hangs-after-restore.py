@@ -13,7 +13,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 KINDS = [f"f{i}" for i in range(8)]
 LINE = dict.fromkeys([("n0", "n1"), ("n1", "n0"), ("n1", "n2"), ("n2", "n1")], 1)
@@ -22,7 +23,7 @@ team = Team(3, {kind: dict(policy="all", urgency="key") for kind in KINDS}, 5_00
 
 def boot():
     team.kill("n0")
-    team.start("n0")
+    team.start("n0", wait=False)
     return rille.Client(team.dir("n0"))
 
 
@@ -30,7 +31,7 @@ def write(client):
     return client.write_batch([(kind, "", os.urandom(3000)) for kind in KINDS])
 
 
-team.start("n1", "n2")
+team.start("n1", "n2", wait=False)
 for fade_at in (0.3, 0.15, 0.45):
     client = boot()
     write(client)
@@ -62,7 +63,7 @@ for fade_at in (0.3, 0.15, 0.45):
     took = time.monotonic() - (deadline - 30)
     there = {event[0] for event in rille.Client(team.dir("n2")).subscribe(KINDS, follow=False)}
     if not all(receipt.id in there for receipt in receipts):
-        team.verdict(2, "n2 lacks the records")
+        leave(2, "n2 lacks the records")
     if ended < len(receipts) or took > 10:
-        team.verdict(1, f"n2 has all 8 records; {ended} waits ended in {took:.0f} s (fade at {fade_at} s)")
-team.verdict(0, "all waits have ended")
+        leave(1, f"n2 has all 8 records; {ended} waits ended in {took:.0f} s (fade at {fade_at} s)")
+leave(0, "all waits have ended")

@@ -12,7 +12,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 KEY = dict(policy="latest", urgency="key")
 types = {
@@ -37,7 +38,7 @@ def fill(client, kind):
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0, n1 = [rille.Client(team.dir(n), patience=30) for n in team.names[:2]]
     tile = os.urandom(16_000).translate(bytes(i & 15 for i in range(256)))
     first = n0.write("tile", "k", tile)
@@ -67,8 +68,8 @@ try:
     own = n0.get("tile", "k").record.version == receipt.version
     room = n1.status().disk_room
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
+    leave(2, f"set-up failed: {error!r}")
+leave(
     int(not has),
     f"after {took:.0f} s n0 has the tile: {own}, n1: {has} (in_step {seen.in_step}, room {room}); wait_replicated: {replicated}",
 )

@@ -14,7 +14,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 control = "--control" in sys.argv
 team = Team(
@@ -22,7 +23,7 @@ team = Team(
     {"map": dict(policy="latest", urgency="mission-critical"), "tile": dict(policy="latest", urgency="key")},
 )
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0, n1, n2 = [rille.Client(team.dir(n), patience=30) for n in team.names]
 
     def everywhere(client, receipt):
@@ -31,7 +32,7 @@ try:
     def replace_disk():
         team.kill("n0")
         team.wipe("n0")
-        team.start("n0")
+        team.start("n0", wait=False)
         time.sleep(1)
         return rille.Client(team.dir("n0"), patience=30)
 
@@ -65,8 +66,8 @@ try:
         for n in team.names
     }
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
+    leave(2, f"set-up failed: {error!r}")
+leave(
     int(any(values != [b"fresh"] for values in seen.values())),
     f"all have received the deletion, and read {seen}",
 )

@@ -12,14 +12,15 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 PATIENCE, SIZE, LOSS = (float(os.environ.get(k, v)) for k, v in [("PATIENCE", 30), ("SIZE", 4), ("LOSS", 0)])
 report = dict(policy="all", urgency="key", to=["n0"], priority=0 if "--control" in sys.argv else 1)
 team = Team(int(SIZE), {"report": report, "map.fine": dict(policy="all", urgency="key")})
 team.links({(a, b): 1 - LOSS for a in team.names for b in team.names if a != b})
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n1 = rille.Client(team.dir("n1"), patience=30)
     hello = n1.write("map.fine", "hello", b"")
     assert all(n1.wait_received(hello, n, timeout=30) for n in team.names if n != "n1")
@@ -35,8 +36,8 @@ try:
         sum(1 for _ in rille.Client(team.dir("n0")).subscribe("map.fine", follow=False)) - 1,
     )
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
+    leave(2, f"set-up failed: {error!r}")
+leave(
     int(not is_there),
     f"after {took:.1f} s the report is {'' if is_there else 'not '}replicated, and n0 has {fine} of 500 fine tiles",
 )

@@ -18,7 +18,7 @@ a, b = team.start()
 def write(key: str) -> rille.Receipt:
     with a.client() as client:
         receipt = client.write("finding", key, os.urandom(30_000))
-        client.wait_received(receipt, "b", timeout=40) or lab.setup_failed("b did not get a finding")
+        client.wait_received(receipt, "b", timeout=40) or lab.give_up("b did not get a finding")
         return receipt
 
 
@@ -34,7 +34,7 @@ for path in (b.dir / "log").iterdir():
         while (at := content.find(entry, at + 1)) > 0:
             flips += 1
             os.pwrite(file.fileno(), bytes([content[at] ^ (not lab.CONTROL)]), at)
-flips or lab.setup_failed("the entry was not found")
+flips or lab.give_up("the entry was not found")
 b.start()
 
 

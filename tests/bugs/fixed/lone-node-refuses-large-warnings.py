@@ -14,7 +14,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 TS = dict(urgency="time-sensitive")
 team = Team(
@@ -37,7 +38,7 @@ def drive(seconds):
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     clients = [rille.Client(team.dir(n), patience=30) for n in team.names]
     drive(4)
     assert clients[0].wait_replicated(clients[0].write("snapshot", "first", os.urandom(25_000)), timeout=10)
@@ -61,7 +62,5 @@ try:
         for e in clients[1].subscribe("snapshot", follow=False)
     )
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
-    int(bool(errors)), f"{len(errors)} of 10 snapshots were refused, and n1 has {came}. {errors[-1:]}"
-)
+    leave(2, f"set-up failed: {error!r}")
+leave(int(bool(errors)), f"{len(errors)} of 10 snapshots were refused, and n1 has {came}. {errors[-1:]}")

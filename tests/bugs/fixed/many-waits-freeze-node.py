@@ -13,7 +13,8 @@ import threading
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 plain, control = "--deleted" not in sys.argv, "--control" in sys.argv
 count = int(os.environ.get("COUNT", 8000 if plain else 1000))
@@ -35,7 +36,7 @@ def warn(pid):
 
 
 async def main():
-    team.start(*team.names[: 2 if plain else 3])
+    team.start(*team.names[: 2 if plain else 3], wait=False)
     n0, n1 = [rille.AsyncClient(team.dir(n), patience=30) for n in ("n0", "n1")]
     receipts = await n0.write_batch([("map", str(i), b"x") for i in range(count)])
     for n in team.process.keys() - {"n0"}:
@@ -55,7 +56,7 @@ async def main():
     done.set()
     await asyncio.to_thread(thread.join, 70)
     took, busy = max(calls)
-    team.verdict(
+    leave(
         int(took > 1 and busy > 0.5),
         f"the slowest of {len(calls)} warnings took {took:.1f} s to write, in which the node used {busy:.1f} s of processor time",
     )
@@ -64,4 +65,4 @@ async def main():
 try:
     asyncio.run(main())
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")

@@ -12,7 +12,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 kinds = [f"t{i}" for i in range(int(os.environ.get("TYPES", 20)))]
 types = {kind: dict(policy="all", urgency="key") for kind in kinds} | {
@@ -22,7 +23,7 @@ team = Team(4, types)
 apart = {(a, b): 1 for a in team.names for b in team.names if a != b and {a, b} != {"n0", "n3"}}
 patience = float(os.environ.get("PATIENCE", 40))
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     clients = [rille.Client(team.dir(n), patience=30) for n in team.names]
     n0, n3 = clients[0], clients[3]
     receipts = [(c, c.write(kind, "hello", b"")) for c in clients for kind in kinds]
@@ -37,7 +38,7 @@ try:
     try:
         assert n0.wait_replicated(receipt, timeout=patience)
     except TimeoutError:
-        team.verdict(1, f"the wait is still open {now() - began:.0f} s after n3's subscriber got the record")
+        leave(1, f"the wait is still open {now() - began:.0f} s after n3's subscriber got the record")
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(0, f"the wait ended {now() - began:.1f} s after n3's subscriber got the record")
+    leave(2, f"set-up failed: {error!r}")
+leave(0, f"the wait ended {now() - began:.1f} s after n3's subscriber got the record")

@@ -9,13 +9,14 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 kinds = [f"t{i}" for i in range(5)]
 team = Team(8, {k: dict(policy="all", urgency="mission-critical") for k in kinds})
 ended = []
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     cs = [rille.Client(team.dir(n), patience=30) for n in team.names]
     for c in cs:
         c.write_batch([(k, "", b"x") for k in kinds])
@@ -37,5 +38,5 @@ try:
     while len(ended) < 5 and time.time() - began < 40:
         time.sleep(0.2)
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(int(len(ended) < 5), f"{len(ended)} of 5 waits ended: {ended}")
+    leave(2, f"set-up failed: {error!r}")
+leave(int(len(ended) < 5), f"{len(ended)} of 5 waits ended: {ended}")

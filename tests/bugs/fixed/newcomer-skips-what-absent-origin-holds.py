@@ -14,7 +14,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 control = "--control" in sys.argv
 types = {"finding": dict(policy="all", urgency="mission-critical"), "tile": dict(policy="all", urgency="key")}
@@ -27,7 +28,7 @@ def findings(n):
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0 = rille.Client(team.dir("n0"), patience=30)
     n0.subscribe("finding", cursor="archive").close()
     receipt = n0.write("finding", "skylight", b"basalt")
@@ -55,7 +56,7 @@ try:
         capture_output=True,
     )
     team.groups(["n1", "n2", "n3"])
-    team.start("n3")
+    team.start("n3", wait=False)
     with rille.Client(team.dir("n3"), patience=30) as n3:  # Or n0's tiles may make n3 prune the finding too.
         n3.subscribe("finding", cursor="archive").close()
     began = time.time()
@@ -71,7 +72,5 @@ try:
     time.sleep(5)
     got, kept = findings("n3"), findings("n0")
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
-    int(b"basalt" not in got), f"wait_received(finding, n3) gave {received}; n3 has {got}; n0 has {kept}"
-)
+    leave(2, f"set-up failed: {error!r}")
+leave(int(b"basalt" not in got), f"wait_received(finding, n3) gave {received}; n3 has {got}; n0 has {kept}")

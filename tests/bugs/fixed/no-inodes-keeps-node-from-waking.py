@@ -7,14 +7,12 @@ Expected: it starts, and takes a pose. `--control` fills the blocks in place of 
 """
 
 import itertools
-import os
 import shutil
-import sys
-
-if not os.environ.get("IN_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
 
 import lab
+
+lab.own_mounts()
+
 from operator_lab import CONTROL, last_words, put, run, start, stop
 
 a, _ = lab.team(2)

@@ -8,14 +8,12 @@ elsewhere. Expected: the node takes a pose at the second socket, and makes the f
 
 import contextlib
 import itertools
-import os
 import subprocess
-import sys
-
-if not os.environ.get("IN_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "IN_NAMESPACE": "1"})
 
 import lab
+
+lab.own_mounts()
+
 from operator_lab import CONTROL, run, stop, until
 
 a, _ = lab.team(2)

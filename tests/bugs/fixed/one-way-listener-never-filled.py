@@ -12,7 +12,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 living = dict(urgency="time-sensitive", expiry="60s")
 team = Team(
@@ -29,7 +30,7 @@ def listen(n):
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     for n in got:
         threading.Thread(target=listen, args=(n,), daemon=True).start()
     n0 = rille.Client(team.dir("n0"), patience=30)
@@ -48,6 +49,6 @@ try:
         n0.write("warning", "", b"later")
     time.sleep(3)
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")
 counts = {n: {kind: got[n].count(kind) for kind in ("warning", "state", "gap")} for n in got}
-team.verdict(int(counts["n2"] != counts["n1"]), f"28 s after the outage: {counts}")
+leave(int(counts["n2"] != counts["n1"]), f"28 s after the outage: {counts}")

@@ -11,7 +11,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 team = Team(2, {"tile": dict(policy="latest", urgency="mission-critical")})
 client = lambda n: rille.Client(team.dir(n), patience=30)
@@ -37,16 +38,16 @@ def until(holds):
 
 
 try:
-    team.start("n0", "n1")
+    team.start("n0", "n1", wait=False)
     n0 = client("n0")
     threading.Thread(target=follow, args=(client("n1"),), daemon=True).start()
     assert n0.wait_replicated(n0.write("tile", "old", b"x"), timeout=30)
     until(lambda: "old" in mirror)
-    team.kill("n1"), team.backup("n1"), team.start("n1")
+    team.kill("n1"), team.backup("n1"), team.start("n1", wait=False)
     assert n0.wait_replicated(n0.delete("tile", "old"), timeout=30)
     until(lambda: "old" not in mirror)
     team.groups()
-    team.kill("n1"), team.restore("n1"), team.start("n1")
+    team.kill("n1"), team.restore("n1"), team.start("n1", wait=False)
     time.sleep(4)
     team.groups(team.names)
     n0.write("tile", "new", b"x")
@@ -55,7 +56,5 @@ try:
     keys = sorted(record.key for record in client("n1").scan("tile"))
     assert keys == ["new"], keys
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(
-    int(sorted(mirror) != keys), f"n1's scan has {keys}, and its mirror {sorted(mirror)}, after {events}"
-)
+    leave(2, f"set-up failed: {error!r}")
+leave(int(sorted(mirror) != keys), f"n1's scan has {keys}, and its mirror {sorted(mirror)}, after {events}")

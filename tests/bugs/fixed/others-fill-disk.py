@@ -27,7 +27,7 @@ size, options = ("64M", "-b 4096") if kind == "ext4" else ("300M", "")
 make = f"truncate -s {size} {image} && mkfs.{kind} -q {options} {image} && mount -o loop {image} {disk}"
 # The other user may not be let into the directory of the build.
 if subprocess.run(f"{make} && mount --bind {lab.RILLE} {program}", shell=True).returncode:
-    helper.setup_failed("cannot mount a small disk")
+    helper.give_up("cannot mount a small disk")
 home = lab.team(2)[0].dir
 subprocess.run(f"cp -r {home} {disk}/node && chown -R {NOBODY} {disk}/node", shell=True, check=True)
 (disk / "node.log").symlink_to(lab.FOLDER / "node.log")

@@ -20,9 +20,7 @@ a, b, c = team.start()
 old, other = a.client(), b.client()
 old.write("order", "drill", b"go")
 lab.need(lambda: (it := other.get("order", "drill").record) and it.payload == b"go", 10, "b lacks go")
-other.wait_received(other.write("order", "drill", b"stop"), "a", timeout=10) or lab.setup_failed(
-    "not received"
-)
+other.wait_received(other.write("order", "drill", b"stop"), "a", timeout=10) or lab.give_up("not received")
 lab.need(lambda: (it := old.get("order", "drill").record) and it.payload == b"stop", 10, "a lacks stop")
 time.sleep(1)
 team.groups()

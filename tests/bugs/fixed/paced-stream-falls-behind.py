@@ -13,7 +13,8 @@ import grpc
 import rille
 from rille import rille_pb2 as proto
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 TRACKS, BATCHES = 90 if "--control" in sys.argv else 200, 300
 urgent = dict(urgency="time-sensitive", expiry="2s")
@@ -47,7 +48,7 @@ def listen(events):
 
 
 try:
-    team.start("n0", "n1")
+    team.start("n0", "n1", wait=False)
     n0 = rille.Client(team.dir("n0"))
     threading.Thread(
         target=listen, args=(rille.Client(team.dir("n1")).subscribe("warning"),), daemon=True
@@ -64,10 +65,10 @@ try:
     time.sleep(2)
     assert len(saved) > BATCHES / 2, len(saved)
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")
 lost = [n for n in saved if n not in arrived]
 late = [n for n in saved if n in arrived and arrived[n] - called[n] > 0.5]
-team.verdict(
+leave(
     int(len(lost) > 10),
     f"of {len(saved)} saved warnings {len(late)} were late and {len(lost)} never came, from number {min(late + lost, default=None)} on",
 )

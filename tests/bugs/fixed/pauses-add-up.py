@@ -14,7 +14,8 @@ import grpc
 import rille
 from rille import rille_pb2 as proto
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 team = Team(2, {"warning": dict(policy="all", urgency="time-sensitive", expiry="10s")})
 got, took = [], []
@@ -27,7 +28,7 @@ def stutter():
 
 
 try:
-    team.start("n0", "n1")
+    team.start("n0", "n1", wait=False)
     n0 = rille.Client(team.dir("n0"))
     assert n0.wait_replicated(n0.write("warning", "", b"hello"), timeout=20)
     events = rille.Client(team.dir("n1")).subscribe("warning")
@@ -55,9 +56,9 @@ try:
     time.sleep(4)
     assert max(took) < 3, took
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")
 lost = [n for n in range(len(took)) if b"%d" % n not in got]
-team.verdict(
+leave(
     int(bool(lost)),
     f"{len(took)} warnings were saved, each within {max(took):.1f} s of its call; n1 never got {lost}",
 )

@@ -24,7 +24,7 @@ disk.mkdir()
 run("truncate", "-s", "128M", image)
 run("mkfs.ext4", "-q", image)
 run("mount", "-o", "loop", image, disk)
-s._mounts.append(disk)
+lab.mounts.append(disk)
 made, b = lab.team(2)
 robot = disk / "opt" / "robot"
 robot.mkdir(parents=True)

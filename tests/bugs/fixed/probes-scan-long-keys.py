@@ -15,7 +15,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 KEYS = 150_000
 PLACE = "kestrel/lava-tube-north/survey/map/L2"
@@ -66,7 +67,7 @@ async def main():
         await asyncio.sleep(0.1)
     await asyncio.sleep(2)
     late = sum(delays.get(key, 99) > 0.5 for key in sent)
-    team.verdict(
+    leave(
         int(cpu() - began > 3),
         f"{late} of {len(sent)} warnings are late or missing, worst {max(delays.values()):.2f} s; n1 took {cpu() - began:.1f} s of CPU; "
         f"{sum(w.done() for w in waits)} of {len(waits)} waits ended; host load {os.getloadavg()[0]:.0f}",
@@ -74,7 +75,7 @@ async def main():
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     asyncio.run(main())
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")

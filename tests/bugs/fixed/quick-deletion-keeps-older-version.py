@@ -12,7 +12,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 team = Team(
     3,
@@ -31,7 +32,7 @@ def consume():
 
 
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0, start = client("n0"), now()
     assert n0.wait_received(n0.write("tile", "hello", b""), "n2", timeout=20)
     team.kill("n2")
@@ -44,7 +45,7 @@ try:
                 return n0.write("tile", key, payload)
             except rille.DiskFull as error:
                 if now() > began + 40:
-                    team.verdict(
+                    leave(
                         1,
                         f"tile {key} is refused for 40 s, with {sum(1 for _ in n0.scan('tile'))} live keys: {error}",
                     )
@@ -54,6 +55,6 @@ try:
         assert n0.wait_replicated(write(str(i), os.urandom(40_000)), timeout=20)
         write(str(i), b"final" + os.urandom(1000))
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")
 used = sum(f.stat().st_blocks * 512 for f in os.scandir(team.dir("n0") / "log")) >> 10
-team.verdict(0, f"150 tiles were written in {now() - start:.0f} s; n0's log takes {used} kB")
+leave(0, f"150 tiles were written in {now() - start:.0f} s; n0's log takes {used} kB")

@@ -24,7 +24,7 @@ if not lab.CONTROL:
     team.write_files()
 a.start()
 if time.monotonic() - written > 4:
-    lab.setup_failed("the restart was too slow")
+    lab.give_up("the restart was too slow")
 time.sleep(written + 10 - time.monotonic())
 b.start()
 given = {

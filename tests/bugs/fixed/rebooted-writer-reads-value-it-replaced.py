@@ -18,7 +18,7 @@ a, b, c = lab.Team("abc", lab.TYPES + ORDER).start()
 a.client().write("order", "drill", b"go")
 lab.need(lambda: b.value("order", "drill") == b"go", 10, "b lacks go")
 with b.client() as client:
-    client.wait_replicated(client.write("order", "drill", b"stop"), timeout=10) or lab.setup_failed(
+    client.wait_replicated(client.write("order", "drill", b"stop"), timeout=10) or lab.give_up(
         "not replicated"
     )
 time.sleep(1)

@@ -43,7 +43,7 @@ for node in [] if lab.CONTROL else nodes:
     else:
         file.write_text(text.replace('"finding"\npolicy = "all"', '"finding"\npolicy = "latest"'))
     if subprocess.run(words, capture_output=True, timeout=20).returncode == 0:
-        lab.setup_failed("the start in between did not fail")
+        lab.give_up("the start in between did not fail")
     file.write_text(text)
 for node in nodes:
     node.start()

@@ -11,7 +11,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 living = dict(urgency="time-sensitive", expiry="60s")
 team = Team(
@@ -30,7 +31,7 @@ def listen(n):
 try:
     near = team.names[:4]
     team.groups(near, team.names[1:])
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     for n in got:
         threading.Thread(target=listen, args=(n,), daemon=True).start()
     time.sleep(5)
@@ -43,6 +44,6 @@ try:
         time.sleep(0.5)
     time.sleep(20)
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
+    leave(2, f"set-up failed: {error!r}")
 counts = {n: {kind: got[n].count(kind) for kind in ("warning", "state", "gap")} for n in got}
-team.verdict(int(counts["n4"] != counts["n3"]), f"20 s after the last write: {counts}")
+leave(int(counts["n4"] != counts["n3"]), f"20 s after the last write: {counts}")

@@ -11,7 +11,8 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 urgent = dict(policy="latest", urgency="time-sensitive", expiry="2s")
 team = Team(2, {"blip": dict(max_rate=20000, max_bytes=64, **urgent), "pose": urgent}, rate=20_000_000)
@@ -30,7 +31,7 @@ def burst(number):
 
 
 try:
-    team.start("n0", "n1")
+    team.start("n0", "n1", wait=False)
     n0 = rille.Client(team.dir("n0"))
     time.sleep(3)
     for number in range(20):
@@ -38,11 +39,11 @@ try:
         time.sleep(0.15)
     time.sleep(1)
     if "--control" not in sys.argv:
-        team.kill("n0"), team.start("n0")
+        team.kill("n0"), team.start("n0", wait=False)
     time.sleep(2)
     n0.status()
     start = now()
     n0.write("pose", "", b"here")
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(int(now() - start > 1), f"a pose was answered after {now() - start:.2f} s")
+    leave(2, f"set-up failed: {error!r}")
+leave(int(now() - start > 1), f"a pose was answered after {now() - start:.2f} s")

@@ -12,7 +12,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 team = Team(3, {"order": dict(policy="latest", urgency="time-sensitive", expiry="600s")})
 others = ("n1", "n2")
@@ -33,21 +34,21 @@ def read(name):
 
 if "--ahead" in sys.argv:
     team.skew["n2"] = 60
-team.start(*team.names)
+team.start(*team.names, wait=False)
 client("n2").wait_received(client("n2").write("order", "other", b""), "n0", timeout=30)
 if not is_received(client("n0").write("order", "k", b"go")):
-    team.verdict(2, "the first value was not received")
+    leave(2, "the first value was not received")
 time.sleep(6)
 
 team.groups()
 team.kill("n0")
 team.wipe("n0")
 for name in () if "--control" in sys.argv else others:
-    team.kill(name, signal.SIGTERM)
-    team.start(name)
+    team.kill(name, how=signal.SIGTERM)
+    team.start(name, wait=False)
 if "--ahead" not in sys.argv:
     team.skew["n0"] = -60
-team.start("n0")
+team.start("n0", wait=False)
 receipt = client("n0").write("order", "k", b"stop")
 team.groups(team.names)
 received = is_received(receipt)
@@ -55,4 +56,4 @@ received = is_received(receipt)
 deadline = time.monotonic() + 20
 while (values := [read(name) for name in team.names]) != [b"stop"] * 3 and time.monotonic() < deadline:
     time.sleep(0.5)
-team.verdict(int(values != [b"stop"] * 3), f"wait_received says {received}, and the nodes read {values}")
+leave(int(values != [b"stop"] * 3), f"wait_received says {received}, and the nodes read {values}")

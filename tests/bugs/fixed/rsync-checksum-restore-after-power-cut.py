@@ -15,7 +15,7 @@ team = lab.Team("ab")
 a, b = team.start()
 client = a.client()
 for value in b"old", b"new":
-    client.wait_replicated(client.write("map.coarse", "k", value), timeout=10) or lab.setup_failed(
+    client.wait_replicated(client.write("map.coarse", "k", value), timeout=10) or lab.give_up(
         "not replicated"
     )
     time.sleep(1.5)

@@ -11,12 +11,13 @@ import time
 
 import rille
 
-from history_lab import Team, now
+from lab import leave
+from store_lab import Team, now
 
 team = Team(3, {"tile": dict(policy="latest", urgency="key")}, rate=4_000_000, top='disk_budget = "4 MiB"')
 key = str if "--control" in sys.argv else lambda i: str(i % 20)
 try:
-    team.start(*team.names)
+    team.start(*team.names, wait=False)
     n0 = rille.Client(team.dir("n0"), patience=30)
     assert n0.wait_received(n0.write("tile", "hello", b""), "n2", timeout=20)
     team.kill("n2")
@@ -28,7 +29,7 @@ try:
                 break
             except rille.DiskFull as error:
                 if now() > began + 70:
-                    team.verdict(
+                    leave(
                         1,
                         f"write {i} is refused for 70 s, with {sum(1 for _ in n0.scan('tile'))} live keys: {error}",
                     )
@@ -38,5 +39,5 @@ try:
         if i >= 10:
             n0.delete("tile", key(i - 10))
 except Exception as error:
-    team.verdict(2, f"set-up failed: {error!r}")
-team.verdict(0, "400 tiles were written")
+    leave(2, f"set-up failed: {error!r}")
+leave(0, "400 tiles were written")

@@ -58,7 +58,7 @@ def play(name: str, tiles: int, history: str, steps: list[int]) -> str:
     if subprocess.run(
         f"{make} && cp -r {home.dir} {disk}/n && chown -R {NOBODY} {disk}/n", shell=True
     ).returncode:
-        helper.setup_failed("cannot mount a small disk")
+        helper.give_up("cannot mount a small disk")
     (disk / "n.log").symlink_to(lab.FOLDER / f"{name}.log")
     node = lab.Node(disk / "n").start("setpriv", f"--reuid={NOBODY}")
     teammate.start()

@@ -15,7 +15,8 @@ import time
 
 import rille
 
-from history_lab import Team
+from lab import leave
+from store_lab import Team
 
 TYPES = {"sample": {"policy": "all", "urgency": "key", "to": ["n1"]}}
 team = Team(3, TYPES, 10_000_000, top='disk_budget = "4 MiB"')
@@ -23,11 +24,11 @@ team = Team(3, TYPES, 10_000_000, top='disk_budget = "4 MiB"')
 
 def address(*names):
     for name in team.names:
-        team.kill(name, signal.SIGTERM)
+        team.kill(name, how=signal.SIGTERM)
         file = team.dir(name) / "team.toml"
         to = ", ".join(f'"{name}"' for name in names)
         file.write_text(re.sub(r"to = \[.*\]", f"to = [{to}]", file.read_text()))
-        team.start(name)
+        team.start(name, wait=False)
 
 
 def count_samples(name):
@@ -46,7 +47,7 @@ for name in ("n1", "n2"):
     file = team.dir(name) / "team.toml"
     file.write_text(file.read_text().replace("4 MiB", "64 MiB"))
 team.groups()
-team.start(*team.names)
+team.start(*team.names, wait=False)
 writer = rille.Client(team.dir("n0"))
 receipts = [writer.write("sample", "early", os.urandom(1000)) for _ in range(5)]
 if "--held" in sys.argv:
@@ -56,13 +57,13 @@ if "--held" in sys.argv:
     time.sleep(4)
     team.groups()
     if count_samples("n1") < 5:
-        team.verdict(2, "the samples were not carried")
+        leave(2, "the samples were not carried")
 
 address("n0")
 deadline = time.monotonic() + 120
 while count_samples("n0"):
     if time.monotonic() > deadline:
-        team.verdict(2, "n0 has not pruned")
+        leave(2, "n0 has not pruned")
     try:
         writer.write("sample", "filler", os.urandom(50_000))
     except rille.DiskFull:
@@ -72,10 +73,10 @@ address("n1")
 team.groups(*([team.names] if "--control" in sys.argv else [["n0", "n2"], ["n2", "n1"]]))
 last = writer.write("sample", "last", b"")
 if outcome(writer.wait_replicated, last, timeout=90) is not True:
-    team.verdict(2, "the stream does not flow")
+    leave(2, "the stream does not flow")
 replicated = outcome(writer.wait_replicated, receipts[0], timeout=65)
 received = outcome(writer.wait_received, receipts[0], "n1", timeout=20)
-team.verdict(
+leave(
     int(replicated == "open"),
     f"n1 has {count_samples('n1')} samples; wait_received: {received}; wait_replicated: {replicated}",
 )

@@ -1,18 +1,14 @@
 """Teams of real nodes on loopback, with a relay that can cut and lose frames. Builds on `lab`."""
 
 import json
-import os
-import random
 import re
-import socket
-import sys
-import threading
 import time
 from pathlib import Path
 
 import lab
+from lab import CONTROL, give_up, need, until  # noqa: F401
+from shim import Radio
 
-CONTROL = "--control" in sys.argv
 _began = time.monotonic()
 
 
@@ -20,76 +16,13 @@ def say(*words: object) -> None:
     print(f"{time.monotonic() - _began:6.1f}", *words, flush=True)
 
 
-def give_up(why: str) -> None:
-    print(f"set-up failed: {why}", flush=True)
-    lab._end()
-    os._exit(2)
-
-
-def _crashed(kind, error, trace) -> None:
-    sys.__excepthook__(kind, error, trace)
-    give_up(repr(error))
-
-
-sys.excepthook = _crashed
-
-
-def until(condition, seconds: float, pause: float = 0.2):
-    end = time.monotonic() + seconds
-    while not (result := condition()) and time.monotonic() < end:
-        time.sleep(pause)
-    return result
-
-
-def need(condition, seconds: float, what: str):
-    return until(condition, seconds) or give_up(what)
-
-
-class Radio:
-    """The far end of the `emulated` transport. `linked(a, b)` says whether place b hears place a's frame of `frame_bytes`."""
-
-    def __init__(self) -> None:
-        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-        self.socket.bind(("127.0.0.1", 0))
-        self.address = "127.0.0.1:%d" % self.socket.getsockname()[1]
-        self.places: dict[int, tuple] = {}
-        self.loss = 0.0
-        self.heal()
-        threading.Thread(target=self._run, daemon=True).start()
-
-    def heal(self) -> None:
-        self.linked = lambda a, b: True
-
-    def split(self, *groups) -> None:
-        sets = [{node.place for node in group} for group in groups]
-        self.linked = lambda a, b: any(a in group and b in group for group in sets)
-
-    def _run(self) -> None:
-        while True:
-            try:
-                data, source = self.socket.recvfrom(2048)
-                sender, to, frame = data[1], data[2], data[11:]
-                self.places[sender], self.frame_bytes = source, len(frame)
-                for place, address in list(self.places.items()):
-                    if frame and place != sender and to in (255, place) and self.linked(sender, place):
-                        if random.random() >= self.loss:
-                            self.socket.sendto(frame, address)
-            except OSError:
-                pass
-
-
 class Node(lab.Node):
     def __init__(self, directory: Path, place: int) -> None:
         super().__init__(directory)
-        self.name, self.place, self.process = directory.name, place, None
+        self.place = place
 
-    def stop(self) -> None:
-        self.process.terminate()
-        self.process.wait()
-
-    def is_running(self) -> bool:
-        return self.process is not None and self.process.poll() is None
+    def __int__(self) -> int:
+        return self.place
 
     def status(self) -> dict:
         return self.json("status", "--patience", "2s")
@@ -111,9 +44,6 @@ class Node(lab.Node):
     def edit(self, change) -> None:
         path = self.dir / "team.toml"
         path.write_text(change(path.read_text()))
-
-    def log(self) -> str:
-        return Path(f"{self.dir}.log").read_text()
 
 
 def team(

@@ -4,63 +4,21 @@ The bridge's cases import `connectors_lab` after this. They need root, and the R
 """
 
 import os
-import random
-import socket
 import subprocess
-import sys
-import time
-import traceback
 from pathlib import Path
 
-CONTROL = "--control" in sys.argv
-PORTS = range(25000, 26000)
+import lab
+from lab import CONTROL, until  # noqa: F401
 
-
-def _setup_failed(kind, error, trace) -> None:
-    traceback.print_exception(kind, error, trace)
-    print(f"the set-up failed: {error!r}", flush=True)
-    if "lab" in sys.modules:
-        sys.modules["lab"]._end()
-    os._exit(2)
-
-
-sys.excepthook = _setup_failed
 SOURCE = Path(__file__).resolve().parents[3]
 
 
-def until(test, seconds: float) -> bool:
-    end = time.monotonic() + seconds
-    while not test():
-        if time.monotonic() > end:
-            return False
-        time.sleep(0.02)
-    return True
-
-
 def need(test, what: str, seconds: float = 30) -> None:
-    if not until(test, seconds):
-        raise TimeoutError(what)
-
-
-def _free_addresses(count: int) -> str:
-    found = []
-    for port in random.sample(PORTS, len(PORTS)):
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        found.append(f"127.0.0.1:{port}")
-        if len(found) == count:
-            return ",".join(found)
-    raise OSError("no free ports")
+    lab.need(test, seconds, what)
 
 
 def team(size: int, rate_bps: int = 1_000_000) -> list:
     """Nodes n0, n1, ... that run and have met."""
-    import lab
-
-    lab._free_addresses = _free_addresses
     nodes = [node.start() for node in lab.team(size, rate_bps)]
     need(lambda: all(node.json("status").get("in_step") for node in nodes), "the nodes meet")
     return nodes
@@ -68,8 +26,6 @@ def team(size: int, rate_bps: int = 1_000_000) -> list:
 
 def build(name: str, code: str) -> Path:
     """Compiles a C (.c) or C++ (.cc) program against the librille.so beside $RILLE."""
-    import lab
-
     source, library = lab.FOLDER / name, Path(lab.RILLE).parent
     source.write_text(code)
     compiler = ["c++", "-std=c++17"] if name.endswith(".cc") else ["cc"]

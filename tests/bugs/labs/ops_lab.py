@@ -1,73 +1,13 @@
-"""Real nodes on loopback, for the scripts in this folder. Everything goes at exit.
+"""Real nodes on loopback that can change their release."""
 
-The programs are $RILLE and $RILLE_05. With $RILLE_PORTS, such as 26000-26999, ports are taken from that range.
-"""
-
-import atexit
 import json
-import os
-import random
 import shutil
-import socket
 import subprocess
-import sys
 import tempfile
-import time
-import traceback
 from pathlib import Path
 
-CONTROL = "--control" in sys.argv
-FOLDER = Path(tempfile.mkdtemp(prefix="rille-ops-"))
-started: list[subprocess.Popen] = []
-_ports: set[int] = set()
-
-
-@atexit.register
-def _end() -> None:
-    for process in started:
-        process.kill()
-        process.wait()
-    shutil.rmtree(FOLDER, ignore_errors=True)
-
-
-def _leave(status: int, figure: str) -> None:
-    print(figure, flush=True)
-    _end()
-    os._exit(status)
-
-
-def _set_up_failed(*error) -> None:
-    traceback.print_exception(*error)
-    _leave(2, "the set-up failed")
-
-
-sys.excepthook = _set_up_failed
-
-
-def verdict(holds: bool, figure: str) -> None:
-    _leave(0 if holds else 1, figure)
-
-
-def program(variable: str) -> str:
-    path = shutil.which(os.environ.get(variable, ""))
-    assert path, f"set {variable} to the program"
-    return os.path.abspath(path)
-
-
-RILLE = program("RILLE")
-
-
-def free_port(kind: int = socket.SOCK_DGRAM) -> int:
-    low, high = map(int, os.environ.get("RILLE_PORTS", "0-0").split("-"))
-    while True:
-        with socket.socket(socket.AF_INET, kind) as probe:
-            try:
-                probe.bind(("127.0.0.1", random.SystemRandom().randint(low, high)))
-            except OSError:
-                continue
-            if (port := probe.getsockname()[1]) not in _ports:
-                _ports.add(port)
-                return port
+import lab
+from lab import CONTROL, FOLDER, RILLE, program, started, until, verdict  # noqa: F401
 
 
 def attempt(*words: object, **options) -> subprocess.CompletedProcess:
@@ -79,14 +19,6 @@ def run(*words: object, **options) -> str:
     done = attempt(*words, **options)
     assert done.returncode == 0, f"{words}: {done.stderr.decode()}"
     return done.stdout.decode()
-
-
-def until(test, seconds: float, pause: float = 0.1):
-    """The first true result of `test`, or its last one."""
-    end = time.monotonic() + seconds
-    while not (result := test()) and time.monotonic() < end:
-        time.sleep(pause)
-    return result
 
 
 class Node:
@@ -158,7 +90,7 @@ def team(size: int, *options: object, binary: str = RILLE, edit=None) -> list[No
     """A unicast team with the types of `rille init`. `edit` changes the text of its team file. Its nodes are not started."""
     (FOLDER / "logs").mkdir(exist_ok=True)
     base, names = Path(tempfile.mkdtemp(dir=FOLDER)), [f"n{i}" for i in range(size)]
-    addresses = ",".join(f"127.0.0.1:{free_port()}" for _ in names)
+    addresses = lab._free_addresses(size)
     run(binary, "init", base / "draft", "--nodes", ",".join(names), "--addresses", addresses, *options)
     text = (base / "draft/team.toml").read_text()
     shutil.rmtree(base / "draft")

@@ -4,7 +4,6 @@ A radio is a TAP device in each namespace, or a pseudo-terminal for each node. O
 It needs root (or a user namespace), `ip`, `nsenter`, `unshare` and the Python client. Everything goes at exit.
 """
 
-import atexit
 import fcntl
 import heapq
 import itertools
@@ -12,30 +11,19 @@ import multiprocessing
 import os
 import random
 import select
-import shutil
 import signal
 import struct
 import subprocess
-import sys
-import tempfile
 import threading
 import time
-import traceback
 import tty
 from collections import deque
 from pathlib import Path
 
-if not os.environ.get("RADIOS_LAB_INSIDE"):
-    os.environ["RADIOS_LAB_INSIDE"] = "1"
-    os.execvp(
-        "unshare", ["unshare", "--net", *([] if os.getuid() == 0 else ["-r"]), sys.executable, *sys.argv]
-    )
+import lab
+from lab import CONTROL, FOLDER, RILLE, started  # noqa: F401
 
-os.environ.setdefault("GRPC_VERBOSITY", "NONE")
-RILLE = os.path.abspath(shutil.which(os.environ.get("RILLE", "rille")) or sys.exit(2))
-FOLDER = Path(tempfile.mkdtemp(prefix="rille-radios-"))
-CONTROL = "--control" in sys.argv
-started: list = []
+lab.own_namespaces("net")
 now = time.monotonic
 
 TYPES = """
@@ -72,39 +60,13 @@ expiry = "60s"
 """
 
 
-@atexit.register
-def _end() -> None:
-    threading.excepthook = lambda _: None
-    for process in reversed(started):
-        process.kill()
-        (process.wait if hasattr(process, "wait") else process.join)()
-    if os.environ.get("KEEP"):
-        print("kept", FOLDER, file=sys.stderr)
-    else:
-        shutil.rmtree(FOLDER, ignore_errors=True)
-
-
-def finish(code: int, figure: str) -> None:
-    _end()
-    print(figure, flush=True)
-    os._exit(code)
-
-
 def verdict(holds: bool, figure: str) -> None:
-    finish(0 if holds else 1, f"{figure} (load {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores)")
+    lab.verdict(holds, f"{figure} (load {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores)")
 
 
 def need(condition: object, what: str) -> None:
     if not condition:
-        finish(2, f"set-up failed: {what}")
-
-
-def _failed(*error) -> None:
-    traceback.print_exception(*error)
-    finish(2, f"set-up failed: {error[1]!r}")
-
-
-sys.excepthook = _failed
+        lab.give_up(what)
 
 
 def wait(condition, seconds: float, step: float = 0.05):
@@ -361,7 +323,6 @@ class Air:
 
         started.append(multiprocessing.get_context("fork").Process(target=carry, daemon=True))
         started[-1].start()
-        signal.signal(signal.SIGTERM, lambda *_: finish(2, "ended from outside"))
 
     def ask(self, name: str, *words, **more):
         with self.lock:

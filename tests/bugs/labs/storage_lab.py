@@ -5,33 +5,16 @@ import random
 import re
 import struct
 import subprocess
-import sys
 import tempfile
 import time
-import traceback
 from pathlib import Path
 
 import rille
 
 import lab
+from lab import CONTROL, MIB, give_up  # noqa: F401
 
-CONTROL = "--control" in sys.argv
-MIB = 1 << 20
-
-
-def give_up(why: str) -> None:
-    """The set-up failed, so nothing is known of the promise."""
-    print("set-up failed:", why, flush=True)
-    lab._end()
-    os._exit(2)
-
-
-def _crash(kind, error, trace) -> None:
-    traceback.print_exception(kind, error, trace)
-    give_up(repr(error))
-
-
-sys.excepthook = _crash
+stop = lab.Node.stop
 
 
 def team(size: int, budget: int | None = None, rate_bps: int = 20_000_000, types: str = "") -> list[lab.Node]:
@@ -50,24 +33,12 @@ def set_budget(node: lab.Node, budget: int | None) -> None:
     path.write_text((f"disk_budget = {budget}\n" if budget else "") + text)
 
 
-def stop(node: lab.Node) -> None:
-    node.process.terminate()
-    node.process.wait()
-
-
 def client(node: lab.Node, patience: float = 10) -> rille.Client:
     return rille.Client(node.dir, patience=patience)
 
 
 def used(node: lab.Node) -> int:
-    """The bytes of the files in a node's log."""
-    total = 0
-    for entry in os.scandir(node.dir / "log"):
-        try:
-            total += entry.stat().st_size
-        except FileNotFoundError:
-            pass
-    return total
+    return lab.log_bytes(node.dir)
 
 
 def write_within(writer: rille.Client, kind: str, key: str, payload: bytes, seconds: float):
@@ -118,10 +89,7 @@ def set_link(is_up: bool) -> None:
 
 def own_namespaces() -> None:
     """Runs this script again with mounts and a network of its own. Call it first."""
-    if not os.environ.get("RILLE_CASE_NAMESPACES"):
-        lab._end()
-        os.environ["RILLE_CASE_NAMESPACES"] = "1"
-        os.execvp("unshare", ["unshare", "-mn" if os.geteuid() == 0 else "-rmn", sys.executable, *sys.argv])
+    lab.own_namespaces("mount", "net")
     set_link(True)
 
 
@@ -129,7 +97,7 @@ def small_disk(node: lab.Node, size: int) -> lab.Node:
     """The same node, made afresh on a file system of `size` bytes. Needs `own_namespaces`."""
     disk = Path(tempfile.mkdtemp(dir=lab.FOLDER))
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", disk], check=True)
-    _mounts.append(disk)
+    lab.mounts.append(disk)
     home = disk / "team"
     home.mkdir()
     for name in ("team.toml", "team.key"):
@@ -142,16 +110,3 @@ def small_disk(node: lab.Node, size: int) -> lab.Node:
     link = disk.with_suffix(".node")
     link.symlink_to(home / node.dir.name)
     return lab.Node(link)
-
-
-_mounts: list[Path] = []
-_lab_end = lab._end
-
-
-def _end() -> None:
-    for disk in _mounts:
-        subprocess.run(["umount", "-l", disk], capture_output=True)
-    _lab_end()
-
-
-lab._end = _end

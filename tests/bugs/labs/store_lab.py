@@ -1,76 +1,35 @@
-"""Real nodes behind a small radio whose links can be cut. The program is $RILLE. Everything goes at exit."""
+"""Real nodes behind a small radio whose links can be cut."""
 
-import atexit
-import heapq
 import json
 import os
-import random
-import select
 import shutil
 import signal
-import socket
 import subprocess
-import sys
 import tempfile
 import time
-import traceback
 from pathlib import Path
 
+import lab
+from lab import CONTROL, MIB, drain, give_up, verdict  # noqa: F401
+from shim import Channel
+
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
-os.environ.setdefault("GRPC_VERBOSITY", "NONE")
-
-CONTROL = "--control" in sys.argv
-MIB = 1 << 20
-PORTS = range(23000, 24000)
-_teams = []
 
 
-def _radio(rate):
-    """One shared channel. Lines on standard input give the chance that a frame passes, as {"a,b": p}."""
-    s = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-    for port in random.sample(PORTS, len(PORTS)):
-        try:
-            s.bind(("127.0.0.1", port))
-            break
-        except OSError:
-            pass
-    s.setblocking(False)
-    print(s.getsockname()[1], flush=True)
-    where, links, queue, free, n, text = {}, {}, [], 0.0, 0, b""
-    while True:
-        ready = select.select([s, 0], [], [], max(0, queue[0][0] - time.monotonic()) if queue else 1)[0]
-        if 0 in ready:
-            if not (more := os.read(0, 1 << 16)):
-                return
-            *lines, text = (text + more).split(b"\n")
-            for line in lines:
-                links = {tuple(map(int, k.split(","))): p for k, p in json.loads(line).items()}
-        while s in ready:
-            try:
-                data, address = s.recvfrom(4096)
-            except OSError:
-                break
-            where[data[1]], t = address, time.monotonic()
-            if len(data) > 11 and free - t < 1:
-                free, n = max(free, t) + (len(data) - 11 + 28) * 8 / rate, n + 1
-                heapq.heappush(queue, (free, n, data))
-        while queue and queue[0][0] <= time.monotonic():
-            data = heapq.heappop(queue)[2]
-            for to, address in where.items():
-                if to != data[1] and data[2] in (255, to) and random.random() < links.get((data[1], to), 0):
-                    try:
-                        s.sendto(data[11:], address)
-                    except OSError:
-                        pass
+def now():
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 class Team:
     """Nodes n0, n1, ... `types` maps a name to the other keys of its table. No node is started."""
 
-    def __init__(self, size, types, rate=1_000_000, budget=None, broadcast=True, roles=None):
-        self.rille = os.path.abspath(shutil.which(os.environ.get("RILLE", "rille")) or give_up("set RILLE"))
-        self.folder = Path(tempfile.mkdtemp(prefix="rille-case-"))
+    def __init__(
+        self, size, types, rate=1_000_000, budget=None, broadcast=True, roles=None, top="", mtu=1500
+    ):
+        self.rille, self.folder = lab.RILLE, Path(tempfile.mkdtemp(dir=lab.FOLDER))
+        self.top, self.mtu = top, mtu
+        # The seconds by which a node's wall clock is ahead, from its next start on.
+        self.skew = {}
         self.names, self.process = [f"n{i}" for i in range(size)], {}
         self.types, self.rate, self.budget, self.broadcast, self.roles = (
             types,
@@ -79,11 +38,7 @@ class Team:
             broadcast,
             roles or {},
         )
-        self.radio = subprocess.Popen(
-            [sys.executable, __file__, str(rate)], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
-        _teams.append(self)
-        self.port = int(self.radio.stdout.readline())
+        self.radio = Channel(rate)
         (self.folder / "team.toml").write_text(self.text(types, budget))
         words = [self.rille, "init", self.folder / "team", "--from", self.folder / "team.toml"]
         if (made := subprocess.run(words, capture_output=True, text=True)).returncode:
@@ -91,9 +46,11 @@ class Team:
         self.groups(self.names)
 
     def text(self, types, budget):
-        text = 'name = "t"\n' + (f"disk_budget = {budget}\n" if budget else "")
-        text += f"[radio]\nrate_bps = {self.rate}\nbroadcast = {json.dumps(self.broadcast)}\n"
-        text += f'[transport]\nkind = "emulated"\nshim = "127.0.0.1:{self.port}"\n'
+        text = f'name = "t"\n{self.top}\n' + (f"disk_budget = {budget}\n" if budget else "")
+        text += (
+            f"[radio]\nrate_bps = {self.rate}\nmtu = {self.mtu}\nbroadcast = {json.dumps(self.broadcast)}\n"
+        )
+        text += f'[transport]\nkind = "emulated"\nshim = "{self.radio.address}"\n'
         for name in self.names:
             text += f'[[node]]\nname = "{name}"\n' + (
                 f'role = "{self.roles[name]}"\n' if name in self.roles else ""
@@ -112,7 +69,7 @@ class Team:
             )
 
     def env(self, name):
-        return {}
+        return lab.skewed(self.skew[name]) if name in self.skew else {}
 
     def dir(self, name):
         return self.folder / "team" / name
@@ -122,10 +79,7 @@ class Team:
 
     def links(self, chances):
         """{(from, to): chance}. Pairs that are left out hear nothing."""
-        self.radio.stdin.write(
-            json.dumps({f"{a[1:]},{b[1:]}": p for (a, b), p in chances.items()}).encode() + b"\n"
-        )
-        self.radio.stdin.flush()
+        self.radio.links({(a[1:], b[1:]): chance for (a, b), chance in chances.items()})
 
     def groups(self, *groups):
         """Only nodes that share a group hear each other."""
@@ -143,6 +97,7 @@ class Team:
                 self.process[name] = subprocess.Popen(
                     words, stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **self.env(name)}
                 )
+                lab.started.append(self.process[name])
         for name in names if wait else ():
             if self.call(name, "status", "--patience", "10s").returncode == 1:
                 give_up(f"{name} does not start: {self.log(name)[-500:]}")
@@ -167,19 +122,23 @@ class Team:
         self.start(*names)
 
     def used(self, name):
-        """The bytes of the files in a node's log."""
-        total = 0
-        for entry in os.scandir(self.dir(name) / "log"):
-            try:
-                total += entry.stat().st_size
-            except FileNotFoundError:
-                pass
-        return total
+        return lab.log_bytes(self.dir(name))
+
+    def wipe(self, name):
+        shutil.rmtree(self.dir(name) / "log", ignore_errors=True)
+
+    def backup(self, name):
+        to = self.folder / f"{name}.backup"
+        shutil.rmtree(to, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.dir(name) / "log", to], check=True)
+
+    def restore(self, name):
+        self.wipe(name)
+        subprocess.run(["cp", "-a", self.folder / f"{name}.backup", self.dir(name) / "log"], check=True)
 
     def end(self):
         self.kill(*list(self.process))
-        self.radio.kill()
-        self.radio.wait()
+        self.radio.process.kill()
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.folder, ignore_errors=True)
 
@@ -234,47 +193,3 @@ def faulty_disks(team):
         check=True,
     )
     team.env = lambda name: {"LD_PRELOAD": str(library), "DISK_RULE": str(team.folder / f"{name}.rule")}
-
-
-def drain(subscription, quiet=1.0):
-    """The events that come until there is none for `quiet` seconds."""
-    events = []
-    try:
-        while (event := subscription.next(quiet)) is not None:
-            events.append(event)
-    except TimeoutError:
-        pass
-    return events
-
-
-@atexit.register
-def _end():
-    while _teams:
-        _teams.pop().end()
-
-
-def _leave(status, line):
-    print(line, flush=True)
-    _end()
-    os._exit(status)
-
-
-def verdict(holds, figure):
-    _leave(0 if holds else 1, figure)
-
-
-def give_up(why):
-    """The set-up failed, so nothing is known of the promise."""
-    _leave(2, f"set-up failed: {why}")
-
-
-def _crash(kind, error, trace):
-    traceback.print_exception(kind, error, trace)
-    give_up(repr(error))
-
-
-if __name__ == "__main__":
-    _radio(int(sys.argv[1]))
-else:
-    sys.excepthook = _crash
-    signal.signal(signal.SIGTERM, lambda *_: give_up("stopped"))

@@ -4,28 +4,21 @@ The nodes use the unicast transport, and each reaches its teammates through a UD
 With `broadcast=True` they use the emulated transport, and the relay plays the radio.
 """
 
-import atexit
 import os
 import random
 import selectors
-import shutil
-import signal
 import socket
 import subprocess
-import sys
 import tempfile
 import threading
 import time
-import traceback
 from pathlib import Path
 
 import rille
 
-RILLE = os.path.abspath(shutil.which(os.environ.get("RILLE", "rille")) or sys.exit("set RILLE to the binary"))
-FOLDER = Path(tempfile.mkdtemp(prefix="rille-case-"))
-CONTROL = "--control" in sys.argv
-started: list[subprocess.Popen] = []
-faked: list[subprocess.Popen] = []
+import lab
+from lab import CONTROL, FOLDER, RILLE, drain, give_up, started, verdict  # noqa: F401
+from shim import Radio
 
 TYPES = """
 [[type]]
@@ -52,41 +45,6 @@ urgency = "key"
 """
 
 
-@atexit.register
-def _end() -> None:
-    for process in started:
-        process.kill()
-        process.wait()
-        # faketime leaves these behind when its process is killed.
-        for name in ("faketime_shm", "sem.faketime_sem") if process in faked else ():
-            Path(f"/dev/shm/{name}_{process.pid}").unlink(missing_ok=True)
-    if not os.environ.get("KEEP"):
-        shutil.rmtree(FOLDER, ignore_errors=True)
-
-
-def _leave(status: int, text: str) -> None:
-    print(text, flush=True)
-    _end()
-    os._exit(status)
-
-
-def verdict(holds: bool, text: str) -> None:
-    _leave(0 if holds else 1, ("holds: " if holds else "BROKEN: ") + text)
-
-
-def setup_failed(text: str) -> None:
-    _leave(2, "set-up failed: " + text)
-
-
-def _crashed(*error) -> None:
-    traceback.print_exception(*error)
-    setup_failed(repr(error[1]))
-
-
-sys.excepthook = _crashed
-signal.signal(signal.SIGTERM, lambda *_: setup_failed("terminated"))
-
-
 def until(test, seconds: float, step: float = 0.05):
     """The first true result of `test` within `seconds`, or None. A node that is catching up counts as no result."""
     end = time.monotonic() + seconds
@@ -102,7 +60,7 @@ def until(test, seconds: float, step: float = 0.05):
 
 
 def need(test, seconds: float, what: str):
-    return until(test, seconds) or setup_failed(what)
+    return until(test, seconds) or give_up(what)
 
 
 def _udp() -> socket.socket:
@@ -111,29 +69,21 @@ def _udp() -> socket.socket:
     return sock
 
 
-class Node:
+class Node(lab.Node):
     def __init__(self, team: "Team", index: int, name: str) -> None:
-        self.team, self.index, self.name, self.dir = team, index, name, team.home / name
-        self.process: subprocess.Popen | None = None
+        super().__init__(team.home / name)
+        self.team, self.index = team, index
         # The seconds by which its wall clock is ahead from its next start on. That takes faketime.
         self.clock = 0
 
     def start(self) -> "Node":
-        env = dict(os.environ)
-        if self.clock:
-            library = subprocess.check_output(
-                ["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
-            ).strip()
-            env.update(
-                LD_PRELOAD=library, FAKETIME=f"{self.clock:+}", DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1"
-            )
+        env = os.environ | (lab.skewed(self.clock) if self.clock else {})
         self.process = subprocess.Popen(
             [RILLE, "node", self.dir], env=env, stderr=open(f"{self.dir}.log", "a")
         )
         started.append(self.process)
-        faked.extend([self.process] if self.clock else [])
         if self.call("status", "--patience", "15s").returncode not in (0, 3):
-            setup_failed(f"{self.name} did not start: " + Path(f"{self.dir}.log").read_text()[-500:])
+            give_up(f"{self.name} did not start: " + Path(f"{self.dir}.log").read_text()[-500:])
         return self
 
     def kill(self) -> None:
@@ -146,9 +96,6 @@ class Node:
         self.process.wait()
         self.process = None
 
-    def wipe(self) -> None:
-        shutil.rmtree(self.dir / "log")
-
     def client(self, **options) -> rille.Client:
         return rille.Client(self.dir, **options)
 
@@ -157,9 +104,6 @@ class Node:
         with self.client() as client:
             record = client.get(kind, key).record
         return record and record.payload
-
-    def call(self, *words: object, data: bytes | None = None) -> subprocess.CompletedProcess:
-        return subprocess.run([RILLE, *map(str, words), "-n", self.dir], input=data, capture_output=True)
 
 
 class Team:
@@ -186,8 +130,8 @@ class Team:
         self.losses: dict[tuple[int, int], float] = {}
         self.selector = selectors.DefaultSelector()
         if broadcast:
-            self.radio, self.addresses = _udp(), {}
-            self.selector.register(self.radio, selectors.EVENT_READ)
+            self.radio = Radio()
+            self.radio.linked = lambda *pair: self._passes(pair, self.radio.frame_bytes)
         else:
             self.relays = {pair: _udp() for pair in self.links}
             for pair, sock in self.relays.items():
@@ -204,7 +148,7 @@ class Team:
     def _file(self, me: int) -> str:
         text = f'name = "team"\n{self.top}\n[radio]\nrate_bps = {self.rate_bps}\n'
         if self.broadcast:
-            text += f'broadcast = true\n[transport]\nkind = "emulated"\nshim = "127.0.0.1:{self.radio.getsockname()[1]}"\n'
+            text += f'broadcast = true\n[transport]\nkind = "emulated"\nshim = "{self.radio.address}"\n'
         else:
             text += '[transport]\nkind = "unicast"\n'
         for index, name in enumerate(self.names):
@@ -250,27 +194,8 @@ class Team:
         while True:
             for key, _ in self.selector.select():
                 try:
-                    frame, source = key.fileobj.recvfrom(2048)
-                    if not self.broadcast:
-                        i, j = key.data
-                        if self._passes((i, j), len(frame)):
-                            self.relays[j, i].sendto(frame, self.addresses[j])
-                        continue
-                    i, to = frame[1], frame[2]
-                    self.addresses[i] = source
-                    for j, address in list(self.addresses.items()):
-                        if len(frame) > 11 and to in (255, j) and self._passes((i, j), len(frame)):
-                            self.radio.sendto(frame[11:], address)
+                    frame, (i, j) = key.fileobj.recv(2048), key.data
+                    if self._passes((i, j), len(frame)):
+                        self.relays[j, i].sendto(frame, self.addresses[j])
                 except OSError:
                     pass
-
-
-def drain(subscription, quiet: float = 1.0) -> list:
-    """The events that come until none has for `quiet` seconds."""
-    events = []
-    try:
-        while (event := subscription.next(timeout=quiet)) is not None:
-            events.append(event)
-    except TimeoutError:
-        pass
-    return events

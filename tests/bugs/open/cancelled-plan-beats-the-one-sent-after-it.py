@@ -12,7 +12,7 @@ The last send was taken for a repeat of the first, which the rover has marked as
 import sys
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, setup_failed, verdict
+from files_lab import CONTROL, Team, folder, give_up, made, need, verdict
 
 OFFER = ["--offer"] * ("--offer" in sys.argv)
 lander, rover, sleeper = Team("lander", "rover", "sleeper").start()
@@ -21,7 +21,7 @@ if not OFFER:
 
 
 def send(text: bytes) -> str:
-    id = lander.json("send", "file", made("plan", text), *OFFER).get("id") or setup_failed("send has failed")
+    id = lander.json("send", "file", made("plan", text), *OFFER).get("id") or give_up("send has failed")
     if OFFER:
         need(lambda: any(it["id"] == id for it in rover.transfers()), 30, "no offer")
         rover.call("receive", "file", "plan", "--id", id, "--into", folder(), "--keep", "--timeout", "20s")
@@ -35,7 +35,7 @@ def send(text: bytes) -> str:
 
 first, bad = send(b"good"), send(b"bad")
 if not CONTROL and lander.call("transfers", "--cancel", "file", "plan", "--id", bad).returncode:
-    setup_failed("the cancel has failed")
+    give_up("the cancel has failed")
 time.sleep(2)
 last = send(b"good")
 time.sleep(5)

@@ -13,7 +13,7 @@ import time
 
 import rille
 
-from files_lab import CONTROL, Team, need, setup_failed, until, verdict
+from files_lab import CONTROL, Team, give_up, need, until, verdict
 
 team = Team("base", "mule", "scout")
 base, mule, scout = team.start()
@@ -22,7 +22,7 @@ for row in range(15):
     client.write_batch([("map.coarse", f"{row}/{column}", os.urandom(20_000)) for column in range(100)])
 for key in ("13/1", "13/2"):
     if scout.call("get", "map.coarse", key, "--fetch", "--timeout", "30s").returncode:
-        setup_failed("a fetch beside the base has failed")
+        give_up("a fetch beside the base has failed")
     time.sleep(2)
 team.groups([mule, scout])
 if not CONTROL:

@@ -9,7 +9,7 @@ The lander's log is lost. It restarts beside the rover and calls "stop", which i
 import subprocess
 import time
 
-from files_lab import CONTROL, Team, folder, setup_failed, verdict
+from files_lab import CONTROL, Team, folder, give_up, verdict
 
 team = Team("lander", "rover", "mate")
 lander, rover, mate = team.start()
@@ -26,7 +26,7 @@ team.groups([lander, rover])
 if not CONTROL:
     lander.wipe()
 if lander.start().call("call", "command", "rover", "stop", "--timeout", "20s").returncode not in (0, 4):
-    setup_failed("the call was refused")
+    give_up("the call was refused")
 time.sleep(5)
 team.groups(team.nodes)
 time.sleep(10)

@@ -11,7 +11,7 @@ import os
 import subprocess
 import time
 
-from files_lab import CONTROL, Team, made, setup_failed, verdict
+from files_lab import CONTROL, Team, give_up, made, verdict
 
 rover, lander, *others = nodes = Team("rover", "lander", "r2", "r3", "r4", to=["lander"]).start()
 if not CONTROL:
@@ -21,7 +21,7 @@ before = rover.spawn("send", "file", made("scan-1", os.urandom(300_000)), *words
 if not CONTROL:
     time.sleep(5)
     if (done := rover.call("retire", "lander", "--yes", "--timeout", "40s")).returncode:
-        setup_failed(done.stderr.decode())
+        give_up(done.stderr.decode())
 after = rover.call("send", "file", made("scan-2", os.urandom(300_000)), *words)
 statuses = {"scan-1": before.wait(), "scan-2": after.returncode}
 held = {

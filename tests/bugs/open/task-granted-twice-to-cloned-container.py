@@ -69,7 +69,7 @@ original.process.send_signal(signal.SIGCONT)
 # A container has an address of its own.
 text = (clone.dir / "team.toml").read_text()
 (clone.dir / "team.toml").write_text(
-    text.replace(re.findall(r"127\.0\.0\.1:\d+", text)[-1], lab._free_address())
+    text.replace(re.findall(r"127\.0\.0\.1:\d+", text)[-1], lab._free_addresses(1))
 )
 
 first = ask(original, "claim", "site-7", "--timeout", "25s")
