@@ -191,6 +191,8 @@ impl Urgent {
                     if !acknowledge(feed, from, holding, envelope.stamp) {
                         questions.ambiguous.insert(from);
                     }
+                    let top = feed.top();
+                    feed.acks[from.index()].note_progress(session, top);
                     if is_own && links.neighbours.contains(from) && session.kinds.shares(feed.kind) {
                         self.lateness.check(feed, from, links);
                     }

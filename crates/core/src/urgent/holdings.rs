@@ -17,7 +17,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 use super::Urgent;
 use super::feed::Feed;
 use crate::intervals::ms;
-use crate::link::Links;
+use crate::link::{Links, Session};
 use crate::wire::{Draft, Feedback, Frontier, Holding, Item};
 
 /// A [`Frontier::Near`] is taken to be at most this far beyond the newest part known here.
@@ -38,6 +38,8 @@ const TELLINGS: usize = 3;
 /// The most islands that a holding lists, for an origin that has asked and otherwise.
 const ASKED_ISLANDS: usize = 48;
 const USUAL_ISLANDS: usize = 8;
+/// A node is *neglected* once it has lacked the same part for this long. The relays that rank first have had several tries by then.
+const NEGLECT_TIME: Duration = ms(1000);
 
 /// The holdings for one frame, each with the index of its feed.
 pub type Holdings = Vec<(usize, Holding)>;
@@ -89,11 +91,24 @@ pub struct FeedAck {
     /// The frontier and the islands of its last holding that named the boot. The others may have been of another feed,
     /// and so count only until the next frame.
     settled: (u64, Vec<Range<u64>>),
+    /// Its frontier, if that is behind this node's newest part, and since when it has stood there.
+    stall: Option<(u64, Time)>,
+    /// The end of the parts that no holder leaves to another: all while it is neglected, and then those that were here by then.
+    pub neglected_end: u64,
 }
 
 impl FeedAck {
     pub fn is_empty(&self) -> bool {
         self.frontier == 0 && self.islands.is_empty()
+    }
+
+    /// Notes whether the frontier that its node has just given has moved. `top` is that of the feed.
+    pub fn note_progress(&mut self, session: &Session, top: u64) {
+        let stall = self.stall.filter(|(frontier, _)| *frontier == self.frontier);
+        let since = stall.map_or(session.heard_at, |(_, since)| since.max(session.since));
+        self.stall = (self.frontier < top).then_some((self.frontier, since));
+        let is_neglected = self.stall.is_some() && session.heard_at >= since + NEGLECT_TIME;
+        self.neglected_end = if is_neglected { u64::MAX } else { self.neglected_end.min(top) };
     }
 
     /// The parts just before the island at `place`, or after the last.

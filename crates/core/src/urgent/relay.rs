@@ -5,10 +5,14 @@
 //!   (P6). The helpers' tries cross other links than the origin's, and so fail independently. On a slow radio
 //!   they also go *blind*, to a neighbour that has yet to speak.
 //! - A node beyond the origin's range gets every record of a stream, and a version of a busy key now and then. So does
-//!   one that the origin may not hear, once a record is too old for help.
+//!   one that the origin may not hear, or neglects on a faint link, once a record is too old for help.
 //! - An origin gets the lasting values of its earlier boots in the same way, and passes them on like a teammate's.
 //! - Those with the best links to the listener go first.
+//!
+//! Invariant: leaving a part to other holders delays it, and never keeps it from a neighbour. They may be silent for reasons that
+//! this node cannot see, so every holder serves a [neglected](super::holdings::FeedAck::neglected_end) one.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
@@ -81,7 +85,14 @@ impl Urgent {
                     self.pick_help(now, links, index, node, pick);
                     // An origin that does not hear the listener never learns what it has missed.
                     let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);
-                    if !is_heard && now >= session.since + ONE_WAY_TIME {
+                    // One that hears it faintly leaves it to the relays.
+                    let ack = &feed.acks[node.index()];
+                    let is_left = || {
+                        ack.frontier < ack.neglected_end
+                            && (links.delivery(feed.origin, node) < GOOD_DELIVERY
+                                || links.delivery(node, feed.origin) < GOOD_DELIVERY)
+                    };
+                    if (!is_heard || is_left()) && now >= session.since + ONE_WAY_TIME {
                         let is_old = |old: &Pick| !feed.parts[old.part].is_young(now);
                         self.pick_far(now, links, index, node, &mut |old| {
                             Some(old).filter(is_old).into_iter().for_each(&mut *pick)
@@ -145,7 +156,7 @@ impl Urgent {
         };
         let (most, gap_share) =
             if is_faint { (FAINT_HELPERS, FAINT_HELP_GAP) } else { (MOST_HELPERS, HELP_GAP) };
-        let rank = self.rank(links, feed, oldest.seq, node);
+        let rank = self.rank(links, feed, oldest.seq..=oldest.seq, node);
         // The origin's last tries come too close together to leave a gap, and one burst of loss can take them all.
         let gap_share = if rank == 0 && !is_faint && misses >= VAIN_MISSES { 0.0 } else { gap_share };
         if rank >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most) {
@@ -237,23 +248,32 @@ impl Urgent {
             && links.session(feed.origin).hears.contains(node);
         let is_greeting = is_paused && links.strangers(now, node).contains(feed.origin);
         for (waits_since, part) in picks.into_iter().take(WINDOW) {
-            if self.rank(links, feed, feed.parts[part].first(), node) < MOST_RELAYS {
-                let is_stuck = is_greeting || is_paused && is_trying && feed.parts[part].is_young(now);
-                let is_help = is_stuck && feed.parts[part].bytes.len() <= links.intervals.frame_bytes / 4;
+            let held = &feed.parts[part];
+            if held.seq < feed.acks[node.index()].neglected_end
+                || self.rank(links, feed, held.first()..=held.seq, node) < MOST_RELAYS
+            {
+                let is_stuck = is_greeting || is_paused && is_trying && held.is_young(now);
+                let is_help = is_stuck && held.bytes.len() <= links.intervals.frame_bytes / 4;
                 let purpose = if is_help { Purpose::Help } else { Purpose::Spare };
                 pick(Pick { waits_since, ..Pick::new(purpose, index, part, now) });
             }
         }
     }
 
-    /// How many neighbours that have a part come before this node in passing it on to `listener`. Those with good links
-    /// come first, in an order that changes with the part.
-    fn rank(&self, links: &Links, feed: &Feed, seq: u64, listener: NodeId) -> usize {
+    /// How many neighbours that have the last of some `parts` come before this node in passing it on to `listener`. Those with
+    /// good links come first, in an order that changes with the first.
+    fn rank(&self, links: &Links, feed: &Feed, parts: RangeInclusive<u64>, listener: NodeId) -> usize {
+        let ((first, last), hears) = (parts.into_inner(), links.session(listener).hears);
+        let has_hops = |node| {
+            hears.contains(feed.origin)
+                || feed.hops.is_none_or(|hops| links.hops_from(node, feed.origin) < hops)
+        };
         // A node relays only to its neighbours, which takes both directions.
-        let others = (links.neighbours & links.session(listener).hears) - NodeSet::of(feed.origin);
-        let others: NodeSet = others.iter().filter(|node| links.are_linked(*node, listener)).collect();
+        let others = (links.neighbours & hears) - NodeSet::of(feed.origin);
+        let others = others.iter().filter(|node| links.are_linked(*node, listener) && has_hops(*node));
         let good = links.good_senders(listener);
-        let place = |node: NodeId| (!good.contains(node), (u64::from(node.0) + seq) % feed.acks.len() as u64);
-        others.iter().filter(|node| !feed.is_needed(seq, *node) && place(*node) < place(self.me)).count()
+        let place =
+            |node: NodeId| (!good.contains(node), (u64::from(node.0) + first) % feed.acks.len() as u64);
+        others.filter(|node| !feed.is_needed(last, *node) && place(*node) < place(self.me)).count()
     }
 }

@@ -79,3 +79,41 @@ fn many_living_keys_pass_a_relay_to_a_node_that_has_restarted() {
     play(&mut team, 10_000, chain);
     assert_eq!(team.history(2, kind).len(), 2000);
 }
+
+/// Whether two nodes hear each other, if node 0 reaches only node 1.
+fn behind_one(from: usize, to: usize, _: &[u8]) -> bool {
+    from.min(to) > 0 || from.max(to) == 1
+}
+
+#[test]
+fn a_relay_does_not_leave_a_lost_part_to_nodes_that_cannot_send_it() {
+    for policy in [Policy::All, Policy::Latest] {
+        for (hops, size) in [(Some(2), 40), (None, 1800)] {
+            let (mut team, kind) = team(5, true, policy, 600);
+            change(&mut team, |file| file.types[kind.index()].limits.as_mut().unwrap().hops = hops);
+            assert_eq!(given_after_losses(&mut team, kind, size), [100; 3], "{policy:?} {hops:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_to_nodes_that_are_silent_for_a_reason_that_it_cannot_see() {
+    for (broadcast, policy) in [(true, Policy::All), (false, Policy::All), (true, Policy::Latest)] {
+        let (mut team, kind) = team(5, broadcast, policy, 600);
+        team.team.types[kind.index()].limits.as_mut().unwrap().hops = Some(2);
+        (2..5).for_each(|node| team.restart(node));
+        assert_eq!(given_after_losses(&mut team, kind, 40), [100; 3], "{broadcast} {policy:?}");
+    }
+}
+
+/// Has node 0 write 100 records while 30% of the frames are lost. Returns how many those behind node 1 have in the end.
+fn given_after_losses(team: &mut Script, kind: TypeId, size: usize) -> [usize; 3] {
+    let mut rng = rand_pcg::Pcg64::seed_from_u64(1);
+    play(team, 10_000, behind_one);
+    for seed in 0..100 {
+        team.call_write(0, kind, &[(&seed.to_string(), &noise(seed, size))]).unwrap();
+        play(team, 400, |from, to, frame| behind_one(from, to, frame) && rng.next_u32() % 10 >= 3);
+    }
+    play(team, 20_000, behind_one);
+    [2, 3, 4].map(|node| team.history(node, kind).iter().flatten().count())
+}
