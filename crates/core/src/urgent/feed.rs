@@ -42,7 +42,7 @@ pub struct Feed {
     pub is_current: bool,
     /// Whether its boot itself has sent this node a part.
     pub has_spoken: bool,
-    /// Whether its records live long enough to outlast a power cut, and whether a later boot sends them as survivors.
+    /// Whether its records live long enough to outlast a power cut, and whether a later boot's feed has them all as survivors.
     pub is_lasting: bool,
     pub has_survived: bool,
     /// Whether its origin [will fill none of its holes](super::inquiries).
@@ -109,7 +109,8 @@ pub struct Held {
     pub seq: u64,
     pub index: u64,
     pub count: u64,
-    /// At the origin, the sequence (for `latest`, the version) and the boot of its record, which can so be found without decoding any.
+    /// The sequence (for `latest`, the version) and the boot of its record, which can so be found without decoding any. A listener
+    /// knows them only in the first part of a whole record. The sequence is otherwise 0.
     pub record_seq: u64,
     pub record_boot: BootId,
     /// A form that stands alone.
@@ -308,6 +309,13 @@ impl Feed {
     pub fn note_own_survivor(&mut self) {
         self.survivors_end = self.top();
         self.sweeper.ignore_growth();
+    }
+
+    /// Notes the identity of the whole record that starts with part `first`.
+    pub fn identify(&mut self, first: u64, id: RecordId) {
+        if let Some(part) = self.get_mut(first) {
+            (part.record_boot, part.record_seq) = (id.boot, id.seq);
+        }
     }
 
     /// Takes what another copy of a part shows of its age.

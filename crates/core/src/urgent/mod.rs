@@ -300,6 +300,7 @@ impl Urgent {
         }
         // An empty feed is kept a while, so that a late copy of one of its parts is known for what it is.
         self.feeds.retain(|feed| feed.is_current || !feed.parts.is_empty() || now - feed.updated < BRIEF);
+        self.find_inherited(now);
     }
 
     /// The bytes of living records that `node` has not acknowledged.

@@ -85,8 +85,9 @@ impl Urgent {
             self.post_in_order(now, index);
             return is_doubtful;
         };
+        self.feeds[index].identify(part.first(), record.id);
         if record.id.boot != boot {
-            self.note_survivor(index, &record, part.first() + part.count);
+            self.feeds[index].note_survivor(record.id.boot, part.first() + part.count);
         }
         let stamp = Stamp { version: record.version, is_ahead };
         if self.feeds[index].is_latest {

@@ -6,28 +6,53 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, Time, TypeId};
+use rille_types::{BootId, DEADLINE, Time, TypeId};
 
+use super::Urgent;
 use super::dating::Date;
-use super::{Post, Urgent};
-use crate::Record;
+use super::feed::Feed;
 use crate::link::Session;
 use crate::store::Store;
 
 /// A survivor is sent again if a better date lengthens its life by this share. Its birth note is no more exact.
 pub(super) const MARGIN_DIVISOR: u32 = 64;
 
+impl Feed {
+    /// Notes that it has a survivor of `boot`, which ends before part `end`.
+    pub(super) fn note_survivor(&mut self, boot: BootId, end: u64) {
+        self.survivors_end = self.survivors_end.max(end);
+        self.follows.insert(boot);
+    }
+
+    /// Whether it has each living record of an earlier feed, behind no hole, and with no more than `margin` less life.
+    fn has_inherited(&self, now: Time, past: &Feed, margin: Duration) -> bool {
+        let end = self.position(self.frontier().min(self.survivors_end));
+        let mut copies = self.parts.range(..end).filter(|copy| !copy.superseded);
+        let mut records = past.parts.iter().filter(|part| part.record_seq > 0 && part.is_live(now + margin));
+        end > 0
+            && records.all(|part| {
+                copies.any(|copy| {
+                    (copy.record_boot, copy.record_seq) == (part.record_boot, part.record_seq)
+                        && part.expires <= copy.expires + margin
+                })
+            })
+    }
+}
+
 impl Urgent {
-    /// Notes that a teammate's feed has a survivor, which ends before part `end`. Its own boot's feed is then no longer
-    /// relayed, unless that knows it to be much younger.
-    pub(super) fn note_survivor(&mut self, feed: usize, &Record { id, expires, .. }: &Record, end: u64) {
-        let margin = self.date_margin(id.kind);
-        let is_younger = |copy: &Post| copy.record.expires > expires.map(|expires| expires + margin);
-        self.feeds[feed].survivors_end = self.feeds[feed].survivors_end.max(end);
-        self.feeds[feed].follows.insert(id.boot);
-        if let Ok(past) = self.find_feed(id.kind, id.origin, id.boot) {
-            self.feeds[past].has_survived = !self.board.posts_of(id..=id).any(is_younger);
+    /// Finds the feeds of earlier boots that need no relaying, since this node can pass on all their records as survivors.
+    pub(super) fn find_inherited(&mut self, now: Time) {
+        let mut feeds = std::mem::take(&mut self.feeds);
+        let streams = feeds.chunk_by_mut(|a, b| (a.kind, a.origin) == (b.kind, b.origin));
+        for feeds in streams.filter(|feeds| feeds[0].is_lasting && !feeds[0].is_latest) {
+            let (heir, margin) =
+                (feeds.iter().position(|feed| feed.is_current), self.date_margin(feeds[0].kind));
+            for past in 0..feeds.len() {
+                feeds[past].has_survived = heir
+                    .is_some_and(|heir| heir != past && feeds[heir].has_inherited(now, &feeds[past], margin));
+            }
         }
+        self.feeds = feeds;
     }
 
     /// How much sooner than its first copies a survivor expires, unless its date is loose. That is for its birth note, and

@@ -352,3 +352,20 @@ fn a_new_local_value_replaces_a_survivor_though_the_wall_clock_has_gone_back() {
     assert_eq!(team.get(0, kind, "mode").unwrap(), b"stuck");
     assert_eq!(team.history(0, kind), records(["driving", "stuck"]));
 }
+
+#[test]
+fn a_teammate_that_has_only_some_survivors_passes_on_their_first_copies() {
+    for (broadcast, contact) in [(true, 1500), (true, 3000), (false, 1500)] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 600);
+        for seed in 0..HISTORY {
+            team.call_write(0, kind, &[("", &noise(seed as _, 1000))]).unwrap();
+            play(&mut team, 100, |from, to, _| from + to == 1);
+        }
+        team.restart_process(0);
+        play(&mut team, contact, |from, to, _| from + to == 1);
+        team.group(&[1, 2]);
+        team.run(60);
+        assert_eq!(team.history(2, kind).len(), HISTORY, "{broadcast} {contact}");
+        assert!(team.history(2, kind) == team.history(0, kind), "{broadcast} {contact}");
+    }
+}
