@@ -75,7 +75,7 @@ impl Node {
     pub(super) fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         let records = batch.records();
         self.check_storable(records)?;
-        self.urgent.check_memory(records)?;
+        self.urgent.check_living(now, records)?;
         let spent = self.admission.spent(now, &self.schema.team, records)?;
         let sizes = Sizes::of(&self.schema, records);
         spent.keys().for_each(|kind| self.price(now, *kind));

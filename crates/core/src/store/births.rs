@@ -3,7 +3,7 @@
 //! A note covers the records up to the next note, and gives the earliest of their births. It means something only on the
 //! clock that it names, so after a power cut the ages are unknown until `urgent/dating` finds them. Notes go oldest first, or one would cover too much.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use rille_types::{BootId, Policy, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
 use super::runs::reader::{Reader, Step};
-use super::{Stage, Store, table};
+use super::{Store, table};
 use crate::intervals::ms;
 use crate::{Record, RecordId};
 
@@ -22,8 +22,8 @@ const LEAST_SPREAD: Duration = ms(250);
 /// Writes of very different ages may take turns. Beyond this many notes of a type, the last one covers all that are
 /// written within that time of it.
 const MOST_NOTES: usize = 4 * SPREAD_DIVISOR as usize;
-/// A boot keeps the newest so many notes of earlier clocks. They cover at least a lifetime, or as many boots.
-const MOST_EARLIER_NOTES: usize = MOST_NOTES / 2;
+/// A boot keeps the newest so many notes of earlier clocks. They cover a lifetime, with as many boots as may write in one.
+const MOST_EARLIER_NOTES: usize = 2 * MOST_NOTES;
 
 #[derive(Default)]
 pub struct Births {
@@ -128,15 +128,15 @@ impl Store {
         }
     }
 
-    /// Takes the notes that were made on `clock`, and those of lasting types on earlier clocks that `may_be_dated`. A disk
-    /// that is behind keeps none, since it may lack newer records.
+    /// Takes the notes that were made on `clock`, and those of lasting types on earlier clocks that `may_be_dated`. A damaged
+    /// disk keeps none, since a note would cover the records of a lost one. Those of a backup are as true as they were.
     pub fn load_births(&mut self, now: Time, clock: Option<u64>, may_be_dated: impl Fn(u64) -> bool) {
         self.births.clock = clock;
         let stored =
             table::tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), table::decode(note)));
         for (key, mut note) in stored.collect::<Vec<(_, BirthNote)>>() {
             let is_present = Some(note.clock) == clock;
-            let is_sound = self.first_stage != Some(Stage::Behind) && (!is_present || note.born <= now.0);
+            let is_sound = !self.opened_damaged() && (!is_present || note.born <= now.0);
             let is_hopeful = is_present || may_be_dated(note.clock);
             // A large write may have been cut off after its note was saved.
             let is_written = self
@@ -154,7 +154,7 @@ impl Store {
                     self.births.notes.entry(kind).or_default().push_back(note);
                 }
                 // Its type is left out, and may be back in time.
-                None if is_sound && is_present => {}
+                None if is_sound && is_present && self.first_stage != Some(super::Stage::Behind) => {}
                 _ => self.log.delete(&table::key(table::BIRTHS, &key)),
             }
         }
@@ -165,6 +165,12 @@ impl Store {
             notes.iter().for_each(|note| self.note_surviving(note.run, note.start, note.useless_at));
             self.births.notes.insert(kind, notes);
         }
+    }
+
+    /// The boots that have notes, of the type with this [prefix](Self::type_prefix).
+    pub fn boots_with_births(&self, prefix: &[u8]) -> BTreeSet<BootId> {
+        let notes = table::tagged(&self.log, table::BIRTHS).filter(|(key, _)| key.starts_with(prefix));
+        notes.map(|(_, note)| table::decode::<BirthNote>(note).boot).collect()
     }
 
     /// Whether any note was made on this clock.

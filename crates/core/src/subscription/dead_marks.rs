@@ -10,10 +10,9 @@ use rille_types::{BootId, NodeId, Time, TypeId};
 
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::schema::Schema;
+use crate::urgent::MOST_LIVING_BOOTS;
 use crate::{RecordId, Token};
 
-/// The most marks that a token keeps of one stream. They pile up only while their node never runs for a whole lifetime.
-const MOST_MARKS: usize = 256;
 /// At least this many places are remembered, those that were last asked about. It is a guess, and takes 2 MB at most.
 const REMEMBERED_PLACES: usize = 1 << 14;
 
@@ -48,7 +47,8 @@ impl DeadMarks {
         let mut marks: Vec<_> = token.others(kept).map(seen).collect();
         marks.sort_unstable();
         let dead = marks.partition_point(|(seen, ..)| *seen + lifetime <= now);
-        marks.truncate(dead.max(marks.len().saturating_sub(MOST_MARKS - 1)));
+        // More pile up if this node never runs for a whole lifetime. The origin writes only once the oldest have expired.
+        marks.truncate(dead.max(marks.len().saturating_sub(MOST_LIVING_BOOTS - 1)));
         marks.into_iter().map(|(.., boot)| boot).collect()
     }
 }

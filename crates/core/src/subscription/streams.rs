@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
 use super::DeadMarks;
-use crate::urgent::{Board, MOST_BOOTS, Post, old_numbers};
+use crate::urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
 use crate::{Event, RecordId, Token};
 
 /// How many dropped marks a subscription remembers, at 24 bytes each. It is a guess at the restarts since an image was taken.
@@ -37,7 +37,7 @@ impl StreamCursor {
     pub fn next(&mut self, now: Time, board: &Board, dead: &mut DeadMarks, goal: &Post) -> Option<Event> {
         let mut post = self.first_due(now, board, goal.record.id)?;
         // No honest record names a later boot, and a bound keeps any other from making a circle.
-        for _ in 0..MOST_BOOTS {
+        for _ in 0..MOST_LIVING_BOOTS {
             let Some(earlier) = named(post).find_map(|end| self.first_due(now, board, end)) else { break };
             post = earlier;
         }

@@ -25,7 +25,7 @@ const RENEWAL_GAP: Duration = Duration::from_secs(60);
 const READING_GAP: Duration = Duration::from_secs(2);
 /// A date is replaced by one that is later by this many microseconds. Each time its records are read again.
 const LEAST_GAIN: i64 = 1_000_000;
-/// The clocks that are kept, at 35 bytes for each teammate. They are four days of a rover that sleeps every 90 minutes.
+/// The clocks that are kept without living records, at 35 bytes for each teammate. They are four days of a rover that sleeps every 90 minutes.
 const MOST_CLOCKS: usize = 64;
 /// A node asks for the dates of its last so many clocks, though it has written nothing on them. As a rule the first is enough.
 const SOUGHT_CLOCKS: u32 = 2;
@@ -141,7 +141,7 @@ impl Dating {
         clock.ended = now;
         clock.save(store, number);
         let oldest = number.saturating_sub(MOST_CLOCKS as u32 - 1);
-        self.clocks = self.clocks.split_off(&oldest);
+        self.clocks.retain(|number, clock| *number >= oldest || store.has_births_on(clock.name));
         let is_kept =
             |key: &[u8]| self.clocks.values().any(|clock| key.starts_with(&clock.name.to_be_bytes()));
         let stale = store.section(Section::UrgentClocks).filter(|(key, _)| !is_kept(key));
@@ -155,7 +155,7 @@ impl Dating {
 
     pub fn check_invariants(&self) {
         let Some(present) = self.present else { return };
-        assert!(self.clocks.len() <= MOST_CLOCKS && self.clocks.keys().next_back() == Some(&present));
+        assert!(self.clocks.keys().next_back() == Some(&present));
         let began = self.clocks[&present].began;
         for (number, date) in self.dates.range(..present) {
             assert!(date.earliest(self.clocks[number].ended) <= began, "clock {number} is dated too late");

@@ -54,6 +54,11 @@ struct OwedValue {
 }
 
 impl UrgentLevel {
+    /// Whether a neighbour has named a type, and all that it had sent by then has been posted.
+    pub(super) fn is_answered(&self, kind: TypeId) -> bool {
+        self.answered.get(&kind).is_some_and(|staged| *staged <= self.posted)
+    }
+
     /// Has the values noted anew when each question is repeated.
     pub(super) fn forget_questions(&mut self) {
         self.questions = PerNode::default();
@@ -68,11 +73,10 @@ impl UrgentLevel {
 impl Urgent {
     /// Whether this node has shown all the values that a neighbour had, at some time since it booted.
     pub fn is_level(&self, now: Time, kind: TypeId) -> bool {
-        let UrgentLevel { answered, posted, withheld, .. } = &self.level;
         self.schema[kind].policy != Policy::Latest
-            || answered.get(&kind).is_some_and(|staged| staged <= posted)
-                && !self.revivals.has(kind)
-                && withheld.get(&kind).is_none_or(|until| *until <= now)
+            || self.level.is_answered(kind)
+                && !self.revivals.awaits(kind)
+                && self.level.withheld.get(&kind).is_none_or(|until| *until <= now)
     }
 
     /// Whether there is a type that no neighbour has named.

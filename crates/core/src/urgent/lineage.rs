@@ -7,10 +7,11 @@
 //! Invariants:
 //! - A boot's last sequence is saved in the commit of that record.
 //! - A boot is named until its records have expired, and always by the first record after it.
-//! - No boot from before a noticed disk fault is named, since the disk may not know its last record. If it had written
-//!   the type, the next record is number 2, so that every subscriber is told of a gap.
+//! - Every boot whose records may live is listed. A record names only the last, whose records name those before them.
+//! - After a noticed disk fault the disk may not know its last record. If it had written the type, the next record is number 2,
+//!   so that every subscriber is told of a gap. Only the boots whose records it can still send stay listed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,9 +23,12 @@ use crate::RecordId;
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::store::{Section, Stage, Store};
 
-/// The most boots that a record names, at about 9 bytes each. It takes as many restarts within one lifetime to need more.
+/// The most boots that a record names, at about 9 bytes each.
 pub const MOST_BOOTS: usize = 32;
-/// The key of the running time. The other keys of its section are type numbers.
+/// The most boots of a stream that may have living records. A token needs a mark for each.
+pub const MOST_LIVING_BOOTS: usize = 256;
+/// The key of the running time. The other keys of its section are type numbers. Each has its boots, and whether a fault
+/// has followed them.
 const RUNNING_TIME: &[u8] = &[];
 
 /// The boots that a record names, oldest first, each with its last sequence.
@@ -34,6 +38,7 @@ pub struct OwnBoots {
     boot: BootId,
     /// For each type, oldest first.
     writers: BTreeMap<TypeId, Vec<WritingBoot>>,
+    unsaved: BTreeSet<TypeId>,
     /// When this boot began, and the running time then.
     start: (Time, Duration),
     saved_running_time: Duration,
@@ -48,12 +53,17 @@ struct WritingBoot {
 }
 
 impl OwnBoots {
+    /// The store's birth notes must have been loaded.
     pub fn load(now: Time, store: &mut Store) -> Self {
         if store.first_stage() == Some(Stage::Behind) {
             let entries = [Section::UrgentBoots, Section::UrgentLast].map(|section| store.section(section));
             let types = entries.into_iter().flatten().map(|(key, _)| key.to_vec());
             for key in types.filter(|key| key != RUNNING_TIME).collect::<Vec<_>>() {
-                store.save(Section::UrgentBoots, &key, &Vec::<WritingBoot>::new());
+                let writers: Vec<WritingBoot> = store.load(Section::UrgentBoots, &key).unwrap_or_default();
+                let surviving = store.boots_with_births(&key);
+                let first = writers.iter().position(|it| surviving.contains(&it.boot));
+                let kept = &writers[first.map_or(writers.len(), |first| first.saturating_sub(1))..];
+                store.save(Section::UrgentBoots, &key, &(kept, true));
                 store.delete(Section::UrgentLast, &key);
             }
         }
@@ -62,6 +72,7 @@ impl OwnBoots {
         Self {
             boot: store.boot,
             writers: store.schema.ids().filter_map(load).collect(),
+            unsaved: BTreeSet::new(),
             start: (now, running_time),
             saved_running_time: running_time,
         }
@@ -69,15 +80,25 @@ impl OwnBoots {
 
     pub fn check_invariants(&self) {
         for writers in self.writers.values() {
-            assert!(writers.len() <= MOST_BOOTS + 1, "{} boots are kept", writers.len());
+            assert!(writers.len() <= MOST_LIVING_BOOTS + 1, "{} boots are kept", writers.len());
             assert!(writers.iter().rev().skip(1).all(|it| it.boot != self.boot), "this boot is not the last");
         }
     }
 
     /// The sequence before this boot's first record of a type, while it has none.
     pub fn first_count(&self, store: &Store, kind: TypeId) -> u64 {
-        let has_lost_boots = |writers: &Vec<WritingBoot>| u64::from(writers.is_empty());
-        self.writers.get(&kind).map_or_else(|| old_numbers::first_count(store, kind), has_lost_boots)
+        match store.load_extended::<Vec<WritingBoot>, bool>(Section::UrgentBoots, &store.type_prefix(kind)) {
+            Some((writers, has_fault)) => u64::from(has_fault || writers.is_empty()),
+            None => old_numbers::first_count(store, kind),
+        }
+    }
+
+    /// How long this boot must wait to write a type, if that would make too many boots with living records.
+    pub fn wait_to_write(&self, now: Time, kind: TypeId) -> Option<Duration> {
+        let writers =
+            self.writers.get(&kind).filter(|it| it.last().is_some_and(|last| last.boot != self.boot))?;
+        let surplus = &writers[..writers.len().saturating_sub(MOST_LIVING_BOOTS - 1)];
+        surplus.iter().map(|it| it.expired_by).max()?.checked_sub(self.running_time(now))
     }
 
     /// The sum of this disk's uptimes. At least that much time has passed, whatever the clocks did in a power cut.
@@ -107,12 +128,15 @@ impl OwnBoots {
         writers.push(WritingBoot { boot: id.boot, last: id.seq, expired_by: running_time + expiry });
         // The first record of the oldest living boot names one more, if it is sent as a survivor.
         let needed = first_living(writers, running_time).saturating_sub(1);
-        writers.drain(..needed.max(writers.len().saturating_sub(MOST_BOOTS + 1)));
-        store.save(Section::UrgentBoots, &store.type_prefix(id.kind), writers);
+        writers.drain(..needed);
+        self.unsaved.insert(id.kind);
     }
 
-    /// Has a commit that is made anyway save the running time, until that has passed every boot's records.
+    /// Has a commit save what has been staged, and the running time until that has passed every boot's records.
     pub fn begin_commit(&mut self, now: Time, store: &mut Store) {
+        for kind in std::mem::take(&mut self.unsaved) {
+            store.save(Section::UrgentBoots, &store.type_prefix(kind), &self.writers[&kind]);
+        }
         if self.writers.values().flatten().any(|it| it.expired_by > self.saved_running_time) {
             self.saved_running_time = self.running_time(now);
             store.save(Section::UrgentBoots, RUNNING_TIME, &self.saved_running_time);

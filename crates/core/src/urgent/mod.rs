@@ -73,7 +73,7 @@ use self::inquiries::PastInquiries;
 use self::lateness::Lateness;
 use self::level::UrgentLevel;
 use self::lineage::OwnBoots;
-pub use self::lineage::{EarlierBoots, MOST_BOOTS};
+pub use self::lineage::{EarlierBoots, MOST_BOOTS, MOST_LIVING_BOOTS};
 use self::load::Load;
 use self::reports::TeamReports;
 use self::revival::Revivals;
@@ -157,11 +157,11 @@ impl Urgent {
             flags: FloorFlags::default(),
             rivals: Rivals::load(store),
             hold: ValueHold::begin(store),
-            boots: OwnBoots::load(now, store),
             dating: Dating::load(now, store, clock),
+            boots: OwnBoots::load(now, store),
             inquiries: PastInquiries::default(),
             undated: Some(BTreeSet::new()),
-            revivals: Revivals::default(),
+            revivals: Revivals::load(store),
             confirmations: Confirmations::default(),
             hubs: radios().map(|_| Hubs::default()).collect(),
             questions: radios().map(|_| Questions::default()).collect(),
@@ -301,6 +301,7 @@ impl Urgent {
         // An empty feed is kept a while, so that a late copy of one of its parts is known for what it is.
         self.feeds.retain(|feed| feed.is_current || !feed.parts.is_empty() || now - feed.updated < BRIEF);
         self.find_inherited(now);
+        self.revive_doubted(now, store);
     }
 
     /// The bytes of living records that `node` has not acknowledged.

@@ -9,7 +9,7 @@ use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::WriteContext;
 use super::thinning::Outgoing;
-use super::{Channel, Coder, Measured, Post, Ticket, Urgent, coding};
+use super::{Channel, Coder, MOST_LIVING_BOOTS, Measured, Post, Ticket, Urgent, coding};
 use crate::link::{AllLinks, GOOD_DELIVERY, Links};
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
@@ -32,10 +32,18 @@ const MOST_DELTA_BYTES: usize = 4096;
 const LIVING_BYTES: usize = 64 << 20;
 
 impl Urgent {
-    /// Refuses records of a type whose living ones have used up their memory.
-    pub fn check_memory(&self, records: &[Write]) -> Result<(), Refusal> {
+    /// Refuses records of a type whose living ones have used up their memory, or are of too many boots.
+    pub fn check_living(&self, now: Time, records: &[Write]) -> Result<(), Refusal> {
         for Write { kind, key, .. } in records.iter().filter(|record| self.schema.is_urgent(record.kind)) {
             let def = &self.schema[*kind];
+            if let Some(wait) = self.boots.wait_to_write(now, *kind) {
+                return Err(Refusal::OverRate(format!(
+                    "this node has written {:?} records after each of {MOST_LIVING_BOOTS} restarts, and none is known to have \
+                     expired; let it run for {} s, or use a type with a shorter `expiry` or another urgency",
+                    def.name,
+                    wait.as_secs() + 1
+                )));
+            }
             let most =
                 LIVING_BYTES / if def.policy == Policy::None { 1 } else { self.schema.team.nodes.len() };
             let replaces = || def.policy == Policy::Latest && self.board.has_value(*kind, key, self.me);

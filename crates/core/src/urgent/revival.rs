@@ -3,8 +3,11 @@
 //! Invariants, while a type is being *revived*:
 //! - No part of a stream leaves, and its new records stay out of the feed, so that they follow the survivors.
 //! - No wait for one of its records is given up, and neither this node nor a neighbour becomes level in it.
+//!
+//! A disk that may be a backup may lack newer values, so its own are *doubted*. Lasting ones are revived once a teammate has given
+//! back what it has, and floors keep them from any node that has shown a newer one. Brief ones have neither guard, and are dropped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rille_log::work;
@@ -17,7 +20,7 @@ use super::{Coder, Post, Urgent, Whole, assemble};
 use crate::Record;
 use crate::intervals::ms;
 use crate::store::runs::reader::Reader;
-use crate::store::{Store, Survivor, SurvivorAge, UnreadSurvivors, UnreadValue};
+use crate::store::{Section, Stage, Store, Survivor, SurvivorAge, UnreadSurvivors, UnreadValue};
 
 /// The records that one step reads or publishes, over all types, which takes a few milliseconds.
 const STEP_RECORDS: usize = 4096;
@@ -26,8 +29,8 @@ const RECORD_BYTES: usize = 256;
 /// The time from one step to the next. It is short, since the type's own new records wait for the last.
 const STEP_GAP: Duration = ms(8);
 
-#[derive(Default)]
 pub struct Revivals {
+    doubted: BTreeSet<TypeId>,
     types: BTreeMap<TypeId, Revival>,
     next_step: Time,
 }
@@ -64,6 +67,33 @@ enum RevivalStage {
 }
 
 impl Revivals {
+    /// The store's birth notes must have been loaded.
+    pub(super) fn load(store: &mut Store) -> Self {
+        let schema = store.schema.clone();
+        if store.first_stage() == Some(Stage::Behind) {
+            for kind in schema.urgent_latest() {
+                let key = store.type_prefix(kind);
+                if !schema.is_lasting(kind) {
+                    store.forget_births(kind);
+                } else if !store.boots_with_births(&key).is_empty() {
+                    store.save(Section::UrgentHold, &key, &true);
+                }
+            }
+        }
+        let is_doubted =
+            |kind: &TypeId| store.load(Section::UrgentHold, &store.type_prefix(*kind)) == Some(true);
+        Self {
+            doubted: schema.urgent_latest().filter(is_doubted).collect(),
+            types: BTreeMap::new(),
+            next_step: Time::ZERO,
+        }
+    }
+
+    /// Whether survivors of a type have yet to be published.
+    pub(super) fn awaits(&self, kind: TypeId) -> bool {
+        self.has(kind) || self.doubted.contains(&kind)
+    }
+
     pub fn due(&self) -> Time {
         if self.types.is_empty() { Time::NEVER } else { self.next_step }
     }
@@ -74,7 +104,20 @@ impl Revivals {
 }
 
 impl Urgent {
+    /// Begins to publish the doubted values of the types in which a teammate has given back all that it has.
+    pub(super) fn revive_doubted(&mut self, now: Time, store: &mut Store) {
+        let kinds: Vec<_> =
+            self.revivals.doubted.extract_if(.., |kind| self.level.is_answered(*kind)).collect();
+        for kind in kinds {
+            store.delete(Section::UrgentHold, &store.type_prefix(kind));
+            self.begin_revival(now, store, kind);
+        }
+    }
+
     pub(super) fn begin_revival(&mut self, now: Time, store: &mut Store, kind: TypeId) {
+        if self.revivals.doubted.contains(&kind) {
+            return;
+        }
         if let Some(revival) = self.revivals.types.get_mut(&kind) {
             revival.is_outdated = true;
             return;

@@ -110,7 +110,10 @@ fn a_write_that_has_waited_for_a_restart_crosses_two_relays() {
 fn a_token_without_marks_is_told_of_the_records_that_a_fault_has_taken() {
     let (mut team, kind) = team(2, true, Policy::All, 60);
     team.group(&[]);
+    team.write(0, kind, "", b"kept");
+    let backup = team.disks[0].snapshot();
     team.write(0, kind, "", b"lost");
+    team.disks[0] = backup;
     let disk = std::sync::Arc::new(team.disks[0].clone());
     rille_core::Node::mark_restored(&team.team, NodeId(0), disk).unwrap();
     for _ in 0..2 {
@@ -120,7 +123,7 @@ fn a_token_without_marks_is_told_of_the_records_that_a_fault_has_taken() {
     team.write(0, kind, "", b"next");
     team.group(&[0, 1]);
     team.run(3);
-    assert_eq!(team.history(1, kind), [None, Some("next".into())]);
+    assert_eq!(team.history(1, kind), [Some("kept".into()), None, Some("next".into())]);
 }
 
 /// Node 0's image is taken after its first record. `more` follow in that boot, and the next boot writes until that one's mark is dead.

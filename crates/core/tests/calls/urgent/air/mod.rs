@@ -1,6 +1,7 @@
 //! Time-sensitive records on a radio of which a test decides, frame by frame, who hears what.
 
 mod acknowledgements;
+mod boots;
 mod charges;
 mod dating;
 mod departures;

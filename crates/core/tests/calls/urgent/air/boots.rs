@@ -1,0 +1,101 @@
+//! Living records outlast many boots, and the suspicion of a restore.
+
+use std::sync::Arc;
+
+use rille_core::{Keys, Node, Refusal, Start, Token};
+use rille_types::NodeId;
+
+use super::*;
+
+#[test]
+fn the_records_of_many_boots_come_once_and_in_order() {
+    for (boots, is_power_cut) in [(40, false), (200, false), (150, true)] {
+        let (mut team, kind) = team(2, true, Policy::All, 3600);
+        let (subscription, mut token) = team.subscribe(1, kind, Start::Token(Token::default()));
+        let mut written = Vec::new();
+        for boot in 0..boots {
+            team.group(&[]);
+            for _ in 0..if boot == 0 { 50 } else { 1 } {
+                written.push(Some(team.write(0, kind, "", &noise(boot, 100)).id));
+            }
+            if is_power_cut { team.restart(0) } else { team.restart_process(0) }
+        }
+        team.group(&[0, 1]);
+        let mut events = Vec::new();
+        for _ in 0..300 {
+            play(&mut team, 100, everybody);
+            events.extend(team.drain(1, subscription));
+        }
+        events.iter().for_each(|event| token.advance(event));
+        let given: Vec<_> = events.into_iter().map(|event| event.record.map(|record| record.id)).collect();
+        assert!(given == written, "{boots} boots: {} of {}", given.len(), written.len());
+        assert_eq!(team.events(1, kind, Start::Token(token)), []);
+    }
+}
+
+#[test]
+fn a_write_is_refused_while_more_boots_have_living_records_than_a_token_has_marks() {
+    let (mut team, kind) = team(1, true, Policy::All, 60);
+    for boot in 0..256 {
+        team.write(0, kind, "", &[boot as u8]);
+        team.restart_process(0);
+    }
+    let refusal = team.write_all(0, kind, &[("", b"")]);
+    assert!(matches!(&refusal, Err(Refusal::OverRate(why)) if why.contains("restart")), "{refusal:?}");
+    assert_eq!(team.history(0, kind), Vec::from_iter((0..=255).map(|boot| Some(vec![boot]))));
+    team.run(61);
+    team.write(0, kind, "", b"");
+}
+
+/// Restarts node 0 as one whose log may be a backup.
+fn restart_suspected(team: &mut Script, is_power_cut: bool) {
+    Node::mark_restored(&team.team, NodeId(0), Arc::new(team.disks[0].clone())).unwrap();
+    if is_power_cut { team.restart(0) } else { team.restart_process(0) }
+}
+
+#[test]
+fn a_node_that_suspects_a_restore_delivers_its_stream_and_tells_that_more_may_be_lost() {
+    for (is_power_cut, restarts) in [(false, 0), (true, 0), (false, 1), (true, 1)] {
+        let (mut team, kind) = team(2, true, Policy::All, 600);
+        team.group(&[]);
+        team.write_all(0, kind, &[("", b"a"), ("", b"b")]).unwrap();
+        restart_suspected(&mut team, is_power_cut);
+        team.run(1);
+        (0..restarts).for_each(|_| team.restart_process(0));
+        team.write(0, kind, "", b"c");
+        team.group(&[0, 1]);
+        team.run(5);
+        let expected = [Some(b"a".into()), Some(b"b".into()), None, Some(b"c".into())];
+        assert_eq!(team.history(1, kind), expected, "{is_power_cut} {restarts}");
+    }
+}
+
+#[test]
+fn it_gives_its_values_once_a_teammate_has_returned_any_newer_ones() {
+    for (is_power_cut, restarts) in [(false, 0), (true, 0), (false, 1)] {
+        let (mut team, kind) = team(2, true, Policy::Latest, 600);
+        team.write(0, kind, "drill", b"old");
+        team.group(&[]);
+        team.write(0, kind, "light", b"unsent");
+        let backup = team.disks[0].snapshot();
+        restart_suspected(&mut team, is_power_cut);
+        team.group(&[0, 1]);
+        team.run(5);
+        (0..2).for_each(|node| assert_eq!(team.get(node, kind, "light").unwrap(), b"unsent"));
+
+        team.write(0, kind, "drill", b"new");
+        team.run(1);
+        team.group(&[]);
+        team.disks[0] = backup;
+        restart_suspected(&mut team, is_power_cut);
+        team.run(1);
+        (0..restarts).for_each(|_| team.restart_process(0));
+        team.group(&[0, 1]);
+        for _ in 0..2500 {
+            let values = team.read(0, kind, Keys::One("drill".into()));
+            assert!(values.records.first().map_or(!values.in_step, |value| value.payload == b"new"[..]));
+            team.step();
+        }
+        assert_eq!(team.get(0, kind, "drill").unwrap(), b"new");
+    }
+}
