@@ -24,8 +24,21 @@ use crate::{Claims, Output};
 pub struct Fingerprint(BTreeSet<(u8, [u8; 4])>);
 
 impl Fingerprint {
-    /// The source that tells of the directory. All others tell of hardware.
+    /// The directory's path and inode.
     pub const DIRECTORY: u8 = 0;
+    /// The lasting identity of its file system.
+    pub const FILE_SYSTEM: u8 = 10;
+    /// When its overlay was made.
+    pub const OVERLAY: u8 = 11;
+    /// Its device, which may have another name after the kernel's next boot.
+    pub const DEVICE: u8 = 12;
+    /// The kernel's boot. Another one is no difference.
+    pub const KERNEL_BOOT: u8 = 13;
+
+    /// The sources that have no name here tell of hardware.
+    pub(crate) fn is_hardware(source: u8) -> bool {
+        (Self::DIRECTORY + 1..Self::FILE_SYSTEM).contains(&source)
+    }
 
     /// Adds a hash.
     pub fn insert(&mut self, source: u8, hash: u32) {
@@ -35,7 +48,11 @@ impl Fingerprint {
     /// The sources in which the two differ.
     pub fn differences(&self, other: &Self) -> BTreeSet<u8> {
         let shared: BTreeSet<_> = self.0.intersection(&other.0).map(|(source, _)| *source).collect();
-        &(&self.sources() & &other.sources()) - &shared
+        let mut differences = &(&self.sources() & &other.sources()) - &shared;
+        if differences.remove(&Self::KERNEL_BOOT) {
+            differences.remove(&Self::DEVICE);
+        }
+        differences
     }
 
     fn sources(&self) -> BTreeSet<u8> {

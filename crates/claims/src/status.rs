@@ -76,7 +76,7 @@ impl Claims {
             () if self.retired.contains(self.config.me) || self.role() == Role::Relay => return None,
             () if self.has_running_copy() => Obstacle::Copy,
             () if self.past == Past::SecondFirst => Obstacle::UsedBefore,
-            () if differences.iter().any(|source| *source != Fingerprint::DIRECTORY) => {
+            () if differences.iter().any(|source| Fingerprint::is_hardware(*source)) => {
                 Obstacle::OtherHardware
             }
             () if !differences.is_empty() => Obstacle::OtherDirectory,

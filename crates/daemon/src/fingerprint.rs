@@ -3,14 +3,12 @@
 //! Only what the kernel reads from devices counts. A cloned card has the same `/etc/machine-id` and host name, and each
 //! container has new ones.
 
+mod directory;
+
 use std::fs;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
-use procfs::process::Process;
 use rille_claims::Fingerprint;
 
 /// The sources' numbers are stored in logs, so none may change.
@@ -34,29 +32,13 @@ const LOCALLY_ADMINISTERED: u8 = 2;
 /// That of this machine, and of the directory `log`.
 pub fn read(log: &Path) -> io::Result<Fingerprint> {
     let mut fingerprint = of_hardware(Path::new("/"));
-    let log = log.canonicalize()?;
-    let found = fs::metadata(&log)?;
-    let born = found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    // A backup that is put back keeps the first. A directory that is renamed or mounted elsewhere keeps the second.
-    let path = [
-        log.as_os_str().as_bytes(),
-        b"\0",
-        path_in_file_system(&log).unwrap_or_default().as_os_str().as_bytes(),
-    ]
-    .concat();
-    let inode = format!("{} {} {}", found.dev(), found.ino(), born.as_nanos());
-    for mark in [&path[..], inode.as_bytes()] {
-        fingerprint.insert(Fingerprint::DIRECTORY, crc32fast::hash(mark));
+    if let Some(boot) = text(Path::new("/proc/sys/kernel/random/boot_id")) {
+        fingerprint.insert(Fingerprint::KERNEL_BOOT, crc32fast::hash(boot.as_bytes()));
+    }
+    for (source, mark) in directory::marks(log)? {
+        fingerprint.insert(source, crc32fast::hash(&mark));
     }
     Ok(fingerprint)
-}
-
-/// Where `path` lies in its file system, whatever is mounted where. That tells two containers' volumes apart.
-fn path_in_file_system(path: &Path) -> Option<PathBuf> {
-    let mounts = Process::myself().ok()?.mountinfo().ok()?.into_iter();
-    let around = mounts.filter(|mount| path.starts_with(&mount.mount_point));
-    let mount = around.max_by_key(|mount| mount.mount_point.as_os_str().len())?;
-    Some(Path::new(&mount.root).join(path.strip_prefix(&mount.mount_point).ok()?))
 }
 
 fn of_hardware(root: &Path) -> Fingerprint {

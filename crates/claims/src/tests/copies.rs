@@ -7,7 +7,7 @@ use rille_types::NodeSet;
 
 use super::scripts::{A, B, C, D, call, call_within, claim, group};
 use super::world::{Disk, World};
-use crate::{Claims, DiskState, Obstacle, Outcome, Request};
+use crate::{Claims, DiskState, Fingerprint, Obstacle, Outcome, Request};
 
 const GRANTED: Outcome = Outcome::Granted { fence: 1 };
 /// A path, an inode and a board.
@@ -129,4 +129,17 @@ fn no_order_of_meetings_gives_a_copy_an_answer() {
         world.settle(world.team());
         assert_eq!(world.answers[D.index()], None, "seed {seed}");
     }
+}
+
+#[test]
+fn another_device_is_a_copy_unless_the_kernel_has_booted_again() {
+    let on = |kernel, device| [(0, 10), (Fingerprint::KERNEL_BOOT, kernel), (Fingerprint::DEVICE, device)];
+    let (mut world, _) = team_with_holder();
+    for place in [on(1, 1), on(2, 2)] {
+        start(&mut world, None, &place);
+        assert_eq!(call(&mut world, D, claim()), GRANTED);
+    }
+    start(&mut world, None, &on(2, 3));
+    assert_eq!(call_within(&mut world, NodeSet::all(4), D, claim()), None);
+    assert_eq!(world.claims(D).obstacle(), Some(Obstacle::OtherDirectory));
 }
