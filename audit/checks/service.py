@@ -135,8 +135,6 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "CatchingUp"}
         case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(history, call):
             return {None, "CatchingUp"}
-        case "revoke" if call["fence"] is None:
-            return {None, _UNKNOWN}
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
     return {None}

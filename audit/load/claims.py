@@ -49,12 +49,12 @@ def _chore() -> str:
 
 
 async def _take_away(application: Application) -> None:
-    """Ends the grant of a hot task that this node last heard of, or whatever grant a chore has."""
+    """Ends the grant of a hot task or a chore that this node last heard of."""
     random, client = application.random, application.client
     while application.is_loading():
-        fences = {task.name: task.fence for task in await client.claims() if task.name in _HOT_TASKS}
-        task = random.choice([_chore(), *fences])
-        fence, reopen = fences.get(task), random.random() < 0.5
+        fences = {task.name: task.fence for task in await client.claims()}
+        task = random.choice([_chore(), *(name for name in fences if name in _HOT_TASKS)])
+        fence, reopen = fences.get(task, 1), random.random() < 0.5
         call = application.recorder.call("revoke", task=task, fence=fence, reopen=reopen)
         await _answer(application, call, client.revoke(task, fence=fence, reopen=reopen))
         await application.idle(4)

@@ -31,7 +31,9 @@ def test_a_task_from_first_claim_to_completion(team: list[Node]) -> None:
 def test_an_operator_takes_a_task_away_and_changes_the_team(team: list[Node]) -> None:
     lander, rover = team[0].client, team[1].client
     assert rover.claim("pit", timeout=LONG) == rille.Granted(1)
-    assert lander.revoke("pit", timeout=LONG) == rille.Revoked("rover-1", 1)
+    with pytest.raises(rille.Invalid, match="fencing number"):
+        lander.revoke("pit", timeout=LONG)
+    assert lander.revoke("pit", fence=1, timeout=LONG) == rille.Revoked("rover-1", 1)
     assert rover.my_tasks(timeout=LONG) == []
     assert rover.claim("pit", timeout=LONG) == rille.Granted(2)
     assert lander.revoke("pit", fence=1, timeout=LONG) == rille.Refused("rover-1")

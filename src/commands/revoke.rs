@@ -6,7 +6,7 @@ use anyhow::Result;
 use rille_client::{RevokeOutcome, Terms};
 use serde_json::{Value, json};
 
-use super::client::tasks::{TaskArgs, advise, still_pending};
+use super::client::tasks::{TaskArgs, still_pending};
 use super::client::text::safe;
 use super::client::{NO, Printable};
 
@@ -15,9 +15,9 @@ use super::client::{NO, Printable};
 pub struct Args {
     #[command(flatten)]
     task: TaskArgs,
-    /// Leave any grant with a higher fencing number alone. This makes the command safe to repeat
+    /// The grant's fencing number, from `rille claims`. Any later grant is left alone, so the command is safe to repeat
     #[arg(long, value_name = "NUMBER")]
-    fence: Option<u64>,
+    fence: u64,
     /// Free the task even if it has been completed
     #[arg(long)]
     reopen: bool,
@@ -26,12 +26,9 @@ pub struct Args {
 pub fn run(Args { task, fence, reopen }: Args) -> Result<ExitCode> {
     let TaskArgs { task, timeout, target, output } = task;
     target.run(async |client| {
-        let Some(outcome) = timeout.wait(client.revoke(&task, Terms { fence, reopen })).await? else {
-            let advice = "Look at `rille claims`, and revoke again only with --fence: another node may have the task by then";
-            return match fence {
-                Some(_) => still_pending(&client, &task, output).await,
-                None => advise(&client, &task, output, advice).await,
-            };
+        let terms = Terms { fence: Some(fence), reopen };
+        let Some(outcome) = timeout.wait(client.revoke(&task, terms)).await? else {
+            return still_pending(&client, &task, output).await;
         };
         let is_free = matches!(outcome, RevokeOutcome::Revoked { .. } | RevokeOutcome::WasFree);
         output.answer(&Answer { task: &task, outcome });

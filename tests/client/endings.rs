@@ -114,13 +114,11 @@ fn a_timeout_holds_on_a_frozen_node() {
 }
 
 #[test]
-fn a_revoke_that_times_out_advises_a_repeat_only_if_it_has_a_fence() {
+fn a_revoke_needs_a_fence_and_is_then_safe_to_repeat() {
     let (_team, node) = team::alone();
-    let advises = |fence: &[&str]| {
-        text(&node, &[&["revoke", "pit", "--timeout", "100ms"], fence].concat(), 4)
-            .contains("Repeat the command")
-    };
-    assert_eq!([advises(&[]), advises(&["--fence", "1"])], [false, true]);
+    text(&node, &["revoke", "pit", "--timeout", "100ms"], 2);
+    let advice = text(&node, &["revoke", "pit", "--timeout", "100ms", "--fence", "1"], 4);
+    assert!(advice.contains("Repeat the command"));
 }
 
 #[test]

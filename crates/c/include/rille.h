@@ -593,7 +593,7 @@ rille_code rille_complete(const rille_client *client,
                           const rille_outcome **outcome);
 
 // Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
-// higher number than `*fence`. If `fence` is NULL, a repeated call may take the next grant away. Free the outcome with
+// higher number than `*fence`. So it is safe to repeat. A NULL `fence` is `RILLE_INVALID`. Free the outcome with
 // `rille_free`. Any thread.
 rille_code rille_revoke(const rille_client *client,
                         const char *task,

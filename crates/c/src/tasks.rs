@@ -179,7 +179,7 @@ pub unsafe extern "C" fn rille_complete(
 }
 
 /// Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
-/// higher number than `*fence`. If `fence` is NULL, a repeated call may take the next grant away. Free the outcome with
+/// higher number than `*fence`. So it is safe to repeat. A NULL `fence` is `RILLE_INVALID`. Free the outcome with
 /// `rille_free`. Any thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_revoke(

@@ -54,10 +54,10 @@ impl TryFrom<proto::Outcome> for Outcome {
     }
 }
 
-/// What [`Client::revoke`] may take away. The default is the present grant, unless the task has been completed.
+/// What [`Client::revoke`] may take away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
-    /// No grant with a higher fencing number than this.
+    /// No grant with a higher fencing number than this. A call without it is [`Error::Invalid`].
     pub fence: Option<u64>,
     /// A completed task too.
     pub reopen: bool,
@@ -118,13 +118,12 @@ impl Client {
 
     /// Takes a task away from the node that has it, which believes otherwise until it is next in range.
     ///
-    /// Without [`Terms::fence`] it can end in [`Error::OutcomeUnknown`], and a second call may take the next grant away.
+    /// [`Terms::fence`] names the grant, as [`claims`](Self::claims) gives it, so the call is safe to repeat.
     pub async fn revoke(&self, task: &str, Terms { fence, reopen }: Terms) -> Result<RevokeOutcome> {
-        let repeat = if fence.is_some() { Repeat::Safe } else { Repeat::Never };
         let revoke = |mut node: Node, called_us| async move {
             node.revoke(RevokeRequest { task: task.into(), fence, reopen, called_us }).await
         };
-        let outcome = self.ask_in_order(repeat, revoke).await?;
+        let outcome = self.ask_in_order(Repeat::Safe, revoke).await?;
         match outcome.kind() {
             Kind::Revoked => Ok(RevokeOutcome::Revoked { from: outcome.node, fence: outcome.fence }),
             Kind::Done => Ok(RevokeOutcome::WasFree),

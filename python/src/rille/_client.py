@@ -246,11 +246,11 @@ class AsyncClient:
     ) -> RevokeOutcome:
         """Takes a task away from the node that has it, which believes otherwise until it is next in range.
 
-        `fence` leaves any later grant alone, and so makes the call safe to repeat. `reopen` frees a completed
-        task too.
+        `fence` is required: the grant's fencing number, as `claims` gives it. Any later grant is left alone,
+        so the call is safe to repeat. `reopen` frees a completed task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
-        return revoke_outcome_from(await self._ask("Revoke", request, timeout, once=fence is None))
+        return revoke_outcome_from(await self._ask("Revoke", request, timeout, once=False))
 
     async def change_team(
         self,

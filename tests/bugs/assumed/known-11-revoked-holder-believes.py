@@ -14,7 +14,7 @@ if holder.ask("claim", "site-7", timeout=60)["outcome"] != "granted":
     c.give_up("no first grant")
 if not c.CONTROL:
     radio.split([operator, successor])
-operator.ask("revoke", "site-7", timeout=60)
+operator.ask("revoke", "site-7", "--fence", 1, timeout=60)
 if successor.ask("claim", "site-7", timeout=60)["outcome"] != "granted":
     c.give_up("no second grant")
 knows = c.until(lambda: holder.json("claims").get("node") != holder.name, 10)

@@ -299,6 +299,11 @@ impl node_server::Node for Calls {
 
     async fn revoke(&self, request: Request<proto::RevokeRequest>) -> Reply<proto::Outcome> {
         let proto::RevokeRequest { task, fence, reopen, called_us } = request.into_inner();
+        if fence.is_none() {
+            let cause = "name the grant to take away by its fencing number, which the list of claims shows: \
+                         without a `fence`, a late or repeated call would take the task from its next holder";
+            return Err(replies::refusal(Refusal::Invalid(cause.into())));
+        }
         self.ask_about_task(claims::Request::Revoke(task, claims::Revocation { fence, reopen }), called_us)
             .await
     }
