@@ -20,7 +20,7 @@ _TAG_BYTES = 3
 async def retire(directory: Path, recorder: Recorder, dead: str) -> None:
     async with rille.AsyncClient(directory, patience=math.inf) as client:
         call = recorder.call("retire", dead=dead)
-        await client.retire(dead)
+        await client.retire(dead, force=True)
         recorder.note("answer", call=call)
 
 

@@ -1,6 +1,7 @@
 //! What the host and the claims say to each other.
 
 use rille_types::{BootId, NodeId, NodeSet, Roles};
+use serde::{Deserialize, Serialize};
 
 use crate::{Change, Fingerprint};
 
@@ -113,6 +114,22 @@ pub enum Outcome {
     Mine(Vec<(String, u64)>),
     /// This node has been retired.
     Retired,
+    /// The node that was to be retired if it is dead stays in the team.
+    Spared {
+        /// The node that has objected.
+        witness: NodeId,
+        /// Why.
+        objection: Objection,
+    },
+}
+
+/// Why a node is retired only by force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Objection {
+    /// It has been heard since the call.
+    Running,
+    /// So many bytes of its records have yet to reach the witness.
+    Missing(u64),
 }
 
 /// What this node has learned of a task.

@@ -8,6 +8,7 @@ use rille_types::{NodeId, NodeSet, Role, Time};
 use crate::job::{Context, Goal, Job, Step};
 use crate::recovery::Past;
 use crate::register::Owner;
+use crate::roll_call::RollCall;
 use crate::succession::{ChangeCall, ROSTER};
 use crate::{Claims, Outcome, Output, Request};
 
@@ -26,6 +27,8 @@ pub struct Calls {
     pub jobs: BTreeMap<String, VecDeque<Job>>,
     pub inventories: Vec<Inventory>,
     pub retirements: Vec<(u64, NodeId)>,
+    /// The retirements that have yet to find their nodes dead.
+    pub roll_calls: BTreeMap<NodeId, RollCall>,
     pub changes: Vec<ChangeCall>,
     /// Tasks whose first job may be able to move.
     pub stirred: BTreeSet<String>,
@@ -114,15 +117,17 @@ impl Claims {
     }
 
     pub(crate) fn propose_retirements(&mut self) {
-        let me = self.config.me;
         for &(_, node) in &self.calls.retirements {
-            if self.takes_part()
-                && !self.retired.contains(me)
-                && self.retirements.can_spare(&self.roster, node)
-            {
-                self.retirements.agree(node, NodeSet::of(me));
+            if self.may_retire(node) {
+                self.retirements.agree(node, NodeSet::of(self.config.me));
             }
         }
+    }
+
+    pub(crate) fn may_retire(&self, node: NodeId) -> bool {
+        self.takes_part()
+            && !self.retired.contains(self.config.me)
+            && self.retirements.can_spare(&self.roster, node)
     }
 
     fn run_jobs(&mut self, task: &str) {
@@ -227,13 +232,15 @@ impl Claims {
 
     /// A call to retire this very node stays, and is done like any other.
     fn dismiss_calls(&mut self, outcome: &Outcome) {
-        let Calls { jobs, inventories, retirements, changes, answers, .. } = take(&mut self.calls);
+        let Calls { jobs, inventories, retirements, roll_calls, changes, answers, .. } =
+            take(&mut self.calls);
         let (own, others): (Vec<_>, _) = retirements
             .into_iter()
             .partition(|(_, node)| *node == self.config.me && self.retired.contains(*node));
         let calls = (jobs.into_values().flatten().filter_map(|job| job.call))
             .chain(inventories.into_iter().map(|inventory| inventory.call))
             .chain(changes.into_iter().map(|change| change.call))
+            .chain(roll_calls.into_values().flat_map(|roll_call| roll_call.calls))
             .chain(others.into_iter().map(|(call, _)| call));
         (self.calls.answers, self.calls.retirements) = (answers, own);
         calls.for_each(|call| self.calls.answer(call, outcome.clone()));

@@ -13,6 +13,7 @@ use crate::job::{Goal, Job};
 use crate::peers::Peers;
 use crate::recovery::Past;
 use crate::retirements::Retirements;
+use crate::roll_call::Witness;
 use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::tasks::Tasks;
@@ -54,6 +55,7 @@ pub struct Claims {
     pub(crate) barriers: Barriers,
     pub(crate) intents: Intents,
     pub(crate) retirements: Retirements,
+    pub(crate) witness: Witness,
     pub(crate) calls: Calls,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
@@ -102,6 +104,7 @@ impl Claims {
             barriers: Barriers::default(),
             intents: Intents::default(),
             retirements: Retirements::default(),
+            witness: Witness::default(),
             calls: Calls::default(),
             sent: None,
             snapshot_wanted: false,
@@ -261,7 +264,7 @@ impl Claims {
         self.hears_copy || self.peers.has_copy()
     }
 
-    fn wake(&mut self, now: Time) {
+    pub(crate) fn wake(&mut self, now: Time) {
         (self.now, self.woken) = (now, true);
     }
 
@@ -272,6 +275,7 @@ impl Claims {
     }
 
     fn advance_retirements(&mut self) {
+        self.advance_roll_calls();
         self.propose_retirements();
         let retired = self.retirements.decide(&self.roster);
         if retired != self.retired {

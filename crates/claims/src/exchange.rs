@@ -71,6 +71,10 @@ impl Claims {
                     self.excuse_lost_disk()
                 }
                 Item::Capacity(capacity) if linked => drop(self.capacities.learn(from, capacity)),
+                Item::RollCall(node, number) => self.hear_roll_call(node, (from, boot, number)),
+                Item::Testimony(node, question, testimony) => {
+                    self.hear_testimony(from, node, question, testimony)
+                }
                 Item::Ack(..)
                 | Item::Capacity(_)
                 | Item::Excused(..)
@@ -110,8 +114,8 @@ impl Claims {
     pub(crate) fn speak(&mut self, must_speak: bool) {
         let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay);
         let is_due = self.snapshot_at() <= self.now || self.succession.just_entered && self.keeps_tasks();
-        // A relay speaks only to mend a chain. It has left out much by then, so it starts its own afresh.
-        let is_mute = is_relay && !is_due && !self.peers.has_unsaid_gaps();
+        // A relay speaks only to mend a chain or to testify. It has left out much by then, so it starts its own afresh.
+        let is_mute = is_relay && !is_due && !self.peers.has_unsaid_gaps() && !self.witness.has_unsaid();
         let snapshot = !is_mute && (is_relay || self.sent.is_none() || is_due);
         let mut items = Vec::new();
         self.tasks.say_due(&mut items);
@@ -128,6 +132,7 @@ impl Claims {
         self.generations.say(snapshot, told, &mut items);
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
+        self.witness.say(&mut items);
         if is_voter {
             self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
         } else if is_waiting {

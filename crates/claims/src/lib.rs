@@ -29,6 +29,7 @@ mod peers;
 mod recovery;
 mod register;
 mod retirements;
+mod roll_call;
 mod roster;
 mod roster_format;
 mod saved;
@@ -40,9 +41,11 @@ mod tests;
 mod wire;
 
 pub use api::{
-    Config, DiskState, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState, TaskView,
+    Config, DiskState, Objection, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState,
+    TaskView,
 };
 pub use capacity::Capacity;
 pub use claims::Claims;
 pub use copies::Fingerprint;
+pub use roll_call::Sighting;
 pub use roster::{Change, Newcomer, Roster};

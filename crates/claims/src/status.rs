@@ -54,6 +54,17 @@ impl Claims {
         waits.extend(
             changes.iter().map(|call| (Request::Change(call.change.clone()), self.explain_change(call))),
         );
+        for &node in self.calls.roll_calls.keys() {
+            let wait = match self.retirements.can_spare(&self.roster, node) {
+                true => (
+                    "a majority and all teammates in reach must first listen for the node, and not hear it"
+                        .into(),
+                    self.awaited_witnesses(node) - NodeSet::of(self.config.me),
+                ),
+                false => self.explain_retirement(node),
+            };
+            waits.push((Request::Retire(node), wait));
+        }
         let held_up = self.explain_closure();
         let pending = |(request, wait)| {
             let (reason, waiting_for) = held_up.clone().unwrap_or(wait);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::copies::Generation;
 use crate::register::{Ballot, Owner, Proposal};
 use crate::retirements::Agreed;
+use crate::roll_call::{Question, Testimony};
 use crate::roster::Roster;
 use crate::{Capacity, Config};
 
@@ -121,6 +122,10 @@ pub enum Item {
     Excused(NodeId, BootId),
     /// What the sender can store. A snapshot leaves it out if there is no limit.
     Capacity(Capacity),
+    /// The sender's question with this number: does anybody hear this node?
+    RollCall(NodeId, u32),
+    /// The sender's answer to such a question about this node.
+    Testimony(NodeId, Question, Testimony),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -187,6 +192,8 @@ impl Message {
             | Item::Ack(node, ..)
             | Item::Retire(node, _)
             | Item::Generation(node, _)
+            | Item::RollCall(node, _)
+            | Item::Testimony(node, ..)
             | Item::Excused(node, _) => node.is_valid(),
             Item::Resend(_) | Item::Capacity(_) => true,
             Item::Roster(roster) => roster.fits(config),

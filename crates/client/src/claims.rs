@@ -148,8 +148,15 @@ impl Client {
     }
 
     /// Removes a dead node from the team for good: frees its tasks and what it is owed, and shrinks the majority.
+    ///
+    /// A majority and all teammates in reach first listen for it. If one hears it, or has only part of its records, that is
+    /// [`Error::Invalid`].
     pub async fn retire(&self, dead: &str) -> Result<()> {
-        let request = &RetireRequest { node: dead.into() };
+        self.retire_with(&RetireRequest { node: dead.into(), force: false }).await
+    }
+
+    /// The same, or with `force` whatever teammates hear or lack.
+    pub async fn retire_with(&self, request: &RetireRequest) -> Result<()> {
         self.connection
             .call(Repeat::Safe, |mut node| async move { node.retire(request.clone()).await })
             .await?;

@@ -270,9 +270,14 @@ class AsyncClient:
         request = proto.ChangeTeamRequest(add=nodes, role=role, roles=roles, disk_faults=disk_faults)
         await self._connection.call("ChangeTeam", request, proto.Empty, timeout=timeout)
 
-    async def retire(self, dead: str, *, timeout: float | None = None) -> None:
-        """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority."""
-        await self._connection.call("Retire", proto.RetireRequest(node=dead), proto.Empty, timeout=timeout)
+    async def retire(self, dead: str, *, force: bool = False, timeout: float | None = None) -> None:
+        """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority.
+
+        Without `force`, a majority and all teammates in reach first listen for it for six seconds. If one
+        hears it, or has only part of its records, this raises `Invalid`.
+        """
+        request = proto.RetireRequest(node=dead, force=force)
+        await self._connection.call("Retire", request, proto.Empty, timeout=timeout)
 
     async def claims(self) -> list[Task]:
         """Every task that this node has heard of. Returns at once, so it may be out of date."""

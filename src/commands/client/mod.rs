@@ -131,6 +131,11 @@ pub struct Timeout {
 }
 
 impl Timeout {
+    /// One that starts to count after `delay`.
+    pub fn after(self, delay: Duration) -> Self {
+        Self { timeout: self.timeout.map(|limit| DurationText(limit.0.saturating_add(delay))) }
+    }
+
     /// Gives `None` if the time runs out.
     pub async fn wait<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<Option<T>, Error> {
         tokio::time::timeout(self.timeout.map_or(Duration::MAX, |limit| limit.0), call).await.ok().transpose()

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, DiskState, Fingerprint, Newcomer, Outcome, Output, Pending, Request, Roster, TaskState,
-    TaskView,
+    Claims, Config, DiskState, Fingerprint, Newcomer, Outcome, Output, Pending, Request, Roster, Sighting,
+    TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
@@ -89,15 +89,45 @@ impl ClaimsHost {
     }
 
     pub fn poll_at(&self) -> Time {
-        self.machine.poll_at()
+        self.machine.poll_at().min(self.machine.looks_at())
     }
 }
 
 impl Node {
     /// Answered by [`Notice::Claim`].
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
+        let call = self.admit_claim(&request)?;
+        self.claims.machine.request(now, call.0, request);
+        self.step_claims(now);
+        Ok(call)
+    }
+
+    /// A [`Request::Retire`] that ends in [`Outcome::Spared`] if any node in reach hears `node`, or lacks part of its records.
+    pub fn retire_if_dead(&mut self, now: Time, node: NodeId) -> Result<CallId, Refusal> {
+        let call = self.admit_claim(&Request::Retire(node))?;
+        self.claims.machine.retire_if_dead(now, call.0, node);
+        self.step_claims(now);
+        Ok(call)
+    }
+
+    /// Tells the machine what this node hears of those that somebody wants to retire.
+    fn look_for_retirees(&mut self, now: Time) {
+        let (links, store) = (&self.links, &mut self.store);
+        self.claims.machine.look(now, links.neighbours, |node| {
+            if !store.schema.team.everyone().contains(node) {
+                Sighting { heard_at: None, missing: 0 }
+            } else if links.heard.contains(node) || links.is_calling(now, node) {
+                Sighting { heard_at: Some(links.last_heard(node).unwrap_or(Time::ZERO)), missing: 0 }
+            } else {
+                store.measure_last_records(node);
+                Sighting { heard_at: None, missing: store.missing_of(node) }
+            }
+        });
+    }
+
+    fn admit_claim(&mut self, request: &Request) -> Result<CallId, Refusal> {
         self.check_application()?;
-        match (&request, request.task()) {
+        match (request, request.task()) {
             (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
             (Request::Claim(task), _) if !self.claims.machine.has_task(task) => {
                 check_name("a task's name", task)?;
@@ -111,8 +141,6 @@ impl Node {
         }
         let call = self.next_call();
         self.claims.open.insert(call.0, (request.clone(), false));
-        self.claims.machine.request(now, call.0, request);
-        self.step_claims(now);
         Ok(call)
     }
 
@@ -169,6 +197,9 @@ impl Node {
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
     pub(super) fn run_claims(&mut self, now: Time, grown: &[RunNo]) {
+        if self.claims.machine.looks_at() <= now {
+            self.look_for_retirees(now);
+        }
         let ClaimsHost { machine, inbox, pieces, token, .. } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
@@ -357,6 +388,7 @@ fn named_by(outcome: &Outcome) -> Option<NodeId> {
     match *outcome {
         Outcome::Refused { holder: node }
         | Outcome::AlreadyCompleted { by: node }
+        | Outcome::Spared { witness: node, .. }
         | Outcome::Revoked { from: node, .. } => Some(node),
         _ => None,
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_claims::{Outcome, Request};
+use rille_claims::{Objection, Outcome, Request};
 use rille_core::{Keys, Notice, Read, Receipt};
 use rille_log::SimDisk;
 use rille_types::NodeId;
@@ -298,4 +298,71 @@ fn a_record_that_has_begun_to_arrive_counts_as_missing_after_a_sleep() {
         team.in_range[1] = true;
         team.run(5);
     }
+}
+
+/// The answer that node 0 has within some seconds to a call to retire `node` if it is dead.
+fn retire_if_dead(team: &mut Script, node: u8, seconds: u64) -> Option<Outcome> {
+    team.notices[0].clear();
+    team.nodes[0].retire_if_dead(team.now, NodeId(node)).unwrap();
+    answer_within(team, seconds)
+}
+
+fn answer_within(team: &mut Script, seconds: u64) -> Option<Outcome> {
+    team.run(seconds);
+    team.notices[0].iter().find_map(|notice| match notice {
+        Notice::Claim(_, outcome) => Some(outcome.clone()),
+        _ => None,
+    })
+}
+
+fn line(size: usize) -> Script {
+    let mut team = Script::new(size, None);
+    let pairs = (0..size).flat_map(|a| (0..size).map(move |b| (a, b)));
+    team.cut.extend(pairs.filter(|(a, b)| a.abs_diff(*b) > 1));
+    team.run(10);
+    team
+}
+
+fn is_running(outcome: Option<Outcome>) -> bool {
+    matches!(outcome, Some(Outcome::Spared { objection: Objection::Running, .. }))
+}
+
+#[test]
+fn a_running_node_is_spared_at_any_distance_and_a_dead_one_is_retired() {
+    let mut team = line(6);
+    for node in 0..6 {
+        assert!(is_running(retire_if_dead(&mut team, node, 20)), "{node}");
+    }
+    assert!(team.nodes.iter().all(|node| node.retired().is_empty()));
+    team.in_range[5] = false;
+    assert_eq!(retire_if_dead(&mut team, 5, 60), Some(Outcome::Done));
+    assert_eq!(retire_if_dead(&mut team, 5, 1), Some(Outcome::Done));
+}
+
+#[test]
+fn a_call_that_was_made_out_of_range_spares_a_node_that_the_team_hears() {
+    let mut team = line(5);
+    team.in_range[0] = false;
+    assert_eq!(retire_if_dead(&mut team, 4, 60), None);
+    team.in_range[0] = true;
+    assert!(is_running(answer_within(&mut team, 30)));
+}
+
+#[test]
+fn a_witness_that_restarts_is_asked_again() {
+    let mut team = line(5);
+    team.in_range[4] = false;
+    assert_eq!(retire_if_dead(&mut team, 4, 4), None);
+    team.restart(3);
+    assert_eq!(answer_within(&mut team, 90), Some(Outcome::Done));
+}
+
+#[test]
+fn a_node_whose_record_has_reached_a_teammate_in_part_is_spared() {
+    let mut team = line(4);
+    team.write(3, ALL, "", &[1; 1_000_000]);
+    step_until(&mut team, |team| team.nodes[2].counters().bulk_useful > 20_000);
+    team.in_range[3] = false;
+    let outcome = retire_if_dead(&mut team, 3, 30);
+    assert!(matches!(outcome, Some(Outcome::Spared { objection: Objection::Missing(_), .. })), "{outcome:?}");
 }

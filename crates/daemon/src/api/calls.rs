@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
-use rille_claims::{self as claims, Outcome, TaskState, TaskView};
+use rille_claims::{self as claims, Objection, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
 use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal};
 use rille_types::{BootId, Team, Time};
@@ -162,11 +162,7 @@ impl Calls {
 
     async fn ask_majority(&self, request: claims::Request) -> Result<Outcome> {
         let (_, _, answer) = self.start(|node, now| node.claim(now, request))?;
-        match answer.await? {
-            Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
-            Notice::Claim(_, outcome) => Ok(outcome),
-            other => Err(replies::mismatch(other)),
-        }
+        outcome_in(answer.await?)
     }
 
     async fn ask_about_task(
@@ -182,6 +178,15 @@ impl Calls {
             return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
         }
         Ok(replies::outcome(self.team(), self.ask_majority(request).await?)?.into())
+    }
+}
+
+fn outcome_in(answer: Notice) -> Result<Outcome> {
+    match answer {
+        Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
+        Notice::Claim(_, Outcome::Impossible(cause)) => Err(replies::refusal(Refusal::Invalid(cause))),
+        Notice::Claim(_, outcome) => Ok(outcome),
+        other => Err(replies::mismatch(other)),
     }
 }
 
@@ -289,12 +294,28 @@ impl node_server::Node for Calls {
     }
 
     async fn retire(&self, request: Request<proto::RetireRequest>) -> Reply<Empty> {
-        let node = requests::node(self.team(), &request.into_inner().node)?;
-        self.check_place(node)?;
-        match self.ask_majority(claims::Request::Retire(node)).await? {
-            Outcome::Done => Ok(Empty {}.into()),
-            other => Err(replies::mismatch(other)),
-        }
+        let proto::RetireRequest { node: name, force } = request.into_inner();
+        let dead = requests::node(self.team(), &name)?;
+        self.check_place(dead)?;
+        let (_, _, answer) = self.start(|node, now| match force {
+            true => node.claim(now, claims::Request::Retire(dead)),
+            false => node.retire_if_dead(now, dead),
+        })?;
+        let cause = match outcome_in(answer.await?)? {
+            Outcome::Done => return Ok(Empty {}.into()),
+            Outcome::Spared { objection: Objection::Running, .. } => {
+                format!(
+                    "{name} is running, so it has not been retired. Check the name, and stop its node or add --force"
+                )
+            }
+            Outcome::Spared { witness, objection: Objection::Missing(bytes) } => format!(
+                "{bytes} bytes of {name}'s records have yet to arrive at {}, so it has not been retired. Those that no \
+                 teammate has would become gaps, even if it comes back. Wait for them, or add --force to give them up",
+                replies::node_name(self.team(), witness)
+            ),
+            other => return Err(replies::mismatch(other)),
+        };
+        Err(replies::refusal(Refusal::Invalid(cause)))
     }
 
     async fn revoke(&self, request: Request<proto::RevokeRequest>) -> Reply<proto::Outcome> {
@@ -317,7 +338,6 @@ impl node_server::Node for Calls {
         }
         match self.ask_majority(claims::Request::Change(change)).await? {
             Outcome::Done => Ok(Empty {}.into()),
-            Outcome::Impossible(cause) => Err(replies::refusal(Refusal::Invalid(cause))),
             other => Err(replies::mismatch(other)),
         }
     }

@@ -155,7 +155,6 @@ pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
         Outcome::Revoked { from, fence } => (outcome::Kind::Revoked, fence, Some(from)),
         Outcome::Done => (outcome::Kind::Done, 0, None),
         Outcome::NotHolder => (outcome::Kind::NotHolder, 0, None),
-        Outcome::Impossible(cause) => return Err(refusal(Refusal::Invalid(cause))),
         other => return Err(mismatch(other)),
     };
     let node = node.map(|node| node_name(team, node)).unwrap_or_default();

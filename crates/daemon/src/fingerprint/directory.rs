@@ -29,7 +29,8 @@ fn marks_in(directory: &Path, handle: &File, mount: Option<Mount>) -> io::Result
     // A backup that is put back keeps its path. That is no evidence without its mount, since all containers may use one path.
     let Some(mount) = mount else { return Ok(marks) };
     let Ok(below) = directory.strip_prefix(&mount.point) else { return Ok(marks) };
-    let path = [directory.as_os_str().as_bytes(), b"\0", mount.root.join(below).as_os_str().as_bytes()].concat();
+    let path =
+        [directory.as_os_str().as_bytes(), b"\0", mount.root.join(below).as_os_str().as_bytes()].concat();
     marks.push((Fingerprint::DIRECTORY, path));
     if let Some(upper) = mount.upper {
         // An overlay has another device number at each start of its container, but keeps its upper directory.
@@ -106,7 +107,8 @@ mod tests {
         let table = b"4 1 0:9 / /CL\xc9 rw - vfat stick rw\n\
             41 1 8:1 /a\\134b /rover\\040data rw shared:1 - ext4 /dev/sda1 rw\n\
             5 1 0:30 / / rw - overlay overlay rw,lowerdir=/l,upperdir=/u,workdir=/w\n";
-        let mount = |root: &str, point: &str, upper| Some(Mount { root: root.into(), point: point.into(), upper });
+        let mount =
+            |root: &str, point: &str, upper| Some(Mount { root: root.into(), point: point.into(), upper });
         assert_eq!(Mount::find(table, "41"), mount("/a\\b", "/rover data", None));
         assert_eq!(Mount::find(table, "5"), mount("/", "/", Some(b"/u".into())));
         assert_eq!(Mount::find(table, "1"), None);
@@ -117,10 +119,17 @@ mod tests {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let differ = |uppers: [Option<&str>; 2]| {
             let [first, second] = [0, 1].map(|index| {
-                let mount = uppers[index].map(|upper| Mount { root: "/".into(), point: "/".into(), upper: Some(upper.into()) });
+                let mount = uppers[index].map(|upper| Mount {
+                    root: "/".into(),
+                    point: "/".into(),
+                    upper: Some(upper.into()),
+                });
                 let marks = marks_in(Path::new("/data/log"), &File::open(&folders[index]).unwrap(), mount);
                 let mut fingerprint = Fingerprint::default();
-                marks.unwrap().iter().for_each(|(source, mark)| fingerprint.insert(*source, crc32fast::hash(mark)));
+                marks
+                    .unwrap()
+                    .iter()
+                    .for_each(|(source, mark)| fingerprint.insert(*source, crc32fast::hash(mark)));
                 fingerprint
             });
             !first.differences(&second).is_empty()

@@ -110,7 +110,8 @@ impl Session<'_> {
                 Answer::Done
             }
             Request::Retire(dead) => {
-                self.client.retire(&self.recorder.team.nodes[dead.index()]).await?;
+                let node = self.recorder.team.nodes[dead.index()].clone();
+                self.client.retire_with(&rille_client::proto::RetireRequest { node, force: true }).await?;
                 Answer::Done
             }
         };
