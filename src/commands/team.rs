@@ -1,6 +1,7 @@
 //! `rille team`
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -87,10 +88,22 @@ impl Change {
         }
         let role = self.role.map(|role| role.to_string());
         let roles = self.set.iter().filter_map(|name| Some((name.clone(), role.clone()?))).collect();
-        let request = ChangeTeamRequest { add: self.add.clone(), role, roles, disk_faults: self.disk_faults };
-        if self.timeout.wait(client.change_team_with(&request)).await?.is_none() {
+        let request = ChangeTeamRequest {
+            add: self.add.clone(),
+            role,
+            roles,
+            disk_faults: self.disk_faults,
+            sent_us: None,
+        };
+        // The call stays open until the node has said what it waits for.
+        let mut change = pin!(client.change_team_with(&request));
+        if self.timeout.wait(&mut change).await?.is_none() {
             let names: Vec<_> = self.add.iter().map(|node| &node.name).chain(&self.set).cloned().collect();
-            return tasks::still_pending(client, &names.join(", "), self.output).await;
+            let fate = match self.set.is_empty() {
+                true => tasks::STANDS,
+                false => "The request is withdrawn, unless the team is voting on it already",
+            };
+            return tasks::explain(client, &names.join(", "), self.output, fate).await;
         }
         let roster = client.status().await?.roster.unwrap_or_default();
         for (node, dir) in self.add.iter().zip(&dirs) {

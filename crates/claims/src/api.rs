@@ -114,6 +114,8 @@ pub enum Outcome {
     Mine(Vec<(String, u64)>),
     /// This node has been retired.
     Retired,
+    /// This node has been retired or made a relay in the middle of the call, which teammates may yet carry through.
+    Unknown,
     /// The node that was to be retired if it is dead stays in the team.
     Spared {
         /// The node that has objected.

@@ -65,7 +65,7 @@ impl Calls {
         self.jobs.remove(ROSTER);
         self.jobs.values_mut().flatten().for_each(Job::start_over);
         self.inventories.iter_mut().for_each(|inventory| inventory.barrier = new_barrier());
-        self.changes.iter_mut().for_each(|change| change.barrier = new_barrier());
+        self.changes.iter_mut().for_each(|change| change.start_over(new_barrier()));
         self.stir_all();
     }
 }
@@ -237,12 +237,18 @@ impl Claims {
         let (own, others): (Vec<_>, _) = retirements
             .into_iter()
             .partition(|(_, node)| *node == self.config.me && self.retired.contains(*node));
-        let calls = (jobs.into_values().flatten().filter_map(|job| job.call))
-            .chain(inventories.into_iter().map(|inventory| inventory.call))
-            .chain(changes.into_iter().map(|change| change.call))
-            .chain(roll_calls.into_values().flat_map(|roll_call| roll_call.calls))
-            .chain(others.into_iter().map(|(call, _)| call));
+        // A grant to a retired node counts for nothing.
+        let may_count =
+            |job: &Job| job.has_proposed && (job.goal, outcome) != (Goal::Claim, &Outcome::Retired);
+        let begun = self.retirements.proposed();
+        let calls = (jobs.into_values().flatten().filter_map(|job| Some((job.call?, may_count(&job)))))
+            .chain(inventories.into_iter().map(|inventory| (inventory.call, false)))
+            .chain(changes.into_iter().map(|change| (change.call, change.is_due)))
+            .chain(roll_calls.into_values().flat_map(|roll_call| roll_call.calls).map(|call| (call, false)))
+            .chain(others.into_iter().map(|(call, node)| (call, begun.contains(node))));
         (self.calls.answers, self.calls.retirements) = (answers, own);
-        calls.for_each(|call| self.calls.answer(call, outcome.clone()));
+        for (call, may_take_effect) in calls {
+            self.calls.answer(call, if may_take_effect { Outcome::Unknown } else { outcome.clone() });
+        }
     }
 }

@@ -75,7 +75,15 @@ impl Claims {
                 Item::Testimony(node, question, testimony) => {
                     self.hear_testimony(from, node, question, testimony)
                 }
+                Item::Hail(node, number) if node == me && !self.may_be_copy() && !self.has_copy() => {
+                    self.witness.unsaid_presences.push((from, boot, number))
+                }
+                Item::Present((asker, asked, number)) if (asker, asked) == (me, self.config.boot) => {
+                    self.hear_presence(from, number)
+                }
                 Item::Ack(..)
+                | Item::Hail(..)
+                | Item::Present(_)
                 | Item::Capacity(_)
                 | Item::Excused(..)
                 | Item::Boot(..)
@@ -133,6 +141,7 @@ impl Claims {
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
         self.witness.say(&mut items);
+        items.extend(self.succession.unsaid_hails.drain(..).map(|(node, number)| Item::Hail(node, number)));
         if is_voter {
             self.barriers.say_acks(snapshot, self.recovered, &self.peers, &mut items);
         } else if is_waiting {

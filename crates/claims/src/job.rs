@@ -86,6 +86,8 @@ pub struct Job {
     rounds_started: u32,
     /// One of its rounds found the task held by this node.
     held: bool,
+    /// One of its rounds has proposed a change, which teammates may carry through without this node.
+    pub has_proposed: bool,
     /// The grant that one of its rounds proposed to take away. It takes away no later one.
     taken: Option<(NodeId, u64)>,
 }
@@ -101,6 +103,7 @@ impl Job {
             patience: None,
             rounds_started: 0,
             held: false,
+            has_proposed: false,
             taken: None,
         }
     }
@@ -112,7 +115,12 @@ impl Job {
 
     /// Forgets its round and its barriers, but not what its proposals may have done.
     pub fn start_over(&mut self) {
-        *self = Self { held: self.held, taken: self.taken, ..Self::new(self.goal, self.call) };
+        *self = Self {
+            held: self.held,
+            has_proposed: self.has_proposed,
+            taken: self.taken,
+            ..Self::new(self.goal, self.call)
+        };
     }
 
     pub fn has_barrier(&self) -> bool {
@@ -197,6 +205,7 @@ impl Job {
         self.least_ballot = self.least_ballot.and(Some(Some(ballot)));
         self.patience = None;
         self.rounds_started += 1;
+        self.has_proposed |= intent.is_some();
         Step::Say(intent.map_or(Fact::Promised(ballot), |fence| Fact::Intent(ballot, fence)))
     }
 
@@ -227,6 +236,7 @@ impl Job {
             None => {
                 round.value = Some(next.clone());
                 self.least_ballot = Some(Some(ballot));
+                self.has_proposed |= next != base;
                 self.held |= base.owner == Owner::Holder(me);
                 // A retired node's tasks are free already.
                 let is_free = matches!(base.owner, Owner::Holder(holder) if context.retired.contains(holder));

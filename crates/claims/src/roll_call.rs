@@ -76,15 +76,18 @@ pub struct Witness {
     looked_at: Time,
     unsaid_questions: Vec<(NodeId, u32)>,
     unsaid_answers: Vec<(NodeId, Question, Testimony)>,
+    /// The hails that it has yet to answer.
+    pub unsaid_presences: Vec<Question>,
 }
 
 impl Witness {
     pub fn has_unsaid(&self) -> bool {
-        !self.unsaid_answers.is_empty()
+        !self.unsaid_answers.is_empty() || !self.unsaid_presences.is_empty()
     }
 
     pub fn say(&mut self, items: &mut Vec<Item>) {
         items.extend(self.unsaid_questions.drain(..).map(|(node, number)| Item::RollCall(node, number)));
+        items.extend(self.unsaid_presences.drain(..).map(Item::Present));
         let answers = self.unsaid_answers.drain(..);
         items.extend(answers.map(|(node, question, testimony)| Item::Testimony(node, question, testimony)));
     }

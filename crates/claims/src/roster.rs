@@ -61,6 +61,11 @@ pub struct Change {
 }
 
 impl Change {
+    /// Whether the two give one node different roles.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        self.roles.iter().any(|own| other.roles.iter().any(|theirs| own.0 == theirs.0 && own.1 != theirs.1))
+    }
+
     /// This and `other` in one, if that only gives roles to further nodes. Otherwise this alone.
     pub(crate) fn with_roles_of(&self, other: &Self) -> Self {
         let is_further = |(node, _): &(NodeId, Role)| self.roles.iter().all(|(named, _)| named != node);
@@ -224,6 +229,16 @@ impl Roster {
     pub(crate) fn differs_from(&self, next: &Self) -> bool {
         (self.size, self.roles, self.retired, self.disk_faults)
             != (next.size, next.roles, next.retired, next.disk_faults)
+    }
+
+    /// The teammates that `next` makes voters, if the present ones are no majority without them.
+    pub(crate) fn promoted_needed_for(&self, next: &Self, config: &Config) -> NodeSet {
+        let has_majority = (next.voters() & self.voters()).len() >= next.majority();
+        if has_majority {
+            NodeSet::EMPTY
+        } else {
+            (next.voters() - self.voters() - NodeSet::of(config.me)) & self.everyone()
+        }
     }
 
     /// How many of its voters must be running for the team to go on working under `next`.

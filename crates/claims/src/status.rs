@@ -226,10 +226,15 @@ impl Claims {
 
     fn explain_change(&self, call: &ChangeCall) -> Wait {
         let next = self.roster.changed(&self.config, self.retired, &call.change);
+        let absent = next.as_ref().map_or(NodeSet::EMPTY, |next| {
+            self.roster.promoted_needed_for(next, &self.config) - call.present
+        });
         let needed = next.map_or(0, |next| self.roster.needed_for(&next, &self.config));
         let running = self.running(call.barrier) - self.retired;
         if !self.barriers.has_passed(call.barrier) {
             self.explain_barrier(call.barrier)
+        } else if !absent.is_empty() {
+            ("the new team has no majority without its new voter, which has not answered".into(), absent)
         } else if running.len() < needed {
             let reason = format!(
                 "the new team needs {needed} of the present voters, and {} have answered",

@@ -9,7 +9,7 @@
 //!
 //! So every chain of a roster starts with a snapshot that holds all that earlier rosters decided.
 
-use rille_types::{NodeId, NodeSet, Role};
+use rille_types::{NodeId, NodeSet, Role, Time};
 
 use crate::job::{Goal, Job};
 use crate::roster::{Change, Newcomer, Roster};
@@ -29,12 +29,20 @@ pub struct ChangeCall {
     /// Shows that this node's roster is the newest, and who is running.
     pub barrier: u32,
     /// The change has been found to be due, so a later roster that has it is an answer.
-    is_due: bool,
+    pub is_due: bool,
+    /// The future voters that it has hailed, and those that have answered.
+    hailed: NodeSet,
+    pub present: NodeSet,
 }
 
 impl ChangeCall {
     pub fn new(call: u64, change: Change, barrier: u32) -> Self {
-        Self { call, change, barrier, is_due: false }
+        Self { call, change, barrier, is_due: false, hailed: NodeSet::EMPTY, present: NodeSet::EMPTY }
+    }
+
+    /// Forgets who has been heard.
+    pub fn start_over(&mut self, barrier: u32) {
+        (self.barrier, self.hailed, self.present) = (barrier, NodeSet::EMPTY, NodeSet::EMPTY);
     }
 }
 
@@ -47,6 +55,8 @@ pub struct Succession {
     pub collection: Option<u32>,
     /// The present roster has yet to be saved, and to be said in a snapshot.
     pub just_entered: bool,
+    /// Hails, as the node and a barrier's number.
+    pub unsaid_hails: Vec<(NodeId, u32)>,
 }
 
 impl Claims {
@@ -82,21 +92,29 @@ impl Claims {
     /// It also has the roles of as many later ones as it safely can, since each roster costs a snapshot from every node.
     fn review_changes(&mut self) -> Option<Roster> {
         let (mut asked, mut joint) = (None, None::<Change>);
+        // An ended call's proposal may yet be chosen in such a round. Only the next roster rules that out.
+        let is_unsettled =
+            self.tasks.get(ROSTER).open_ballot().is_some_and(|open| open.roster() == self.roster.number);
         for mut call in std::mem::take(&mut self.calls.changes) {
+            let is_queued = self.calls.changes.iter().any(|earlier| earlier.change.contradicts(&call.change));
+            let is_final = !is_unsettled || call.change.roles.is_empty();
             match self.roster.changed(&self.config, self.retired, &call.change) {
+                _ if is_queued => self.calls.changes.push(call),
                 Ok(next) if !self.roster.differs_from(&next) && self.confirm_adding(&call) => {
                     self.calls.answer(call.call, Outcome::Done)
                 }
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
+                Err(_) if call.is_due && self.succession.proposal.is_some() => self.calls.changes.push(call),
                 Err(cause) => self.calls.answer(call.call, Outcome::Impossible(cause)),
-                Ok(next) if !self.roster.differs_from(&next) => self.calls.answer(call.call, Outcome::Done),
+                Ok(next) if !self.roster.differs_from(&next) && is_final => {
+                    self.calls.answer(call.call, Outcome::Done)
+                }
                 Ok(_) => {
                     call.is_due = true;
                     let change =
                         joint.as_ref().map_or(call.change.clone(), |first| first.with_roles_of(&call.change));
                     if let Ok(next) = self.roster.changed(&self.config, self.retired, &change)
-                        && (self.running(call.barrier) & next.voters()).len()
-                            >= self.roster.needed_for(&next, &self.config)
+                        && self.could_decide(&next, &mut call)
                     {
                         (asked, joint) = (Some(next), Some(change));
                     }
@@ -105,6 +123,32 @@ impl Claims {
             }
         }
         asked
+    }
+
+    /// Whether enough of the voters of `next` have been heard since the call. Hails those that acknowledge no barriers yet.
+    fn could_decide(&mut self, next: &Roster, call: &mut ChangeCall) -> bool {
+        let promoted = self.roster.promoted_needed_for(next, &self.config);
+        self.succession.unsaid_hails.extend((promoted - call.hailed).iter().map(|node| (node, call.barrier)));
+        call.hailed |= promoted;
+        call.present.covers(promoted)
+            && (self.running(call.barrier) & next.voters()).len()
+                >= self.roster.needed_for(next, &self.config)
+    }
+
+    /// Takes the answer to a hail, which went out after `barrier` was asked for.
+    pub(crate) fn hear_presence(&mut self, node: NodeId, barrier: u32) {
+        let calls = self.calls.changes.iter_mut().filter(|call| call.barrier <= barrier);
+        calls.for_each(|call| call.present |= NodeSet::of(node));
+    }
+
+    /// Ends, without an answer, a change of roles that its caller has given up. What it has proposed may still be chosen,
+    /// but not after the answer to a later change of roles.
+    pub fn withdraw_roles(&mut self, now: Time, call: u64) {
+        self.wake(now);
+        if self.calls.changes.extract_if(.., |open| open.call == call).any(|open| open.is_due) {
+            self.succession.proposal = None;
+            self.calls.jobs.remove(ROSTER);
+        }
     }
 
     /// Whether a majority has heard a call that adds nodes. They need not have recovered, since that can take the

@@ -126,6 +126,10 @@ pub enum Item {
     RollCall(NodeId, u32),
     /// The sender's answer to such a question about this node.
     Testimony(NodeId, Question, Testimony),
+    /// This node, which has no vote, is to answer the sender's barrier with this number.
+    Hail(NodeId, u32),
+    /// The answer to that: the sender is running, and could vote.
+    Present(Question),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -192,10 +196,11 @@ impl Message {
             | Item::Ack(node, ..)
             | Item::Retire(node, _)
             | Item::Generation(node, _)
+            | Item::Hail(node, _)
             | Item::RollCall(node, _)
             | Item::Testimony(node, ..)
             | Item::Excused(node, _) => node.is_valid(),
-            Item::Resend(_) | Item::Capacity(_) => true,
+            Item::Resend(_) | Item::Capacity(_) | Item::Present(_) => true,
             Item::Roster(roster) => roster.fits(config),
         };
         (roster.size >= known.size && message.items.iter().all(fits)).then_some(message)

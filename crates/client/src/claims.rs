@@ -139,10 +139,13 @@ impl Client {
         self.change_team_with(&ChangeTeamRequest { add: add.into(), disk_faults, ..Default::default() }).await
     }
 
-    /// The same with roles: that of the new nodes, and new ones for present nodes.
+    /// The same with roles: that of the new nodes, and new ones for present nodes. Cancelling a change of the latter
+    /// withdraws it, unless the team is voting on it already.
     pub async fn change_team_with(&self, request: &ChangeTeamRequest) -> Result<()> {
         self.connection
-            .call(Repeat::Safe, |mut node| async move { node.change_team(request.clone()).await })
+            .call_in_order(Repeat::Safe, |mut node, sent_us| async move {
+                node.change_team(ChangeTeamRequest { sent_us, ..request.clone() }).await
+            })
             .await?;
         Ok(())
     }

@@ -63,6 +63,7 @@ impl Error {
             Code::FailedPrecondition => Self::DiskFull,
             Code::Aborted => Self::CatchingUp,
             Code::PermissionDenied => Self::Retired,
+            Code::DataLoss => Self::OutcomeUnknown,
             _ => return None,
         };
         Some(refusal(message.to_owned()))

@@ -13,4 +13,4 @@ Refusing to vote from any overlay was weighed. It would need an operator at each
 
 **Cost.** A new file system, or a snapshot of Btrfs or ZFS that is mounted in the old one's place, needs `rille resume --claims` once. The fingerprint is said again after each boot of the kernel: 30 to 70 bytes from each voter.
 
-**Tests.** `task-granted-twice-to-cloned-container`, `task-granted-twice-to-cloned-file-system`, those of `fingerprint/directory.rs`, and `another_device_is_a_copy_unless_the_kernel_has_booted_again`.
+**Tests.** `task-granted-twice-to-cloned-container`, those of `fingerprint/directory.rs`, and `another_device_is_a_copy_unless_the_kernel_has_booted_again`.

@@ -264,11 +264,12 @@ class AsyncClient:
         """Adds nodes, changes roles, or sets how many lost disks claims survive.
 
         `add` gives each name its address, which only the unicast transport needs, and `role` is theirs.
-        `roles` gives present nodes new ones. A timeout does not withdraw the change.
+        `roles` gives present nodes new ones. A timeout withdraws only a change with `roles`, and not once
+        the team is voting on it.
         """
         nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
-        request = proto.ChangeTeamRequest(add=nodes, role=role, roles=roles, disk_faults=disk_faults)
-        await self._connection.call("ChangeTeam", request, proto.Empty, timeout=timeout)
+        request = partial(proto.ChangeTeamRequest, add=nodes, role=role, roles=roles, disk_faults=disk_faults)
+        await self._call_in_order("ChangeTeam", request, proto.Empty, timeout=timeout, once=False)
 
     async def retire(self, dead: str, *, force: bool = False, timeout: float | None = None) -> None:
         """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority.
@@ -363,13 +364,20 @@ class AsyncClient:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
 
     async def _call_in_order(
-        self, method: str, request: Callable[..., Message | bytes], reply: type[M], *, once: bool
+        self,
+        method: str,
+        request: Callable[..., Message | bytes],
+        reply: type[M],
+        *,
+        timeout: float | None = None,
+        once: bool,
     ) -> M:
         """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
+        deadline, call = Deadline(timeout), partial(self._connection.call, method, once=once)
         for _ in range(_TIMED_TRIES):
             with suppress(Overtaken):
-                return await self._connection.call(method, request(sent_us=now_us()), reply, once=once)
-        return await self._connection.call(method, request(sent_us=None), reply, once=once)
+                return await call(request(sent_us=now_us()), reply, timeout=deadline.left())
+        return await call(request(sent_us=None), reply, timeout=deadline.left())
 
     async def _ask(
         self,

@@ -53,4 +53,5 @@ REFUSALS: dict[grpc.StatusCode, type[Error]] = {
     grpc.StatusCode.ABORTED: CatchingUp,
     grpc.StatusCode.PERMISSION_DENIED: Retired,
     grpc.StatusCode.ALREADY_EXISTS: Overtaken,
+    grpc.StatusCode.DATA_LOSS: OutcomeUnknown,
 }

@@ -13,6 +13,8 @@ use super::{NO, Output, PENDING, Printable, Target, Timeout, status};
 
 /// How long a command whose time is up waits for its node to say why. The node may be frozen.
 const REASON_TIME: Duration = Duration::from_secs(2);
+/// What becomes of most requests whose time is up.
+pub const STANDS: &str = "The request stands";
 
 /// The arguments of `claim`, `release`, `complete` and `revoke`.
 #[derive(clap::Args)]
@@ -47,29 +49,29 @@ impl TaskArgs {
 
 /// Says why the request about `subject` has no answer yet.
 pub async fn still_pending(client: &Client, subject: &str, output: Output) -> Result<ExitCode> {
-    advise(client, subject, output, "Repeat the command to learn how it went").await
+    explain(client, subject, output, STANDS).await
 }
 
-/// The same, with other `advice`, for a request that is not safe to repeat.
-pub async fn advise(client: &Client, subject: &str, output: Output, advice: &str) -> Result<ExitCode> {
+/// The same, for a request with any `fate`.
+pub async fn explain(client: &Client, subject: &str, output: Output, fate: &str) -> Result<ExitCode> {
     let status = tokio::time::timeout(REASON_TIME, client.status()).await.ok().and_then(Result::ok);
     let mut claims = status.into_iter().flat_map(|status| status.pending_claims);
     let pending = claims.find(|pending| pending.subject == subject);
-    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason), advice });
+    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason), fate });
     Ok(PENDING.into())
 }
 
 struct Pending<'a> {
     subject: &'a str,
     reason: Option<String>,
-    advice: &'a str,
+    fate: &'a str,
 }
 
 impl Printable for Pending<'_> {
     fn text(&self) -> String {
-        let advice = self.advice;
+        let (fate, advice) = (self.fate, "Repeat the command to learn how it went");
         match &self.reason {
-            Some(reason) => safe(format_args!("pending: {reason}. The request stands. {advice}")),
+            Some(reason) => safe(format_args!("pending: {reason}. {fate}. {advice}")),
             None => {
                 format!("pending: no answer has come, and the node may not have begun the request. {advice}")
             }

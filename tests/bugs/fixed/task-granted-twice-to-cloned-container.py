@@ -6,9 +6,10 @@ A second container mounts the copy at the same place, and claims the same task. 
 The trigger: the mount point has a space, which /proc/self/mountinfo writes as \\040.
 --stick: no space, but some other mount of the container has a name that is not UTF-8.
 --partitions: no space, but each volume is the root of a file system of its own.
+--overlays: each directory lies in its container's own overlay.
 --control: none of these. The copy is then noticed.
 """
-# Variants: --stick, --partitions
+# Variants: --stick, --partitions, --overlays
 
 import json
 import os
@@ -26,7 +27,9 @@ def give_up(why: str) -> None:
     sys.exit(2)
 
 
-case = next((word for word in ("--control", "--stick", "--partitions") if word in sys.argv), "--space")
+case = next(
+    (word for word in ("--control", "--stick", "--partitions", "--overlays") if word in sys.argv), "--space"
+)
 place = lab.FOLDER / ("rover data" if case == "--space" else "rover-data")
 stick = os.fsencode(lab.FOLDER) + (b"/CL\xc9" if case == "--stick" else b"/CLE")
 place.mkdir()
@@ -44,11 +47,14 @@ def ask(node: lab.Node, *words: str) -> dict:
 
 
 def start_container(node: lab.Node) -> None:
-    volume = (
-        'mount -t tmpfs volume "$2" && cp -a "$1/." "$2"'
-        if case == "--partitions"
-        else 'mount --bind "$1" "$2"'
-    )
+    volume = {
+        "--partitions": 'mount -t tmpfs volume "$2" && cp -a "$1/." "$2"',
+        # The upper directory may not lie in another overlay, as the tests' folder does in a container.
+        "--overlays": (
+            'mount -t tmpfs layers "$3" && mkdir "$3/upper" "$3/work" && '
+            'mount -t overlay overlay -o "lowerdir=$1,upperdir=$3/upper,workdir=$3/work" "$2"'
+        ),
+    }.get(case, 'mount --bind "$1" "$2"')
     script = f'{volume} && mount -t tmpfs stick "$3" && exec "$0" node "$2" --socket "$1.sock"'
     words = ["unshare", "-rm", "sh", "-c", script, lab.RILLE, node.dir, place, stick]
     node.process = subprocess.Popen(words, stderr=open(f"{node.dir}.log", "a"))

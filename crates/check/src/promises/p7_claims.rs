@@ -256,7 +256,7 @@ impl Claims {
                 }
             }
             (Request::Claim(_), Outcome::Refused { .. }) => {}
-            (_, Outcome::Retired) if self.retiring.contains(node) => {}
+            (_, Outcome::Retired | Outcome::Unknown) if self.retiring.contains(node) => {}
             (request, outcome) => objections.push(format!("asked {request:?} and was answered {outcome:?}")),
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));

@@ -167,6 +167,7 @@ impl Oracle {
             }
             (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
             // Like a call that a crash cuts off, it may still take effect.
+            (_, Outcome::Unknown) if (self.relays | self.leaving).contains(node) => Ok(()),
             (_, Outcome::Impossible(_)) if self.relays.contains(node) => Ok(()),
             // A node that is being retired may lose its tasks at any moment.
             (_, outcome) if self.leaving.contains(node) => {

@@ -127,3 +127,57 @@ fn a_roster_of_voters_is_written_as_before_there_were_roles() {
     roster.newcomers[0].role = Relay;
     assert_eq!(decode(&encode(&roster)), Some(roster));
 }
+
+#[test]
+fn a_change_of_role_that_has_ended_never_undoes_a_later_one() {
+    for trips in 0..8 {
+        for (later, crashes) in [(A, false), (A, true), (B, false), (B, true)] {
+            let world = &mut settled(&[Voter, Voter, Voter, Voter, Member]);
+            world.ask(A, give(E, Relay));
+            (0..trips).for_each(|_| _ = world.trip(world.team()));
+            if crashes {
+                world.boot(A)
+            } else {
+                world.withdraw(A)
+            }
+            assert_eq!(
+                call_within(world, group([later, B, C, D]), later, give(E, Member)),
+                Some(Outcome::Done)
+            );
+            world.settle(world.team());
+            assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+            assert_eq!(world.claims(E).role(), Member, "{trips} {later:?} {crashes}");
+        }
+    }
+}
+
+#[test]
+fn one_nodes_changes_of_a_role_run_in_order() {
+    let world = &mut settled(&[Voter; 3]);
+    assert_eq!(call_within(world, group([A, B]), A, give(B, Relay)), None);
+    assert_eq!(call_within(world, group([A, B]), A, give(B, Voter)), None);
+    world.settle(world.team());
+    assert_eq!((world.claims(B).role(), world.claims(A).pending()), (Voter, vec![]));
+}
+
+#[test]
+fn a_claim_that_is_under_way_when_its_node_becomes_a_relay_is_not_refused() {
+    let world = &mut settled(&[Voter, Voter, Voter, Member]);
+    assert_eq!(call_within(world, group([C, D]), D, claim()), None);
+    assert_eq!(call_within(world, group([A, B, C]), A, give(D, Relay)), Some(Outcome::Done));
+    world.settle(world.team());
+    assert_eq!(world.answers[D.index()], Some(Outcome::Unknown));
+    assert_impossible(call(world, D, claim()), "relay");
+}
+
+#[test]
+fn a_lone_voter_promotes_only_a_node_that_answers() {
+    for role in [Member, Observer, Relay] {
+        let world = &mut settled(&[Voter, Member, role]);
+        assert_eq!(call_within(world, group([A, B]), A, give(C, Voter)), None);
+        assert_eq!(world.claims(A).pending()[0].waiting_for, group([C]));
+        assert_eq!(call_within(world, group([A, B]), B, claim()), Some(Outcome::Granted { fence: 1 }));
+        world.settle(world.team());
+        assert_eq!(world.claims(A).roster().voters(), group([A, C]));
+    }
+}

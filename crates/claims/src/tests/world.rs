@@ -259,6 +259,14 @@ impl World {
         self.run(node);
     }
 
+    /// Gives up the node's last call, which is a change of roles.
+    pub fn withdraw(&mut self, node: NodeId) {
+        let machine = self.machine_mut(node);
+        let call = machine.calls << 8 | u64::from(node.0);
+        machine.claims.as_mut().expect("the node is up").withdraw_roles(machine.clock, call);
+        self.run(node);
+    }
+
     /// The streams of `origins` of which `node` lacks messages, and how many. Each origin's oldest boot comes first.
     pub fn unread(&self, node: NodeId, origins: NodeSet) -> Vec<(StreamId, usize)> {
         let cursors = &self.machine(node).disk.cursors;

@@ -110,6 +110,14 @@ impl Node {
         Ok(call)
     }
 
+    /// Ends a change of roles whose caller has given up, so that it cannot undo a later one.
+    pub fn withdraw_roles(&mut self, now: Time, call: CallId) {
+        if self.claims.open.remove(&call.0).is_some() {
+            self.claims.machine.withdraw_roles(now, call.0);
+            self.step_claims(now);
+        }
+    }
+
     /// Tells the machine what this node hears of those that somebody wants to retire.
     fn look_for_retirees(&mut self, now: Time) {
         let (links, store) = (&self.links, &mut self.store);

@@ -36,6 +36,7 @@ pub struct Calls {
     outbox: Outbox,
     task_order: Order,
     cursor_order: Order,
+    role_order: Order,
     commands: Commands,
     transfers: Transfers,
 }
@@ -53,6 +54,17 @@ impl Drop for Wait<'_> {
     }
 }
 
+/// Withdraws a change of roles when its caller leaves.
+struct RoleChange<'a>(Wait<'a>);
+
+impl Drop for RoleChange<'_> {
+    fn drop(&mut self) {
+        let Wait { shared, boot, call } = self.0;
+        shared.wake_driver();
+        let _ = shared.with_same_boot(boot, |boot, now| boot.node.withdraw_roles(now, call));
+    }
+}
+
 impl Calls {
     pub fn new(shared: Arc<Shared>, transfers: Transfers) -> Self {
         let (writer, subscriber) = (Writer::new(shared.clone()), Subscriber::new(shared.clone()));
@@ -63,6 +75,7 @@ impl Calls {
             outbox: Outbox::new(),
             task_order: Order::default(),
             cursor_order: Order::default(),
+            role_order: Order::default(),
             commands: Commands::new(shared.clone()),
             transfers,
             shared,
@@ -185,6 +198,9 @@ fn outcome_in(answer: Notice) -> Result<Outcome> {
     match answer {
         Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
         Notice::Claim(_, Outcome::Impossible(cause)) => Err(replies::refusal(Refusal::Invalid(cause))),
+        Notice::Claim(_, Outcome::Unknown) => Err(tonic::Status::data_loss(
+            "this node has been retired or made a relay during the call, which teammates may yet carry through: ask another node",
+        )),
         Notice::Claim(_, outcome) => Ok(outcome),
         other => Err(replies::mismatch(other)),
     }
@@ -330,13 +346,20 @@ impl node_server::Node for Calls {
     }
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
+        let sent_us = request.get_ref().sent_us;
         let change = requests::change(&self.shared.identity, request.into_inner())?;
         change.roles.iter().try_for_each(|(node, _)| self.check_place(*node))?;
         if !change.add.is_empty() {
             growth::check_key(&self.shared)
                 .map_err(|error| replies::refusal(Refusal::Invalid(error.to_string())))?;
         }
-        match self.ask_majority(claims::Request::Change(change)).await? {
+        let subjects: Vec<_> = change.roles.iter().map(|(node, _)| Subject::of(node)).collect();
+        heed_cancellation(sent_us).await;
+        self.role_order.admit(&subjects, sent_us, None)?;
+        let (boot, call, answer) =
+            self.start(|node, now| node.claim(now, claims::Request::Change(change)))?;
+        let _change = (!subjects.is_empty()).then(|| RoleChange(Wait { shared: &self.shared, boot, call }));
+        match outcome_in(answer.await?)? {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),
         }
