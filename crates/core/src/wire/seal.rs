@@ -3,11 +3,13 @@
 //! Each sender has a key of its own on each radio, derived from the team's key, the format's version, its place and
 //! the radio's name. The nonce is the boot and the stamp. Boots are random and a boot's stamps on one radio only rise,
 //! so no nonce is used twice with one key, whatever happens to the disk. Interfaces that share a key have no tick in common.
+//!
+//! A snapshot of memory that is resumed twice does repeat nonces. With AES-GCM-SIV that shows only whether two frames are the same.
 
 use std::cell::OnceCell;
 
+use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
 use rille_types::{BootId, FIRST_RADIO, NodeId, NodeSet, TeamKey, Time};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
 use ring::digest::{SHA256, digest};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
@@ -84,7 +86,7 @@ impl Envelope {
         let mut nonce = [0; 12];
         nonce[..6].copy_from_slice(&self.boot.0);
         nonce[6..].copy_from_slice(&self.stamp.0.to_le_bytes()[..6]);
-        Nonce::assume_unique_for_key(nonce)
+        nonce.into()
     }
 }
 
@@ -96,7 +98,7 @@ pub struct Sealer {
     /// Empty for the first radio.
     radio: String,
     /// For each place, once it has been needed.
-    keys: Vec<OnceCell<Box<LessSafeKey>>>,
+    keys: Vec<OnceCell<Box<Aes256GcmSiv>>>,
 }
 
 impl Sealer {
@@ -108,12 +110,13 @@ impl Sealer {
         Self { secret: Salt::new(HKDF_SHA256, VERSION).extract(&key.0), key_id, radio, keys }
     }
 
-    /// The key is "less safe" only in that its user chooses the nonces.
-    fn key_of(&self, sender: NodeId) -> &LessSafeKey {
+    fn key_of(&self, sender: NodeId) -> &Aes256GcmSiv {
         let info: [&[u8]; 2] = [&[sender.0], self.radio.as_bytes()];
         self.keys[sender.index()].get_or_init(|| {
-            let key = self.secret.expand(&info, &CHACHA20_POLY1305).expect("a key is one hash long");
-            Box::new(LessSafeKey::new(key.into()))
+            let mut key = [0; 32];
+            let derived = self.secret.expand(&info, HKDF_SHA256).and_then(|material| material.fill(&mut key));
+            derived.expect("a key is one hash long");
+            Box::new(Aes256GcmSiv::new(&key.into()))
         })
     }
 
@@ -122,8 +125,8 @@ impl Sealer {
         let (header, body) = frame.split_at_mut(draft.header_bytes);
         envelope.write(header);
         let key = self.key_of(envelope.sender);
-        let tag = key.seal_in_place_separate_tag(envelope.nonce(), Aad::from(header), body);
-        frame.extend_from_slice(tag.expect("frames are short").as_ref());
+        let tag = key.encrypt_inout_detached(&envelope.nonce(), header, body.into());
+        frame.extend_from_slice(&tag.expect("frames are short"));
         frame
     }
 
@@ -137,7 +140,7 @@ impl Sealer {
         body.clear();
         body.extend_from_slice(sealed);
         let key = self.key_of(envelope.sender);
-        key.open_in_place_separate_tag(envelope.nonce(), Aad::from(header), (*tag).into(), body, 0..).ok()?;
+        key.decrypt_inout_detached(&envelope.nonce(), header, body.as_mut_slice().into(), tag.into()).ok()?;
         Some(envelope)
     }
 }
@@ -173,6 +176,20 @@ mod tests {
             assert_eq!(open(Some(Envelope { boot: BootId::from_u64(2), ..sent })), None);
             assert_eq!(open(None), None);
         }
+    }
+
+    #[test]
+    fn a_repeated_nonce_does_not_repeat_the_key_stream() {
+        let sealer = Sealer::new(&TeamKey([7; 32]), FIRST_RADIO);
+        let envelope = Envelope { sender: NodeId(0), boot: BootId::from_u64(1), stamp: Time(0) };
+        let key_stream = |count| {
+            let preamble =
+                Preamble { count, pace: Default::default(), congestion: None, hears: NodeSet::ANYBODY };
+            let (frame, mut body) = (sealer.seal(envelope, Draft::new(preamble, 200)), Vec::new());
+            assert_eq!(sealer.open(&frame, None, &mut body), Some(envelope));
+            Vec::from_iter(body.iter().zip(&frame[HEADER_BYTES..]).map(|(clear, sealed)| clear ^ sealed))
+        };
+        assert_ne!(key_stream(0), key_stream(1));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
+use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
 use rille_claims::Request;
 use rille_core::{Config, Event, Node, Start, Subscribe, SubscriptionId, Token, Write};
 use rille_log::SimDisk;
@@ -125,13 +125,13 @@ impl Pair {
 }
 
 /// The cipher of a sender, and the nonce of its frame, as the wire format's page gives them.
-fn cipher(header: &[u8], key: [u8; 32]) -> (ChaCha20Poly1305, Nonce) {
+fn cipher(header: &[u8], key: [u8; 32]) -> (Aes256GcmSiv, Nonce) {
     let mut own_key = [0; 32];
     let team_key = Salt::new(HKDF_SHA256, b"rille wire 7").extract(&key);
     team_key.expand(&[&header[..1]], HKDF_SHA256).unwrap().fill(&mut own_key).unwrap();
     let micros = header[7..].iter().rfold(0, |ticks, byte| ticks << 8 | u64::from(*byte)) * 128;
     let nonce = [&header[1..7], &micros.to_le_bytes()[..6]].concat();
-    (ChaCha20Poly1305::new(&own_key.into()), *Nonce::from_slice(&nonce))
+    (Aes256GcmSiv::new(&own_key.into()), nonce[..].try_into().unwrap())
 }
 
 /// Opens a frame, lets `change` rewrite its body, and seals it again with `key`.
@@ -140,8 +140,11 @@ pub fn rewrite(frame: &[u8], key: [u8; 32], change: impl FnOnce(&mut Vec<u8>)) -
     let (body, tag) = rest.split_at(rest.len() - TAG_BYTES);
     let mut body = body.to_vec();
     let (opener, nonce) = cipher(header, KEY);
-    opener.decrypt_in_place_detached(&nonce, header, &mut body, tag.into()).unwrap();
+    opener
+        .decrypt_inout_detached(&nonce, header, body.as_mut_slice().into(), tag.try_into().unwrap())
+        .unwrap();
     change(&mut body);
-    let tag = cipher(header, key).0.encrypt_in_place_detached(&nonce, header, &mut body).unwrap();
+    let tag =
+        cipher(header, key).0.encrypt_inout_detached(&nonce, header, body.as_mut_slice().into()).unwrap();
     [header, &body, &tag].concat()
 }
