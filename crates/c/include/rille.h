@@ -5,8 +5,8 @@
 // Text       Text is UTF-8 and ends with a zero byte. Other text is RILLE_INVALID. Payloads and paths are any bytes.
 // Ownership  A call keeps none of its arguments. What it gives through its last argument is the caller's, with all that
 //            this points to, and is NULL unless the code is RILLE_OK. Each call says how to free it.
-// Threads    Each call says which threads may make it. None may be made in a signal handler, or on a handle from
-//            before a fork().
+// Threads    Each call says which threads may make it, in exit handlers and destructors too. None may be made in a
+//            signal handler. In a child of fork(), a call on the parent's handle is RILLE_INVALID, and closing it does nothing.
 // Time       Limits are in milliseconds, and a negative one is none. Giving up withdraws nothing that the node has
 //            begun, so a write or a claim may still take effect after RILLE_TIMED_OUT.
 

@@ -10,6 +10,7 @@ use tokio::task::yield_now;
 use crate::arguments::{path, required, time_limit};
 use crate::error::{Code, Failure, Result};
 use crate::owned::{close, open};
+use crate::process::Process;
 
 /// The turns of the runtime in which a dropped call's reset reaches the socket: one for each task on its way, and a spare.
 const CANCELLING_TURNS: usize = 4;
@@ -22,6 +23,7 @@ pub struct Client {
     calls: Arc<Runtime>,
     /// Streams must go on while the program is in its own loop, so the first of them starts a thread.
     streams: Arc<Mutex<Option<Arc<Runtime>>>>,
+    process: Process,
 }
 
 impl Client {
@@ -30,6 +32,7 @@ impl Client {
         timeout_ms: i32,
         call: impl Future<Output = rille_client::Result<T>>,
     ) -> Result<T> {
+        self.process.check()?;
         self.calls.block_on(async {
             // Nobody has watched the connection since the last call. If the node has restarted meanwhile, a write must not
             // be sent on the dead one. The first turn reads the socket's state, and the second acts on it.
@@ -45,6 +48,7 @@ impl Client {
     }
 
     pub(crate) fn streams(&self) -> Result<Arc<Runtime>> {
+        self.process.check()?;
         let mut streams = self.streams.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(runtime) = &*streams {
             return Ok(Arc::clone(runtime));
@@ -77,7 +81,7 @@ pub unsafe extern "C" fn rille_open(path: *const c_char, patience_ms: i32, clien
             let calls = Builder::new_current_thread().enable_all().build()?;
             let inner = calls.block_on(async { rille_client::Client::new(path) });
             let inner = inner.with_patience(time_limit(patience_ms).unwrap_or(Duration::MAX));
-            Ok(Client { inner, calls: Arc::new(calls), streams: Arc::default() })
+            Ok(Client { inner, calls: Arc::new(calls), streams: Arc::default(), process: Process::this() })
         })
     }
 }

@@ -2,9 +2,12 @@
 
 use std::cell::RefCell;
 use std::ffi::{CString, c_char};
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rille_client::Error;
+
+use crate::ending::on_living_thread;
 
 /// How a call ended. A write has changed nothing unless this is `RILLE_OK`, `RILLE_TIMED_OUT`, `RILLE_OUTCOME_UNKNOWN`
 /// or `RILLE_FAILED`.
@@ -90,12 +93,17 @@ impl From<std::io::Error> for Failure {
 }
 
 thread_local! {
-    static MESSAGE: RefCell<CString> = RefCell::default();
+    /// It has no destructor, so that a thread which is ending still has it.
+    static MESSAGE: ManuallyDrop<RefCell<Option<CString>>> = const { ManuallyDrop::new(RefCell::new(None)) };
+}
+
+pub(crate) fn free_message() {
+    MESSAGE.with(|last| last.take());
 }
 
 /// Runs the body of a call. No panic leaves it.
 pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> Code {
-    let Failure { code, message } = match catch_unwind(AssertUnwindSafe(body)) {
+    let Failure { code, message } = match catch_unwind(AssertUnwindSafe(|| on_living_thread(body))) {
         Ok(Ok(())) => return Code::RilleOk,
         Ok(Err(failure)) => failure,
         Err(panic) => {
@@ -104,8 +112,7 @@ pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> Code {
         }
     };
     let message = CString::new(message.replace('\0', "\\0")).unwrap_or_default();
-    // A thread that is ending may have no place for it any more.
-    let _ = MESSAGE.try_with(|last| last.replace(message));
+    MESSAGE.with(|last| last.replace(Some(message)));
     code
 }
 
@@ -113,7 +120,7 @@ pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> Code {
 /// next such call. Any thread.
 #[unsafe(no_mangle)]
 pub extern "C" fn rille_error_message() -> *const c_char {
-    MESSAGE.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    MESSAGE.with(|last| last.borrow().as_deref().unwrap_or_default().as_ptr())
 }
 
 #[cfg(test)]

@@ -10,11 +10,13 @@
 mod arguments;
 mod client;
 mod commands;
+mod ending;
 mod error;
 mod files;
 mod floors;
 mod owned;
 mod polled;
+mod process;
 mod read;
 mod record;
 mod status;

@@ -6,6 +6,7 @@ use std::ptr::{null, null_mut};
 
 use crate::arguments::required;
 use crate::error::{Code, Result, guard};
+use crate::process::Process;
 
 /// All that a result points to.
 #[derive(Default)]
@@ -75,20 +76,28 @@ pub(crate) unsafe fn offer<T>(out: *mut *const T, body: impl FnOnce(&mut Storage
     }
 }
 
+/// C gets a pointer to `handle`.
+#[repr(C)]
+struct Opened<T> {
+    handle: T,
+    process: Process,
+}
+
 /// Runs the body of a call that gives a handle through `out`, for [`close`].
 pub(crate) unsafe fn open<T>(name: &str, out: *mut *mut T, body: impl FnOnce() -> Result<T>) -> Code {
     guard(|| {
         required(name, (!out.is_null()).then(|| unsafe { out.write(null_mut()) }))?;
-        let handle = Box::new(body()?);
-        unsafe { out.write(Box::into_raw(handle)) };
+        let opened = Box::new(Opened { handle: body()?, process: Process::this() });
+        unsafe { out.write(Box::into_raw(opened).cast()) };
         Ok(())
     })
 }
 
 pub(crate) unsafe fn close<T>(handle: *mut T) {
-    if !handle.is_null() {
+    let opened = handle.cast::<Opened<T>>();
+    if unsafe { opened.as_ref() }.is_some_and(|opened| opened.process == Process::this()) {
         guard(|| {
-            drop(unsafe { Box::from_raw(handle) });
+            drop(unsafe { Box::from_raw(opened) });
             Ok(())
         });
     }

@@ -19,6 +19,7 @@ use tokio::runtime::Runtime;
 use crate::arguments::time_limit;
 use crate::client::{Client, within};
 use crate::error::{Failure, Result};
+use crate::process::Process;
 
 /// A wait for a stream's next item. It owns the stream meanwhile, and gives it back.
 pub(crate) type Step<S, T> = Pin<Box<dyn Future<Output = (S, rille_client::Result<T>)> + Send>>;
@@ -58,6 +59,7 @@ pub(crate) struct Polled<S, T> {
     /// A step outlasts a call that times out. Otherwise a program that only polls would never finish reconnecting.
     step: Option<Step<S, T>>,
     signal: Arc<Signal>,
+    process: Process,
     /// Last, so that it is dropped after the stream.
     runtime: Arc<Runtime>,
 }
@@ -72,7 +74,13 @@ impl<S, T> Polled<S, T> {
         let descriptor =
             eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(io::Error::from)?;
         let signal = Arc::new(Signal { descriptor, is_raised: AtomicBool::new(true) });
-        Ok(Self { idle: Some(runtime.block_on(within(timeout_ms, open))?), step: None, signal, runtime })
+        Ok(Self {
+            idle: Some(runtime.block_on(within(timeout_ms, open))?),
+            step: None,
+            signal,
+            process: Process::this(),
+            runtime,
+        })
     }
 
     pub fn descriptor(&self) -> c_int {
@@ -82,6 +90,7 @@ impl<S, T> Polled<S, T> {
     /// Goes on with the step that is under way, or else with the one that `begin` makes. The descriptor stays readable
     /// unless this times out.
     pub fn next(&mut self, timeout_ms: i32, begin: impl FnOnce(S) -> Step<S, T>) -> Result<T> {
+        self.process.check()?;
         let deadline = time_limit(timeout_ms).map(|limit| Instant::now() + limit);
         let _timers = self.runtime.enter();
         let waker = Waker::from(Arc::clone(&self.signal));

@@ -72,7 +72,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(socket: &Path, patience: Duration) -> Self {
-        let socket = Arc::new(socket.to_owned());
+        // The program may change its directory before the node next restarts.
+        let socket = Arc::new(std::path::absolute(socket).unwrap_or_else(|_| socket.to_owned()));
         let target = Arc::clone(&socket);
         let connector = tower::service_fn(move |_| {
             let target = Arc::clone(&target);
