@@ -10,11 +10,11 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use rille_daemon::{
-    create_dir, create_node, furnish_node, is_chosen, new_key, read_keys, read_newcomers, read_team_file,
-    write_keys, write_team_file,
+    Revoked, create_dir, create_node, furnish_node, is_chosen, new_key, read_keys, read_newcomers,
+    read_team_file, write_keys, write_team_file,
 };
 use rille_program::terminal::safe_lines;
-use rille_types::{Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile};
+use rille_types::{Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKeys};
 
 use self::template::Choices;
 
@@ -146,14 +146,12 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
     let is_due = |(node, node_dir): &(NodeId, NodeDir)| {
         node.index() < team.founders().len() || node_dir.name_file().exists()
     };
-    for (node, node_dir) in node_dirs(dir, team).filter(is_due) {
-        // Only a change that the team's directory has begun shows that its key is the newer. An old one may be in other hands.
-        let own = read_keys(&node_dir).ok().filter(|own| keys.old.as_ref() != Some(&own.current));
-        let own = own.unwrap_or_else(|| keys.clone());
-        furnish_node(&node_dir, text, newcomers, &own, &team.nodes[node.index()])?;
-        let note = if own.current != keys.current {
-            "  (its key differs from the team's: run `rille key change` on the one that is out of date)"
-        } else if node_dir.log().exists() || node_dir.first_start_file().exists() {
+    let keyed = |(node, node_dir)| Ok((node, keys_for(&node_dir, &NodeDir::new(dir), &keys)?, node_dir));
+    for (node, keys, node_dir) in
+        node_dirs(dir, team).filter(is_due).map(keyed).collect::<Result<Vec<_>>>()?
+    {
+        furnish_node(&node_dir, text, newcomers, &keys, &team.nodes[node.index()])?;
+        let note = if node_dir.log().exists() || node_dir.first_start_file().exists() {
             ""
         } else {
             "  (no log: it starts as a replaced disk)"
@@ -161,4 +159,21 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
         said.push(format!("Refreshed {}/{note}", node_dir.path().display()));
     }
     Ok(said)
+}
+
+/// The keys that a node's directory is to have. `keys` are those of the team's directory, `home`.
+fn keys_for(node_dir: &NodeDir, home: &NodeDir, keys: &TeamKeys) -> Result<TeamKeys> {
+    let lists = [Revoked::read(home)?, Revoked::read(node_dir)?];
+    let is_revoked = |key: &_| lists.iter().any(|list| list.contains(key));
+    let own = read_keys(node_dir).unwrap_or_else(|_| keys.clone());
+    let is_behind = keys.old.as_ref() == Some(&own.current) || is_revoked(&own.current);
+    let chosen = if is_behind { keys } else { &own };
+    ensure!(
+        chosen.current == keys.current && !is_revoked(&keys.current),
+        "{} has another key than {}, and either may be in other hands\n  fix: on the one that is out of date, run \
+         `rille key change DIR --to FILE` with the other's team.key, and then `rille key end DIR`",
+        node_dir.path().display(),
+        home.path().display()
+    );
+    Ok(TeamKeys { current: chosen.current.clone(), old: chosen.old.clone().filter(|old| !is_revoked(old)) })
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rille_client::{Client, Error};
-use rille_daemon::{is_running, new_key, read_key, read_keys, write_keys};
+use rille_daemon::{is_running, new_key, read_key, read_keys, revoke_old_key, write_keys};
 use rille_program::note_unprinted;
 use rille_types::{NodeDir, TeamKeys};
 
@@ -42,11 +42,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (Action::Change { dir, .. } | Action::End { dir }) = &args.action;
     let dir = NodeDir::new(dir);
     let before = read_keys(&dir)?;
-    let (keys, said) = match &args.action {
+    let said = match &args.action {
         Action::Change { to, .. } => change(&dir, before, to.as_deref())?,
-        Action::End { .. } => (before.current.into(), "Only the present key opens frames here now.".into()),
+        Action::End { .. } => end(&dir, &before)?.into(),
     };
-    write_keys(&dir, &keys)?;
     if is_running(&dir) {
         reload(&dir).context("the key files are written, but the node has not taken them: run this again")?;
     }
@@ -54,30 +53,34 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The keys after the change, and what to tell the operator.
-fn change(dir: &NodeDir, before: TeamKeys, to: Option<&Path>) -> Result<(TeamKeys, String)> {
+/// Returns what to tell the operator.
+fn change(dir: &NodeDir, before: TeamKeys, to: Option<&Path>) -> Result<String> {
     let (path, file) = (dir.path().display(), dir.key_file());
-    let said = format!(
-        "{path} has the new key, and still speaks the old one.\nTake a copy of {} to each other node, and run \
-         `rille key change DIR --to COPY` there.\nWhen all have it, run `rille key end DIR` on each.",
-        file.display()
-    );
-    let current = match (to, &before.old) {
-        (Some(file), _) => read_key(file)?,
-        (None, Some(_)) => before.current.clone(),
-        (None, None) => new_key()?,
-    };
+    let current = to.map_or_else(new_key, read_key)?;
     if current == before.current {
-        let said =
-            if before.old.is_some() { said } else { format!("{path} has that key already, and no old one.") };
-        return Ok((before, said));
+        let rest = if before.old.is_some() { "still speaks the old one" } else { "no old one" };
+        return Ok(format!("Nothing has changed: {path} has that key already, and {rest}."));
     }
     ensure!(
         before.old.is_none(),
-        "{path} is still changing to another key\n  fix: end that change with `rille key end`, or undo it by moving \
-         team.key.old over team.key"
+        "{path} is still changing to another key, so nothing has changed\n  fix: to go on with that change, hand out {}. \
+         To replace that key too, as when a robot that has it is lost, run `rille key end` here, and then this again",
+        file.display()
     );
-    Ok((TeamKeys { current, old: Some(before.current) }, said))
+    write_keys(dir, &TeamKeys { current, old: Some(before.current) })?;
+    Ok(format!(
+        "{path} has the new key, and still speaks the old one.\nTake a copy of {} to each other node, and run \
+         `rille key change DIR --to COPY` there.\nWhen all have it, run `rille key end DIR` on each.",
+        file.display()
+    ))
+}
+
+fn end(dir: &NodeDir, before: &TeamKeys) -> Result<&'static str> {
+    revoke_old_key(dir, before)?;
+    Ok(match before.old {
+        Some(_) => "Only the new key opens frames here now.",
+        None => "Nothing has changed: no change of the key is open here.",
+    })
 }
 
 #[tokio::main(flavor = "current_thread")]

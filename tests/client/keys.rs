@@ -12,6 +12,10 @@ fn key(action: &str, dir: &Path, to: Option<&Path>, status: i32) -> String {
     finish(&mut command, status).1
 }
 
+fn keys(dir: &Path) -> [Option<Vec<u8>>; 2] {
+    ["team.key", "team.key.old"].map(|name| fs::read(dir.join(name)).ok())
+}
+
 fn send(from: &Node, to: &str, timeout: &str, status: i32) {
     text(from, &["put", "finding", "ice", "here", "--received-by", to, "--timeout", timeout], status);
 }
@@ -49,18 +53,36 @@ fn a_rover_that_missed_the_change_is_heard_until_the_operator_ends_it() {
 #[test]
 fn a_change_can_be_repeated_and_a_bad_one_leaves_the_keys_alone() {
     let (team, [lander, rover, _]) = team::stopped();
-    let keys = |dir: &Path| ["team.key", "team.key.old"].map(|name| fs::read(dir.join(name)).ok());
     let [first, _] = keys(team.path());
     key("change", team.path(), None, 0);
     let changed = keys(team.path());
     assert!(changed[0] != first && changed[1] == first);
 
-    key("change", team.path(), None, 0);
+    key("change", team.path(), Some(&team.path().join("team.key")), 0);
+    assert!(key("change", team.path(), None, 1).contains("nothing has changed"));
     key("change", &rover.path, None, 0);
     assert!(key("change", team.path(), Some(&rover.path.join("team.key")), 1).contains("still changing"));
     assert!(key("change", team.path(), Some(&rover.path.join("node.name")), 1).contains("64 hexadecimal"));
     assert_eq!(keys(team.path()), changed);
 
+    assert!(finish(team::rille().arg("init").arg(team.path()), 1).1.contains("another key"));
+    assert_eq!(keys(&lander.path), [first, None]);
+    fs::rename(rover.path.join("team.key.old"), rover.path.join("team.key")).unwrap();
     finish(team::rille().arg("init").arg(team.path()), 0);
-    assert_eq!(keys(&lander.path), changed);
+    assert_eq!([keys(&lander.path), keys(&rover.path)], [changed.clone(), changed]);
+}
+
+#[test]
+fn no_command_brings_a_revoked_key_back() {
+    let (team, [lander, rover, _]) = team::stopped();
+    let new = team.path().join("team.key");
+    key("change", team.path(), None, 0);
+    key("change", &rover.path, Some(&new), 0);
+    key("end", team.path(), None, 0);
+    assert!(key("change", team.path(), Some(&lander.path.join("team.key")), 1).contains("given that key up"));
+
+    finish(team::rille().arg("init").arg(team.path()), 0);
+    for node in [lander, rover] {
+        assert_eq!(keys(&node.path), [fs::read(&new).ok(), None]);
+    }
 }

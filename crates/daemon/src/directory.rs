@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rille_core::Node;
@@ -84,12 +85,7 @@ impl Identity {
     }
 
     fn read_files(dir: &NodeDir) -> Result<(TeamFiles, NodeId)> {
-        ensure!(
-            dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
-            "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
-            dir.path().display(),
-            dir.name_file().display(),
-        );
+        check_is_node(dir)?;
         let files = TeamFiles::read(dir)?;
         let team = files.check()?.team;
         let name = read_text(&dir.name_file())?;
@@ -182,9 +178,7 @@ pub fn furnish_node(
 /// The nodes that a directory lists as added to the team.
 pub fn read_newcomers(dir: &NodeDir) -> Result<NewcomerFile> {
     let path = dir.newcomer_file();
-    let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
-    let text = if exists { read_text(&path)? } else { String::new() };
-    NewcomerFile::parse(&text).with_context(|| path.display().to_string())
+    NewcomerFile::parse(&read_optional_text(&path)?).with_context(|| path.display().to_string())
 }
 
 pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result<()> {
@@ -214,24 +208,47 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     Ok(disk)
 }
 
+fn check_is_node(dir: &NodeDir) -> Result<()> {
+    ensure!(
+        dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
+        "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
+        dir.path().display(),
+        dir.name_file().display(),
+    );
+    Ok(())
+}
+
 /// Keeps other processes out of `dir` while the returned handle is open. A crash releases it too.
 pub(crate) fn lock(dir: &NodeDir) -> Result<File> {
+    check_is_node(dir)?;
     let path = dir.path().display();
     let handle = File::open(dir.path()).with_context(|| format!("cannot open {path}"))?;
-    match handle.try_lock() {
-        Ok(()) => Ok(handle),
-        Err(TryLockError::WouldBlock) => bail!("another process is already running the node in {path}"),
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {path}")),
+    loop {
+        match handle.try_lock() {
+            Ok(()) => return Ok(handle),
+            // Somebody is only asking the same.
+            Err(TryLockError::WouldBlock) if !is_running(dir) => std::thread::sleep(Duration::from_millis(1)),
+            Err(TryLockError::WouldBlock) => bail!("another process is already running the node in {path}"),
+            Err(TryLockError::Error(error)) => {
+                return Err(error).with_context(|| format!("cannot lock {path}"));
+            }
+        }
     }
 }
 
 /// Whether a process runs the node in `dir`, or is starting to.
 pub fn is_running(dir: &NodeDir) -> bool {
-    lock(dir).is_err()
+    !File::open(dir.path()).is_ok_and(|handle| handle.try_lock_shared().is_ok())
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     read_text_file(path, MAX_FILE_BYTES).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A missing file is like an empty one.
+pub(crate) fn read_optional_text(path: &Path) -> Result<String> {
+    let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
+    if exists { read_text(path) } else { Ok(String::new()) }
 }
 
 /// Makes a directory and those above it that are missing, so that a power cut keeps them all.

@@ -1,15 +1,18 @@
 //! The key files of a node's or a team's directory.
 //!
-//! Invariant: whenever the power fails, the directory still has the key that it had, until the change is ended.
+//! Invariants:
+//! - Whenever the power fails, the directory still has the key that it had, until the change is ended.
+//! - A directory never takes a key back that it has revoked.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use rille_types::{NodeDir, TeamKey, TeamKeys};
+use sha2::{Digest, Sha256};
 
-use crate::directory::{OWNER_ONLY, read_text, remove_file, replace_file};
+use crate::directory::{OWNER_ONLY, read_optional_text, read_text, remove_file, replace_file};
 
 /// Draws a team's key from the system's random source.
 pub fn new_key() -> Result<TeamKey> {
@@ -39,8 +42,42 @@ pub fn read_keys(dir: &NodeDir) -> Result<TeamKeys> {
 
 /// Writes a directory's keys, so that only its owner can read them.
 pub fn write_keys(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
+    let revoked = Revoked::read(dir)?;
+    ensure!(
+        !keys.old.iter().chain([&keys.current]).any(|key| revoked.contains(key)),
+        "{} has given that key up, so it may be in other hands\n  fix: use the team's present team.key",
+        dir.path().display()
+    );
     let write = |path: &Path, key: &TeamKey| replace_file(path, hex::encode(key.0) + "\n", OWNER_ONLY);
     keys.old.iter().try_for_each(|old| write(&dir.old_key_file(), old))?;
     write(&dir.key_file(), &keys.current)?;
     if keys.old.is_none() { remove_file(&dir.old_key_file()) } else { Ok(()) }
+}
+
+/// Ends the change of a directory's key.
+pub fn revoke_old_key(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
+    let revoked = Revoked::read(dir)?;
+    if let Some(old) = keys.old.as_ref().filter(|old| !revoked.contains(old)) {
+        replace_file(&dir.revoked_keys_file(), format!("{}{}\n", revoked.0, hash(old)), OWNER_ONLY)?;
+    }
+    write_keys(dir, &keys.current.clone().into())
+}
+
+/// The keys that a directory has given up.
+pub struct Revoked(String);
+
+impl Revoked {
+    /// Reads a directory's list.
+    pub fn read(dir: &NodeDir) -> Result<Self> {
+        read_optional_text(&dir.revoked_keys_file()).map(Self)
+    }
+
+    /// Whether `key` is one of them.
+    pub fn contains(&self, key: &TeamKey) -> bool {
+        self.0.contains(&hash(key))
+    }
+}
+
+fn hash(key: &TeamKey) -> String {
+    hex::encode(Sha256::digest(key.0))
 }

@@ -43,7 +43,7 @@ pub use directory::{
     read_newcomers, read_team_file, write_team_file,
 };
 pub use growth::is_chosen;
-pub use keys::{new_key, read_key, read_keys, write_keys};
+pub use keys::{Revoked, new_key, read_key, read_keys, revoke_old_key, write_keys};
 pub use moves::keep_signs_of_move;
 
 use crate::clock::{Alarm, Clock};
@@ -72,13 +72,20 @@ pub struct Options {
 /// Runs the node of `dir` until SIGTERM or SIGINT.
 pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     heap::keep_freed_memory();
+    // A node that has lost a thread or a task would look healthy and do only half its work. A restart mends that.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(dir, options))
 }
 
 async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
     let mut stop = pin!(stop_signal()?);
-    let mut identity = Identity::read(dir)?;
+    // Before the keys are read, so that `rille key` either has written them or tells this node.
     let _lock = directory::lock(dir)?;
+    let mut identity = Identity::read(dir)?;
     growth::check_place(dir, &identity)?;
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
     // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.

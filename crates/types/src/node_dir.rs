@@ -59,6 +59,11 @@ impl NodeDir {
         self.key_file().with_added_extension("old")
     }
 
+    /// The SHA-256 of each key that was given up here, one in each line.
+    pub fn revoked_keys_file(&self) -> PathBuf {
+        self.key_file().with_added_extension("revoked")
+    }
+
     /// One line that says which of the team's nodes this is.
     pub fn name_file(&self) -> PathBuf {
         self.0.join("node.name")
