@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rille_core::{Archive, Archived};
 use rille_daemon::Identity;
 use rille_log::FsDisk;
@@ -30,6 +30,9 @@ pub struct Args {
     /// The file to write [default: standard output]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Replace FILE if it exists
+    #[arg(long, requires = "output")]
+    force: bool,
     /// [default: mcap if FILE ends in .mcap, otherwise jsonl]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
@@ -58,9 +61,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let implied = if extension.eq_ignore_ascii_case("mcap") { Format::Mcap } else { Format::Jsonl };
     let format = args.format.unwrap_or(implied);
     let out: Box<dyn Write> = match &args.output {
-        Some(path) => {
-            Box::new(output::create(path, &dir).with_context(|| format!("cannot write {}", path.display()))?)
-        }
+        Some(path) => Box::new(
+            output::create(path, &dir, args.force)
+                .with_context(|| format!("cannot write {}", path.display()))?,
+        ),
         None => Box::new(io::stdout().lock()),
     };
     match write(&mut archive, &team, me, format, BufWriter::new(out)) {
@@ -77,14 +81,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The types called `names`, or all types if there is no name.
+/// The types called `names` with their lanes, or all types if there is no name.
 fn kinds(team: &Team, names: &[String]) -> Result<Vec<TypeId>> {
-    let known: Vec<String> = team.types.iter().map(|def| def.name.clone()).collect();
-    let kind = |name: &String| {
-        team.type_id(name)
-            .with_context(|| format!("unknown type {name:?}; the team file has: {}", known.join(", ")))
-    };
-    if names.is_empty() { &known } else { names }.iter().map(kind).collect()
+    let known: Vec<_> = team.types_without_lanes().map(|def| def.name.as_str()).collect();
+    let mut kinds = Vec::new();
+    for name in names {
+        ensure!(
+            team.type_id(name).is_some(),
+            "unknown type {name:?}; the team file has: {}",
+            known.join(", ")
+        );
+        let named = team
+            .type_ids()
+            .zip(&team.types)
+            .filter(|(_, def)| def.name == *name || team.declared_name(def) == name);
+        kinds.extend(named.map(|(kind, _)| kind));
+    }
+    Ok(if names.is_empty() { team.type_ids().collect() } else { kinds })
 }
 
 fn write(archive: &mut Archive, team: &Team, me: NodeId, format: Format, mut out: impl Write) -> Result<()> {

@@ -1,8 +1,8 @@
-//! The file that an export goes to, which must not be one of a node's.
+//! The file that an export goes to, which must not be one of a node's or a team's.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -14,12 +14,12 @@ pub fn prepare(path: &Path, exported: &NodeDir) -> io::Result<()> {
     keep_signs_of_move(&resolve(path)?, Some(exported))
 }
 
-pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
+pub fn create(path: &Path, exported: &NodeDir, force: bool) -> Result<File> {
     let target = resolve(path)?;
     // The export may be of a copy, and the path lead into the original.
     let typed = std::path::absolute(path)?;
     let around = [&target, &typed].into_iter().flat_map(|path| path.ancestors().skip(1).take(2));
-    let around = around.map(NodeDir::new).filter(|dir| dir.name_file().exists());
+    let around = around.map(NodeDir::new).filter(|dir| dir.name_file().exists() || dir.key_file().exists());
     for dir in around.chain([exported.clone()]) {
         let is_in_log = target.parent().is_some_and(|parent| is_same(parent, &dir.log()));
         let mut logged = fs::read_dir(dir.log()).into_iter().flatten().flatten();
@@ -30,13 +30,18 @@ pub fn create(path: &Path, exported: &NodeDir) -> Result<File> {
             dir.newcomer_file(),
             dir.key_file(),
             dir.old_key_file(),
+            dir.revoked_keys_file(),
             dir.name_file(),
             dir.socket(),
         ];
         let own = [&own[..], &[dir.first_start_file(), dir.above_file(), dir.stopped_file()]].concat();
         let is_own = own.iter().any(|own| *own == target || is_same(own, &target));
-        ensure!(!is_own, "the node needs that file; choose another name");
+        let is_in_files = target.parent().is_some_and(|parent| is_same(parent, &dir.files()));
+        ensure!(!is_own && !is_in_files, "the node needs that file; choose another name");
     }
+    let has_content =
+        fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() > 0 || it.file_type().is_block_device());
+    ensure!(force || !has_content, "it exists; choose another name, or replace it with --force");
     Ok(File::create(path)?)
 }
 
