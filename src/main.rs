@@ -1,5 +1,8 @@
 //! The `rille` command.
 
+// These macros panic if the output fails.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 
 use std::process::ExitCode;

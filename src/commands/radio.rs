@@ -24,7 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = args.setting.load()?;
     let nodes = scenario.nodes.len();
     rille_run::radio(&scenario, args.listen, |address| {
-        println!("A radio for {nodes} nodes is at {address}")
+        rille_program::say(format_args!("A radio for {nodes} nodes is at {address}"))
     })?;
     Ok(ExitCode::SUCCESS)
 }

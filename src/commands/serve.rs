@@ -5,10 +5,12 @@ use std::process::{ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rille_client::Request;
+use rille_client::{Request, clock};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::client::{Output, Printable, Target, records, text};
 
@@ -36,41 +38,61 @@ pub fn run(args: Args) -> Result<ExitCode> {
         client.status().await?;
         // A reply waits out a restart of the node, as the next command does.
         let mut requests = client.with_patience(Duration::MAX).serve(&args.kind).await?;
+        let mut replies = JoinSet::new();
         for _ in 0..args.count.unwrap_or(u64::MAX) {
             let request = requests.next().await?;
             // The program starts first, since a stalled reader of the output could hold it up beyond the deadline.
-            let running =
+            let program =
                 args.program.split_first().map(|(name, rest)| start(name, rest, &request)).transpose()?;
             args.output.answer(&request);
-            let reply = async {
-                let payload = if let Some(output) = running { output.await? } else { Vec::new() };
-                anyhow::Ok(request.reply(payload).await?)
-            };
-            if let Err(cause) = reply.await {
-                eprintln!("{}", text::safe(format_args!("{} gets no reply: {cause:#}", request.caller)));
+            let left = request.deadline.saturating_sub(clock::now());
+            let mut replying = Box::pin(reply(request, program));
+            // One that outlasts its command goes on beside the next, which may be the one that stops it.
+            if timeout(left, &mut replying).await.is_err() {
+                replies.spawn(replying);
             }
+            while replies.try_join_next().is_some() {}
         }
+        replies.join_all().await;
         Ok(ExitCode::SUCCESS)
     })
 }
 
-/// Starts the program for one command. Returns its output to come.
-fn start(
-    name: &OsString,
-    arguments: &[OsString],
-    request: &Request,
-) -> Result<impl Future<Output = Result<Vec<u8>>>> {
+fn start(name: &OsString, arguments: &[OsString], request: &Request) -> Result<Child> {
     let mut command = Command::new(name);
     command.args(arguments).env("RILLE_CALLER", &request.caller).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = command.spawn().with_context(|| format!("cannot run {}", name.display()))?;
-    let mut input = child.stdin.take().expect("it is piped");
-    Ok(async move {
-        // A program need not read its input.
-        let feed = async move { input.write_all(&request.payload).await.ok() };
-        let output = tokio::join!(feed, child.wait_with_output()).1?;
-        anyhow::ensure!(output.status.success(), "the program has failed ({})", output.status);
-        Ok(output.stdout)
-    })
+    command.spawn().with_context(|| format!("cannot run {}", name.display()))
+}
+
+async fn reply(request: Request, program: Option<Child>) {
+    let replied = async {
+        let payload =
+            if let Some(program) = program { output_of(program, &request).await? } else { Vec::new() };
+        anyhow::Ok(request.reply(payload).await?)
+    };
+    if let Err(cause) = replied.await {
+        rille_program::note(text::safe(format_args!("{} gets no reply: {cause:#}", request.caller)));
+    }
+}
+
+/// What a program has printed by the time it exits. A job that it leaves in the background may keep its pipes open.
+async fn output_of(mut program: Child, request: &Request) -> Result<Vec<u8>> {
+    let (mut input, mut pipe) = program.stdin.take().zip(program.stdout.take()).expect("both are piped");
+    let (payload, mut output) = (request.payload.clone(), Vec::new());
+    // A program need not read its input.
+    tokio::spawn(async move { input.write_all(&payload).await });
+    let status = loop {
+        tokio::select! {
+            status = program.wait() => break status?,
+            Ok(1..) = pipe.read_buf(&mut output) => {}
+        }
+    };
+    let unread = rustix::io::ioctl_fionread(&pipe)?;
+    (&mut pipe).take(unread).read_to_end(&mut output).await?;
+    // Or that job would die of its next line.
+    tokio::spawn(async move { tokio::io::copy(&mut pipe, &mut tokio::io::sink()).await });
+    anyhow::ensure!(status.success(), "the program has failed ({status})");
+    Ok(output)
 }
 
 impl Printable for Request {

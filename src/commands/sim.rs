@@ -90,7 +90,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         (None, Some(seed)) => Scenario::parse(&rille_sim::swarm_case(args.focus, seed))?,
         (None, None) => return swarm(&args),
     };
-    scenario.team.warnings().for_each(|warning| eprintln!("warning: {}", safe(warning)));
+    scenario
+        .team
+        .warnings()
+        .for_each(|warning| rille_program::note(format_args!("warning: {}", safe(warning))));
     let threads = match args.jobs {
         _ if args.trace.is_some() => NonZeroUsize::MIN,
         Some(jobs) => jobs,

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use rille_program::say;
 use rille_program::terminal::safe;
 use rille_scenario::Scenario;
 use rille_types::{NodeDir, Policy};
@@ -51,20 +52,23 @@ fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
     let quote = |word: &str| safe(shell_words::quote(word));
     let paths: Vec<_> = dirs.iter().map(|dir| quote(&dir.path().to_string_lossy())).collect();
     let types = &scenario.team.types;
-    println!("{} nodes are running:", dirs.len());
-    paths.iter().for_each(|path| println!("  {path}"));
-    println!("Their types: {}", types.iter().map(|def| safe(&def.name)).collect::<Vec<_>>().join(", "));
+    say(format_args!("{} nodes are running:", dirs.len()));
+    paths.iter().for_each(|path| say(format_args!("  {path}")));
+    say(format_args!(
+        "Their types: {}",
+        types.iter().map(|def| safe(&def.name)).collect::<Vec<_>>().join(", ")
+    ));
 
     let (first, last) = (&paths[0], &paths[paths.len() - 1]);
-    println!("\nIn another terminal, try:");
+    say("\nIn another terminal, try:");
     if let Some(def) = types.iter().find(|def| def.policy == Policy::Latest && def.limits.is_none()) {
         let kind = quote(&def.name);
-        println!("  rille put --node {last} {kind} skylight basalt");
-        println!("  rille sub --node {first} {kind} --count 1");
-        println!("  rille get --node {first} {kind} skylight");
+        say(format_args!("  rille put --node {last} {kind} skylight basalt"));
+        say(format_args!("  rille sub --node {first} {kind} --count 1"));
+        say(format_args!("  rille get --node {first} {kind} skylight"));
     }
-    println!("  rille claim --node {last} survey-1");
-    println!("  rille status --node {first}");
-    println!("\nType here: {}.", rille_run::CONTROLS);
-    println!("Ctrl-C ends the team.");
+    say(format_args!("  rille claim --node {last} survey-1"));
+    say(format_args!("  rille status --node {first}"));
+    say(format_args!("\nType here: {}.", rille_run::CONTROLS));
+    say("Ctrl-C ends the team.");
 }

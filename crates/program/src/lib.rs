@@ -41,6 +41,11 @@ pub fn note(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
 }
 
+/// Writes a line on standard output, and goes on if that fails.
+pub fn say(line: impl Display) {
+    note_unprinted(writeln!(io::stdout(), "{line}"));
+}
+
 /// Takes the outcome of printing an answer that the exit status gives too. A failure must not change that status.
 pub fn note_unprinted(printed: io::Result<()>) {
     if let Some(error) = printed.err().filter(|error| error.kind() != io::ErrorKind::BrokenPipe) {

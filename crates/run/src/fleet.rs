@@ -54,7 +54,11 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
     let workspace = Workspace::new(fleet.dir.as_deref())?;
     limits::check_machine(&scenarios, workspace.path())?;
     let nodes: usize = scenarios.iter().map(|scenario| scenario.nodes.len()).sum();
-    eprintln!("{}: {nodes} node processes in {}", safe(&scenario.name), safe(workspace.path().display()));
+    rille_program::note(format_args!(
+        "{}: {nodes} node processes in {}",
+        safe(&scenario.name),
+        safe(workspace.path().display())
+    ));
 
     let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
     let outcomes = std::thread::scope(|scope| {
@@ -86,7 +90,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
     let report = Report::merge(outcomes.into_iter().flatten().collect());
     if *start.abandoned.borrow() {
         // Not on standard output, where it could be taken for the report of a whole run.
-        report.inspect(|report| eprintln!("\nSo far:\n{}", safe_lines(report)));
+        report.inspect(|report| rille_program::note(format_args!("\nSo far:\n{}", safe_lines(report))));
         bail!("the run was interrupted");
     }
     let mut report = report.context("there are no teams to run")?;

@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let listener = tokio::net::TcpListener::bind(args.listen).await;
         let listener = listener.with_context(|| format!("cannot listen at {}", args.listen))?;
         let stop = rille_program::interruption()?;
-        println!("http://{}/", listener.local_addr()?);
+        rille_program::say(format_args!("http://{}/", listener.local_addr()?));
         let routes = FILES.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
             routes.route(
                 path,
