@@ -58,7 +58,7 @@ class _Route:
     """A transport to where a node's socket is now. A directory may appear, or be replaced by a backup."""
 
     def __init__(self, node: Path, transport: type[Transport]) -> None:
-        self.place = self.place_of(node)
+        self.place, self.process = self.place_of(node), os.getpid()
         address, directory = self.place
         if directory is not None:
             with contextlib.suppress(OSError):
@@ -80,6 +80,10 @@ class _Route:
         return socket, None
 
 
+# A child of `fork` must not close its parent's connections, not even by dropping them.
+_inherited: list[_Route] = []
+
+
 class Connection:
     def __init__(self, node: Path, patience: float, transport: type[Transport]) -> None:
         """`node` is a socket or a node's directory, and need not exist yet."""
@@ -90,7 +94,14 @@ class Connection:
 
     @property
     def transport(self) -> Transport:
+        if self.is_inherited():
+            _inherited.append(self._route)
+            self._route = _Route(self._node, type(self._route.transport))
         return self._route.transport
+
+    def is_inherited(self) -> bool:
+        """Whether this is a child of `fork`, and the connection its parent's."""
+        return self._route.process != os.getpid()
 
     def separate(self) -> "Connection":
         return Connection(self._node, self.patience, type(self.transport))
@@ -142,4 +153,5 @@ class Connection:
 
     async def close(self) -> None:
         self.closed = True
-        await self.transport.close()
+        if not self.is_inherited():
+            await self.transport.close()

@@ -70,10 +70,13 @@ class Token:
 
 
 class Floors:
-    """The highest version seen of `latest` values, for each type, key and origin. Safe across threads."""
+    """The highest version seen of `latest` values, for each type, key and origin.
+
+    Threads may share it, and a signal handler may use it in the middle of any method.
+    """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         # By type, origin and key: a few large tables take far less memory than a small one for each key.
         self._versions: defaultdict[str, defaultdict[str, dict[str, int]]] = defaultdict(
             lambda: defaultdict(dict)
@@ -90,10 +93,10 @@ class Floors:
             if version < self._deletions[kind].get(key, 0):
                 return False
             versions = self._versions[kind][origin]
-            floor = versions.get(key)
-            if floor is None:
+            if key not in versions:
                 self._unsorted[kind].append(key)
-            elif version < floor:
+            # Python runs handlers only at calls and loops, so none comes between these lines.
+            if key in versions and version < versions[key]:
                 return False
             versions[key] = version
             return True
@@ -114,7 +117,7 @@ class Floors:
         """The highest version of a key from any origin, or zero."""
         highest = 0
         with self._lock:
-            for versions in self._versions[kind].values():
+            for versions in [*self._versions[kind].values()]:
                 highest = max(highest, versions.get(key, 0))
         return highest
 
@@ -127,7 +130,7 @@ class Floors:
     def above(self, kind: str, key: str, version: int) -> list[tuple[str, int]]:
         """The origins whose floors of a key are above a version, each with its floor."""
         with self._lock:
-            origins = self._versions[kind].items()
+            origins = [*self._versions[kind].items()]
             return [(origin, floor) for origin, keys in origins if (floor := keys.get(key, 0)) > version]
 
     def of_key(self, kind: str, key: str) -> list[proto.Floor]:
@@ -148,15 +151,17 @@ class Floors:
             for key in list(self._with_prefix(kind, prefix, "")):
                 self._sorted[kind].remove(key)
                 self._deletions[kind].pop(key, None)
-                for versions in self._versions[kind].values():
+                for versions in [*self._versions[kind].values()]:
                     versions.pop(key, None)
 
     def to_bytes(self) -> bytes:
         with self._lock:
-            floors = [floor for kind in self._versions for floor in self._messages(kind, self._keys(kind))]
+            floors = [
+                floor for kind in [*self._versions] for floor in self._messages(kind, [*self._keys(kind)])
+            ]
             deletions = [
                 proto.Floor(kind=kind, key=key, version=version)
-                for kind, keys in self._deletions.items()
+                for kind, keys in [*self._deletions.items()]
                 for key, version in sorted(keys.items())
             ]
         return _FLOORS_TAG + proto.Floors(floors=floors, deletions=deletions).SerializeToString()
@@ -181,7 +186,7 @@ class Floors:
         return [
             proto.Floor(kind=kind, key=key, origin=origin, version=versions[key])
             for key in keys
-            for origin, versions in self._versions[kind].items()
+            for origin, versions in [*self._versions[kind].items()]
             if key in versions
         ]
 

@@ -78,6 +78,8 @@ class ResumingStream(ABC, Generic[Item]):
 
     async def _receive(self, deadline: Deadline) -> bool:
         """Waits for one message. Returns False at the end."""
+        if self._connection.is_inherited():
+            raise Invalid("this stream is from before a fork; open another")
         try:
             message = await self._connection.retry(lambda: self._read(deadline), deadline)
         except (Invalid, ValueError):
@@ -110,8 +112,8 @@ class ResumingStream(ABC, Generic[Item]):
         return message
 
     def _drop_stream(self) -> None:
-        stream, self._stream = self._stream, None
-        if stream:
+        if (stream := self._stream) and not self._connection.is_inherited():
+            self._stream = None
             stream.close()
 
     def __aiter__(self: S) -> S:

@@ -147,6 +147,7 @@ class _AsyncioStream:
 class BlockingTransport:
     def __init__(self, target: str) -> None:
         self._target = target
+        self._callers: list[int] = []
         self._open_channel()
 
     def _open_channel(self) -> None:
@@ -156,7 +157,11 @@ class BlockingTransport:
         )
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
-        return self._method(_SERVICE + method)(request, timeout=timeout)
+        self._callers.append(caller := threading.get_ident())
+        try:
+            return self._method(_SERVICE + method)(request, timeout=timeout)
+        finally:
+            self._callers.remove(caller)
 
     def stream(self, method: str, request: Message) -> Stream:
         call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
@@ -171,7 +176,11 @@ class BlockingTransport:
         time.sleep(seconds)
 
     async def close(self) -> None:
-        self._channel.close()
+        # Closing waits for the channel's calls, and a signal handler may have interrupted one.
+        if threading.get_ident() in self._callers:
+            threading.Thread(target=self._channel.close, name="rille-close", daemon=True).start()
+        else:
+            self._channel.close()
 
 
 class _BlockingStream:
@@ -180,13 +189,15 @@ class _BlockingStream:
     def __init__(self, call: "grpc._CallIterator[bytes]") -> None:
         self._call = call
         self._messages: queue.SimpleQueue[bytes | grpc.RpcError | None] = queue.SimpleQueue()
-        self._room = threading.Semaphore(1)
+        # Unlike a semaphore, this queue may be used by a signal handler.
+        self._room: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._room.put(None)
         threading.Thread(target=self._pump, name="rille-stream", daemon=True).start()
 
     def _pump(self) -> None:
         try:
             for message in self._call:
-                self._room.acquire()
+                self._room.get()
                 self._messages.put(message)
             self._messages.put(None)
         except grpc.RpcError as error:
@@ -197,11 +208,12 @@ class _BlockingStream:
             message = self._messages.get(timeout=timeout)
         except queue.Empty:
             raise TimeoutError from None
-        self._room.release()
+        self._room.put(None)
         if isinstance(message, grpc.RpcError):
             raise message
         return message
 
     def close(self) -> None:
         self._call.cancel()
-        self._room.release(2)  # For the message that the thread holds, and one that may be on its way.
+        for _ in range(2):  # For the message that the thread holds, and one that may be on its way.
+            self._room.put(None)
