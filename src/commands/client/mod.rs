@@ -21,7 +21,7 @@ use serde_json::Value;
 
 /// The exit status when the answer is no: no such value, a refused claim, an expired record.
 pub const NO: u8 = 3;
-/// The exit status when `--timeout` ran out first.
+/// The exit status when `--timeout` ran out first, or the outcome is unknown.
 pub const PENDING: u8 = 4;
 
 /// Which node to talk to.
@@ -48,6 +48,10 @@ impl Target {
             (Some(error), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ExitCode::SUCCESS),
             (_, Some(down @ Error::NodeDown { .. })) => {
                 Err(anyhow!("{}\n{}", text::safe(down), self.advice()))
+            }
+            (_, Some(Error::OutcomeUnknown(_))) => {
+                rille_program::failure(anyhow!(text::safe(format_args!("{error:#}"))));
+                Ok(PENDING.into())
             }
             _ => Err(anyhow!(text::safe(format_args!("{error:#}")))),
         })

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use rille_client::{Client, Confirmation, Receipt};
+use rille_client::{Client, Confirmation, Error, Receipt};
 use serde_json::Value;
 
 use super::{NO, Output, PENDING, Printable, Target, Timeout, records, text};
@@ -30,6 +30,14 @@ impl Saving {
     pub async fn report(&self, client: &Client, receipt: Receipt) -> Result<ExitCode> {
         let (state, status) = if self.replicated || self.received_by.is_some() {
             let wait = self.timeout.wait(client.confirm(&receipt, self.received_by.as_deref())).await;
+            // Status 1 would have a script write the record again.
+            let wait = wait.or_else(|error| match error {
+                Error::NodeDown { .. } => {
+                    rille_program::note(text::safe(format_args!("the record is saved, but {error}")));
+                    Ok(None)
+                }
+                _ => Err(error),
+            });
             match wait.context("the record is saved, but the wait for its replication failed")? {
                 Some(Confirmation::Received) => ("replicated", 0),
                 Some(Confirmation::Lost) => ("expired", NO),
