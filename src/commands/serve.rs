@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::process::{ExitCode, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,7 @@ use rille_client::{Request, clock};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::client::{Output, Printable, Target, records, text};
@@ -40,17 +41,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let mut requests = client.with_patience(Duration::MAX).serve(&args.kind).await?;
         let mut replies = JoinSet::new();
         for _ in 0..args.count.unwrap_or(u64::MAX) {
-            let request = requests.next().await?;
-            // The program starts first, since a stalled reader of the output could hold it up beyond the deadline.
+            let request = Arc::new(requests.next().await?);
             let program =
                 args.program.split_first().map(|(name, rest)| start(name, rest, &request)).transpose()?;
-            args.output.answer(&request);
+            // A stalled reader of the output must not keep the program from its input until after the deadline.
+            let (output, printed) = (args.output, request.clone());
+            let printing = spawn_blocking(move || output.answer(&*printed));
             let left = request.deadline.saturating_sub(clock::now());
             let mut replying = Box::pin(reply(request, program));
             // One that outlasts its command goes on beside the next, which may be the one that stops it.
             if timeout(left, &mut replying).await.is_err() {
                 replies.spawn(replying);
             }
+            printing.await?;
             while replies.try_join_next().is_some() {}
         }
         replies.join_all().await;
@@ -64,7 +67,7 @@ fn start(name: &OsString, arguments: &[OsString], request: &Request) -> Result<C
     command.spawn().with_context(|| format!("cannot run {}", name.display()))
 }
 
-async fn reply(request: Request, program: Option<Child>) {
+async fn reply(request: Arc<Request>, program: Option<Child>) {
     let replied = async {
         let payload =
             if let Some(program) = program { output_of(program, &request).await? } else { Vec::new() };

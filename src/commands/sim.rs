@@ -132,10 +132,10 @@ fn play_swarm(args: &Args) -> anyhow::Result<SwarmReport> {
     let (total, watched) = (args.seeds.end() - args.seeds.start() + 1, std::io::stderr().is_terminal());
     Ok(rille_sim::swarm(args.focus, args.seeds.clone(), jobs, |played, failure| {
         if let Some(failure) = failure {
-            eprint!("{failure}");
+            let _ = write!(std::io::stderr(), "{failure}");
         }
         if watched {
-            eprint!("{played} of {total}\r");
+            let _ = write!(std::io::stderr(), "{played} of {total}\r");
         }
     }))
 }
