@@ -79,15 +79,20 @@ def eventually(condition: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
-@pytest.fixture
-def stopped(tmp_path: Path) -> Iterator[list[Node]]:
-    """A new team of lander, rover-1 and rover-2, with none running."""
-    subprocess.run([BINARY, "init", tmp_path, "--addresses", free_addresses(3)], check=True)
-    nodes = [Node(tmp_path / name) for name in ("lander", "rover-1", "rover-2")]
+def new_team(folder: Path, *names: str) -> Iterator[list[Node]]:
+    choices = ["--nodes", ",".join(names), "--addresses", free_addresses(len(names))]
+    subprocess.run([BINARY, "init", folder, *choices], check=True)
+    nodes = [Node(folder / name) for name in names]
     yield nodes
     for node in nodes:
         node.client.close()
         node.kill()
+
+
+@pytest.fixture
+def stopped(tmp_path: Path) -> Iterator[list[Node]]:
+    """A new team of lander, rover-1 and rover-2, with none running."""
+    yield from new_team(tmp_path, "lander", "rover-1", "rover-2")
 
 
 @pytest.fixture

@@ -229,7 +229,8 @@ def test_a_file_is_never_written_over_another(team: list[Node], inbox: Path) -> 
     (taken,) = [file for file in listed if file["state"] == "removed"]
     for file in (file for file in listed if file["state"] == "whole"):
         with pytest.raises(FileExistsError):
-            team[1].client.receive_file("file", file["name"], into=inbox)
+            team[1].client.receive_file("file", file["name"], into=inbox, id=int(file["id"], 16))
+    assert taken == [file for file in listed if file["name"] == "map"][-1]
     assert (inbox / "map").stat().st_size == taken["size"] and not (inbox.parent / "outside").exists()
     assert sorted(path.name for path in inbox.iterdir()) == ["link", "map"]
 

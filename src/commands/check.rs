@@ -30,19 +30,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(log.is_dir(), "{} is not a node's directory: there is no {}", args.dir.display(), log.display());
     let report = rille_log::check(Arc::new(FsDisk::open_read_only(&log)?))?;
     ensure!(report.segments > 0 || !report.is_clean(), "{} holds no log", log.display());
+    let files = rille_daemon::damaged_files(&NodeDir::new(&args.dir))?;
+    let is_intact = report.is_clean() && files.is_empty();
 
     let mut out = std::io::stdout().lock();
     rille_program::note_unprinted(if args.json {
         let mut json = serde_json::to_value(&report)?;
-        json["intact"] = report.is_clean().into();
+        json["damaged_files"] =
+            files.iter().map(|(id, name)| serde_json::json!({"id": id, "name": name})).collect();
+        json["intact"] = is_intact.into();
         writeln!(out, "{}", safe_json(json))
     } else {
-        describe(&report, &mut out)
+        describe(&report, &files, &mut out)
     });
-    Ok(if report.is_clean() { ExitCode::SUCCESS } else { DAMAGED.into() })
+    Ok(if is_intact { ExitCode::SUCCESS } else { DAMAGED.into() })
 }
 
-fn describe(report: &Report, out: &mut impl Write) -> std::io::Result<()> {
+fn describe(
+    report: &Report,
+    files: &[(String, Option<String>)],
+    out: &mut impl Write,
+) -> std::io::Result<()> {
     writeln!(out, "segments       {}", report.segments)?;
     writeln!(out, "files          {} bytes", report.file_bytes)?;
     writeln!(out, "records        {} bytes", report.held_bytes)?;
@@ -65,7 +73,12 @@ fn describe(report: &Report, out: &mut impl Write) -> std::io::Result<()> {
     if report.commits_skipped {
         writeln!(out, "lost           recent commits, whose contents are unknown")?;
     }
-    let verdict = if report.is_clean() {
+    for (id, name) in files {
+        writeln!(out, "damaged        files/{id}, {}", name.as_ref().map_or("its state".into(), safe))?;
+    }
+    let verdict = if !files.is_empty() {
+        "The directory is damaged. The node can start on it, but those files must be sent again."
+    } else if report.is_clean() {
         "The directory is intact."
     } else if lost > 0 || report.commits_skipped {
         "The directory is damaged. The node can start on it, and fetches what is lost from peers that have it."

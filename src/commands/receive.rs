@@ -1,9 +1,9 @@
 //! `rille receive`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rille_client::proto::transfer::State;
@@ -13,6 +13,8 @@ use super::client::{Output, PENDING, Target, Timeout, files, text};
 
 /// How often the node is asked for files that have arrived.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long after a failure a file is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Save teammates' files in a folder, as they arrive
 #[derive(clap::Args)]
@@ -44,7 +46,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
-        let has_files = client.status().await?.types.iter().any(|kind| kind.files && kind.name == args.kind);
+        let Some(status) = args.timeout.wait(client.status()).await? else { return Ok(PENDING.into()) };
+        let has_files = status.types.iter().any(|kind| kind.files && kind.name == args.kind);
         ensure!(has_files, "the team file has no type {:?} with `files = true`", args.kind);
         args.into.read_dir().with_context(|| format!("cannot save in {}", args.into.display()))?;
         let client = client.with_patience(Duration::MAX);
@@ -64,18 +67,30 @@ async fn take(client: &Client, args: &Args, name: &str, id: Option<u64>) -> rill
     if args.keep { Ok(()) } else { client.remove_file(&args.kind, name, Some(file.id)).await }
 }
 
-/// A file that cannot be saved is named, stays on the node, and holds up no other.
+/// A file that cannot be saved is named, stays on the node, and holds up no other. It is tried again once its name is free.
 async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode> {
-    let (mut tried, mut status) = (BTreeSet::new(), ExitCode::SUCCESS);
+    let (mut saved, mut failed_at, mut status) = (BTreeSet::new(), BTreeMap::new(), ExitCode::SUCCESS);
     loop {
-        let is_new =
-            |file: &Transfer| file.kind == args.kind && file.state() == State::Whole && tried.insert(file.id);
-        for file in client.transfers().await?.into_iter().filter(is_new).collect::<Vec<_>>() {
-            match take(client, args, &file.name, Some(file.id)).await {
-                Err(error @ (Error::File(_) | Error::Invalid(_))) => {
-                    status = rille_program::failure(anyhow::anyhow!(text::safe(error)));
+        for file in client.transfers().await? {
+            let is_free = || args.into.join(&file.name).symlink_metadata().is_err();
+            let is_due = |at: &Instant| at.elapsed() >= RETRY_INTERVAL && is_free();
+            let is_wanted =
+                file.kind == args.kind && file.state() == State::Whole && !saved.contains(&file.id);
+            if !is_wanted || !failed_at.get(&file.id).is_none_or(is_due) {
+                continue;
+            }
+            let outcome = if file.superseded {
+                Err(superseded(&file))
+            } else {
+                take(client, args, &file.name, Some(file.id)).await
+            };
+            match outcome {
+                Err(error @ (Error::File(_) | Error::Invalid(_) | Error::DiskFull(_))) => {
+                    if failed_at.insert(file.id, Instant::now()).is_none() {
+                        status = rille_program::failure(anyhow::anyhow!(text::safe(error)));
+                    }
                 }
-                outcome => outcome?,
+                outcome => _ = saved.insert(outcome.map(|()| file.id)?),
             }
         }
         if args.no_follow {
@@ -83,4 +98,10 @@ async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn superseded(Transfer { name, origin, id, .. }: &Transfer) -> Error {
+    Error::Invalid(format!(
+        "{name:?} from {origin} stays on the node, since another file has that name; take it with --id {id:016x}"
+    ))
 }

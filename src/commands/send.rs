@@ -45,30 +45,26 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let how = Sending { name: args.name.clone(), offer: args.offer, carry: args.carry };
         let mut file = client.send_file(&args.kind, &args.file, how).await?;
         let has_ended = !args.wait
-            || args.timeout.wait(follow(&client.with_patience(Duration::MAX), &mut file)).await?.is_some();
+            || args.timeout.wait(follow(&client.with_patience(Duration::MAX), &mut file)).await?
+                == Some(true);
         args.output.answer(&file);
         let has_declined =
             file.recipients.iter().any(|to| to.state() == State::Removed && to.bytes < file.size);
         Ok(match file.state() {
+            _ if !args.wait => ExitCode::SUCCESS,
             _ if !has_ended => PENDING.into(),
-            State::Lost | State::Removed => NO.into(),
-            _ if args.wait && has_declined => NO.into(),
-            _ => ExitCode::SUCCESS,
+            State::Delivered if !has_declined => ExitCode::SUCCESS,
+            _ => NO.into(),
         })
     })
 }
 
-/// Keeps `file` up to date until it is no longer being sent.
-async fn follow(client: &Client, file: &mut Transfer) -> rille_client::Result<()> {
+/// Keeps `file` up to date until it is no longer being sent. Returns false if the node has forgotten how it ended.
+async fn follow(client: &Client, file: &mut Transfer) -> rille_client::Result<bool> {
     while file.state() == State::Sending {
         tokio::time::sleep(POLL_INTERVAL).await;
-        match client.transfers().await?.into_iter().find(|other| other.id == file.id) {
-            Some(now) => *file = now,
-            None => file.set_state(State::Removed),
-        }
-        if file.recipients.iter().any(|to| to.state() == State::Lost) {
-            file.set_state(State::Lost);
-        }
+        let Some(now) = client.transfer(file.id).await? else { return Ok(false) };
+        *file = now;
     }
-    Ok(())
+    Ok(true)
 }

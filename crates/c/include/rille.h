@@ -54,7 +54,7 @@ typedef enum {
   RILLE_FILE_OFFERED = 2,
   // The origin keeps it for the recipients that lack it.
   RILLE_FILE_SENDING = 3,
-  // Every recipient has had it whole, has removed it or has been retired.
+  // Every unretired recipient has had it whole or has declined it.
   RILLE_FILE_DELIVERED = 4,
   // It has not all arrived.
   RILLE_FILE_RECEIVING = 5,

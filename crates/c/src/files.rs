@@ -17,7 +17,7 @@ pub enum FileState {
     RilleFileOffered = 2,
     /// The origin keeps it for the recipients that lack it.
     RilleFileSending = 3,
-    /// Every recipient has had it whole, has removed it or has been retired.
+    /// Every unretired recipient has had it whole or has declined it.
     RilleFileDelivered = 4,
     /// It has not all arrived.
     RilleFileReceiving = 5,

@@ -1,5 +1,6 @@
 //! Files of any size. The node sends them and fetches them, and these calls pass them to it and back through its socket.
 
+use std::collections::BTreeMap;
 use std::fs::Metadata;
 use std::io::{self, ErrorKind, SeekFrom};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -64,8 +65,20 @@ impl Client {
         let (kind, size) = (kind.into(), before.len());
         let mut file =
             Transfer { kind, name, size, offered: how.offer, carry: how.carry, ..Default::default() };
+        let mut checksums = BTreeMap::new();
         loop {
-            let data = read_piece(&mut source, &before, file.bytes).await.map_err(unreadable)?.into();
+            let data = read_piece(&mut source, &before, file.bytes).await.map_err(unreadable)?;
+            checksums.insert(file.bytes, Sha256::digest(&data));
+            // A write through a mapping need not change the file's times, so all is read again before the last piece.
+            if file.bytes + data.len() as u64 == size {
+                for (offset, checksum) in &checksums {
+                    let again = read_piece(&mut source, &before, *offset).await.map_err(unreadable)?;
+                    if Sha256::digest(again) != *checksum {
+                        return Err(unreadable(changed()));
+                    }
+                }
+            }
+            let data = data.into();
             let piece = &FilePiece { file: Some(file), data };
             file = self
                 .connection
@@ -121,10 +134,10 @@ impl Client {
         // Only a flush tells of a write that has failed.
         draft.flush().await.and(draft.sync_all().await).map_err(unwritable)?;
         // Another program may have saved the same file meanwhile.
-        if let Err(error) = draft_path.persist_noclobber(path)
+        if let Err(error) = put_in_place(draft_path, folder, path)
             && !has_content(path, &file).await.map_err(unwritable)?
         {
-            return Err(unwritable(error.error));
+            return Err(unwritable(error));
         }
         sync_folder(folder).await.map(|()| file).map_err(unwritable)
     }
@@ -146,6 +159,15 @@ impl Client {
         Ok(list.await?.transfers)
     }
 
+    /// One such file, or `None` if the node has forgotten it. One that this node has cancelled is `Removed`.
+    pub async fn transfer(&self, id: u64) -> Result<Option<Transfer>> {
+        let request = &FileRequest { id, ..Default::default() };
+        let found = self
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.get_transfer(request.clone()).await });
+        Ok(found.await?.transfers.pop())
+    }
+
     async fn fetch_piece(&self, request: &FileRequest) -> Result<(Transfer, bytes::Bytes)> {
         let fetch = self
             .connection
@@ -159,6 +181,10 @@ fn failure(action: &str, path: &Path, error: io::Error) -> Error {
     Error::File(format!("{action} {}: {error}", path.display()))
 }
 
+fn changed() -> io::Error {
+    io::Error::other("it has changed while it was read, so nothing was sent")
+}
+
 /// Fails unless the file is still as it was `before`.
 async fn read_piece(source: &mut File, before: &Metadata, offset: u64) -> io::Result<Vec<u8>> {
     let mut data = Vec::with_capacity(PIECE_BYTES);
@@ -167,12 +193,12 @@ async fn read_piece(source: &mut File, before: &Metadata, offset: u64) -> io::Re
     let signs = |found: &Metadata| (found.len(), found.mtime(), found.mtime_nsec());
     let expected = before.len().saturating_sub(offset).min(PIECE_BYTES as u64);
     if data.len() as u64 != expected || signs(&source.metadata().await?) != signs(before) {
-        return Err(io::Error::other("it has changed while it was read, so nothing was sent"));
+        return Err(changed());
     }
     Ok(data)
 }
 
-/// Whether `path` is this file already. Fails if something else is there.
+/// Whether `path` is this file already, which is then fsynced. Fails if something else is there.
 async fn has_content(path: &Path, file: &Transfer) -> io::Result<bool> {
     let found = match fs::symlink_metadata(path).await {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
@@ -180,7 +206,9 @@ async fn has_content(path: &Path, file: &Transfer) -> io::Result<bool> {
     };
     if found.is_file() && found.len() == file.size {
         let (mut there, mut checksum) = (std::fs::File::open(path)?, Sha256::new());
-        let read = move || io::copy(&mut there, &mut checksum).map(|_| checksum.finalize());
+        let read = move || {
+            there.sync_all().and_then(|()| io::copy(&mut there, &mut checksum)).map(|_| checksum.finalize())
+        };
         if tokio::task::spawn_blocking(read).await??[..] == file.sha256 {
             return Ok(true);
         }
@@ -211,6 +239,15 @@ async fn new_draft(folder: PathBuf, id: u64) -> io::Result<tempfile::NamedTempFi
         .permissions(PermissionsExt::from_mode(0o666))
         .tempfile_in(folder)?;
     draft.as_file().lock().map(|()| draft)
+}
+
+/// Renames a draft, unless `path` exists.
+fn put_in_place(draft: tempfile::TempPath, folder: &Path, path: &Path) -> io::Result<()> {
+    let Err(refusal) = draft.persist_noclobber(path) else { return Ok(()) };
+    // Some file systems, such as exFAT through FUSE, have only a rename that replaces. Rille's clients take turns there.
+    let turn = std::fs::File::open(folder)?;
+    turn.lock()?;
+    if path.symlink_metadata().is_ok() { Err(refusal.error) } else { Ok(refusal.path.persist(path)?) }
 }
 
 async fn sync_folder(folder: &Path) -> io::Result<()> {

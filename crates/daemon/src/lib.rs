@@ -45,6 +45,7 @@ pub use directory::{
 pub use growth::is_chosen;
 pub use keys::{Revoked, new_key, read_key, read_keys, revoke_old_key, write_keys};
 pub use moves::keep_signs_of_move;
+pub use transfers::damaged_files;
 
 use crate::clock::{Alarm, Clock};
 use crate::driver::{Driver, Exit, REOPEN_PAUSE};
@@ -185,7 +186,7 @@ async fn serve_team(
         }
     });
     let driver = Driver::new(shared.clone(), link)?;
-    let transfers = Transfers::start(&shared.identity, dir)?;
+    let transfers = Transfers::start(&shared)?;
     let server = api::Server::start(listeners, shared.clone(), transfers.clone());
     if !sockets.contains(&dir.socket()) {
         tasks.spawn(room::serve_once_there_is_room(server.clone(), dir.socket()));

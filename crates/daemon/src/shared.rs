@@ -20,7 +20,7 @@ use crate::{fingerprint, growth};
 #[derive(Clone, Debug)]
 pub struct Down(pub String);
 
-/// All users run on one thread, so the locks are never contended: the gRPC library just asks for `Sync`.
+/// All users but that of files run on one thread, so the locks are seldom contended.
 pub struct Shared {
     pub identity: Identity,
     pub clock: Clock,
@@ -29,6 +29,7 @@ pub struct Shared {
     rest: Rest,
     boot: Mutex<Result<Boot, Down>>,
     link_problems: Mutex<Vec<String>>,
+    file_problems: Mutex<Vec<String>>,
     input: Notify,
     turn_ended: Notify,
 }
@@ -40,7 +41,7 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Shared {
     pub fn new(identity: Identity, dir: NodeDir, clock: Clock) -> Self {
         let boot = Mutex::new(Err(Down("the node is starting".to_owned())));
-        let (link_problems, input, turn_ended) = Default::default();
+        let (link_problems, file_problems, input, turn_ended) = Default::default();
         let connections = Connections::within_file_limit();
         Self {
             identity,
@@ -50,6 +51,7 @@ impl Shared {
             rest: Rest::default(),
             boot,
             link_problems,
+            file_problems,
             input,
             turn_ended,
         }
@@ -198,6 +200,10 @@ impl Shared {
         *lock(&self.link_problems) = problems;
     }
 
+    pub fn set_file_problems(&self, problems: Vec<String>) {
+        *lock(&self.file_problems) = problems;
+    }
+
     pub fn status(&self) -> Result<Status, Down> {
         let status = self.with_boot(|boot, now| {
             boot.node.measure_missing();
@@ -208,7 +214,12 @@ impl Shared {
 
     /// The host's problems come before the node's, since they tend to explain them.
     pub fn with_link_problems(&self, problems: Vec<String>) -> Vec<String> {
-        [lock(&self.link_problems).clone(), self.connections.problem().into_iter().collect(), problems]
-            .concat()
+        [
+            lock(&self.link_problems).clone(),
+            self.connections.problem().into_iter().collect(),
+            problems,
+            lock(&self.file_problems).clone(),
+        ]
+        .concat()
     }
 }

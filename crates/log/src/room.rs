@@ -134,6 +134,11 @@ impl Log {
         self.store.catalog.footprint() + in_blocks(self.store.tail.end)
     }
 
+    /// The disk's free bytes, as last seen.
+    pub fn free_space(&self) -> u64 {
+        self.usage.free.saturating_sub(self.usage.ahead)
+    }
+
     /// Whether the disk has less room than the budget.
     pub fn is_disk_the_limit(&self) -> bool {
         self.usage.free.saturating_add(self.usage.reserve) < self.room_in_budget()

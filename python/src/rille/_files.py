@@ -24,12 +24,26 @@ async def send(connection: Connection, path: Path, file: proto.Transfer) -> prot
     with path.open("rb", buffering=0) as source:
         before = os.fstat(source.fileno())
         file.size = before.st_size
-        while True:
-            data = os.pread(source.fileno(), _PIECE_BYTES, file.bytes)
-            now = os.fstat(source.fileno())
-            found = (len(data), now.st_size, now.st_mtime_ns)
-            if found != (min(_PIECE_BYTES, file.size - file.bytes), before.st_size, before.st_mtime_ns):
+        checksums: dict[int, bytes] = {}
+
+        def read(offset: int) -> bytes:
+            data = os.pread(source.fileno(), _PIECE_BYTES, offset)
+            now, checksum = os.fstat(source.fileno()), hashlib.sha256(data).digest()
+            if (
+                len(data) != min(_PIECE_BYTES, before.st_size - offset)
+                or (now.st_size, now.st_mtime_ns) != (before.st_size, before.st_mtime_ns)
+                or checksums.setdefault(offset, checksum) != checksum
+            ):
                 raise OSError(f"{path} has changed while it was read, so nothing was sent")
+            return data
+
+        while True:
+            data = read(file.bytes)
+            # A write through a mapping need not change the file's times, so all is read again.
+            if file.bytes + len(data) == file.size:
+                for offset in checksums:
+                    read(offset)
+                    await connection.transport.sleep(0)
             file = await connection.call("SendFile", proto.FilePiece(file=file, data=data), proto.Transfer)
             if file.state != proto.Transfer.STATE_UPLOADING:
                 return file
@@ -62,8 +76,7 @@ async def receive(
                     if checksum.digest() != file.sha256:
                         raise OSError(f"the node's copy of {file.name!r} is damaged; have it sent again")
                     try:
-                        # Unlike a rename, this replaces nothing.
-                        os.link(draft, path)
+                        _put_in_place(draft, handle, path)
                     except FileExistsError:
                         # Another program may have saved the same file meanwhile.
                         if not _has_content(path, file):
@@ -76,13 +89,27 @@ async def receive(
         os.close(handle)
 
 
+def _put_in_place(draft: Path, folder: int, path: Path) -> None:
+    """Gives a draft its name, unless `path` exists."""
+    try:
+        os.link(draft, path)
+    except OSError as error:
+        # Without hard links, as on FAT, there is only a rename that replaces. Rille's clients take turns.
+        if not isinstance(error, FileExistsError):
+            fcntl.flock(folder, fcntl.LOCK_EX)
+        if os.path.lexists(path):
+            raise FileExistsError(errno.EEXIST, "another file has that name", str(path)) from None
+        os.rename(draft, path)
+
+
 def _has_content(path: Path, file: proto.Transfer) -> bool:
-    """Whether `path` is this file already. Raises if something else is there."""
+    """Whether `path` is this file already, which is then fsynced. Raises if something else is there."""
     if not os.path.lexists(path):
         return False
     found, checksum = path.lstat(), hashlib.sha256()
     if stat.S_ISREG(found.st_mode) and found.st_size == file.size:
         with path.open("rb") as there:
+            os.fsync(there.fileno())
             while data := there.read(_PIECE_BYTES):
                 checksum.update(data)
         if checksum.digest() == file.sha256:

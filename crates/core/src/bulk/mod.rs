@@ -72,6 +72,8 @@ const BUSY_TIME: Duration = Duration::from_secs(30);
 const ALONE: Duration = Duration::from_secs(8);
 
 pub struct Bulk {
+    /// See [`Node::set_unwritten`](crate::Node::set_unwritten).
+    pub unwritten: Vec<(TypeId, NodeId, u64)>,
     pub intervals: Intervals,
     /// For each origin, until when it counts as having news.
     busy_until: Vec<Time>,
@@ -194,6 +196,7 @@ impl Bulk {
         let intervals = links.intervals.clone();
         let size = store.schema.team.nodes.len();
         Self {
+            unwritten: Vec::new(),
             views: Vec::new(),
             busy_until: vec![Time::ZERO; size],
             active: vec![BTreeSet::new(); store.schema.types.len()],
@@ -349,12 +352,14 @@ impl Bulk {
     /// The same for each run and node, with the run's type.
     pub fn debts(&self, store: &Store) -> impl Iterator<Item = (TypeId, NodeId, u64)> {
         let teammates = store.teammates();
-        store.bulk_runs().filter(|(_, run)| run.name.kind != store.schema.claims).flat_map(
-            move |(no, run)| {
+        store
+            .bulk_runs()
+            .filter(|(_, run)| run.name.kind != store.schema.claims)
+            .flat_map(move |(no, run)| {
                 let nodes = (teammates & store.owed_to(no)).iter().filter(|node| run.ack(*node).to < run.end);
                 nodes.map(move |node| (run.name.kind, node, self.owed_of(store, no, node)))
-            },
-        )
+            })
+            .chain(self.unwritten.iter().copied())
     }
 
     /// Once a second or so: follows up on what has gone unanswered.

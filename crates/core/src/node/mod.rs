@@ -5,6 +5,7 @@ mod bulletins;
 mod claims;
 mod commit;
 mod direct;
+mod files;
 mod introductions;
 mod invariants;
 mod keyring;

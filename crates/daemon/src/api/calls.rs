@@ -401,7 +401,11 @@ impl node_server::Node for Calls {
     }
 
     async fn list_transfers(&self, _: Request<Empty>) -> Reply<proto::Transfers> {
-        Ok(proto::Transfers { transfers: self.transfers.list().await? }.into())
+        Ok(proto::Transfers { transfers: self.transfers.list(None).await? }.into())
+    }
+
+    async fn get_transfer(&self, request: Request<proto::FileRequest>) -> Reply<proto::Transfers> {
+        Ok(proto::Transfers { transfers: self.transfers.list(Some(request.get_ref().id)).await? }.into())
     }
 
     async fn resume(&self, _: Request<Empty>) -> Reply<proto::Resumption> {

@@ -119,7 +119,8 @@ impl Server {
         let service = service_fn(move |request| {
             let server = server.clone();
             async move {
-                Ok::<_, Infallible>(server.call(request, is_admitted).await.unwrap_or_else(Status::into_http))
+                let response = server.call(request, is_admitted).await.unwrap_or_else(Status::into_http);
+                Ok::<_, Infallible>(super::long_errors::shorten(response))
             }
         });
         let mut connection = pin!(

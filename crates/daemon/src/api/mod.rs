@@ -10,6 +10,7 @@ mod commands;
 mod connections;
 mod inbox;
 mod listener;
+mod long_errors;
 mod order;
 mod outbox;
 mod packing;
@@ -25,3 +26,4 @@ mod writes;
 
 pub use self::connections::Server;
 pub use self::listener::listen;
+pub use replies::refusal;

@@ -1,24 +1,26 @@
 //! Answers the applications' calls about files.
 
-use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rille_client::proto::transfer::{Recipient, State};
+use rille_client::proto::transfer::State;
 use rille_client::proto::{FilePiece, FileRequest};
 use rille_client::{Error, PIECE_BYTES, Transfer, check_file_name};
+use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
 use super::notes::{FileId, Manifest, Source, id_text};
 use super::worker::Worker;
+use crate::api::refusal;
 
 impl Worker {
     pub fn answer(&mut self, call: Call) {
         match call {
-            Call::Send(piece, answer) => drop(answer.send(self.take_piece(piece))),
+            Call::Send(piece, answer) => self.take_or_wait(piece, answer),
             Call::Receive(request, answer) => self.waiting.push((request, answer)),
             Call::Remove(request, answer) => drop(answer.send(self.remove(&request))),
-            Call::List(answer) => drop(answer.send(Ok(self.list(|_| true)))),
+            Call::List(None, answer) => drop(answer.send(Ok(self.list(|_| true)))),
+            Call::List(Some(id), answer) => drop(answer.send(Ok(Vec::from_iter(self.describe(id))))),
         }
     }
 
@@ -49,7 +51,7 @@ impl Worker {
         })
     }
 
-    fn take_piece(&mut self, FilePiece { file, data }: FilePiece) -> Result<Transfer> {
+    pub fn take_piece(&mut self, FilePiece { file, data }: FilePiece) -> Result<Transfer> {
         let mut file = file.unwrap_or_default();
         self.check(&file.kind, &file.name)?;
         // The answer to the last piece was lost.
@@ -76,13 +78,29 @@ impl Worker {
         Ok(self.list_one(sent.map_err(disk_failure)?).expect("the sender has it"))
     }
 
-    fn begin_upload(&mut self, file: &Transfer) -> Result<FileId> {
-        if self.catalog.recipients(&file.kind, &self.catalog.me).next().is_none() {
-            return Err(Status::invalid_argument(format!(
-                "the `to` of {:?} names only this node",
-                file.kind
-            )));
+    /// Whether a piece of this file would begin an upload, given room.
+    pub fn would_begin(&self, file: &Transfer) -> bool {
+        !self.uploads.0.contains_key(&file.id)
+            && self.manifest(file.id).is_none()
+            && self.check(&file.kind, &file.name).and_then(|()| self.check_sendable(&file.kind)).is_ok()
+    }
+
+    fn check_sendable(&self, kind: &str) -> Result<()> {
+        if self.shared.with_boot(|boot, _| boot.node.roster().retired.contains(self.shared.identity.me))? {
+            Err(refusal(Refusal::Retired))
+        } else if self.catalog.is_relay() {
+            Err(Status::invalid_argument("this node is a relay, and a relay sends no files"))
+        } else if !self.catalog.has_recipients(kind) {
+            Err(Status::invalid_argument(format!(
+                "{kind:?} has no recipient: its `to` names only this node, relays or retired nodes"
+            )))
+        } else {
+            Ok(())
         }
+    }
+
+    fn begin_upload(&mut self, file: &Transfer) -> Result<FileId> {
+        self.check_sendable(&file.kind)?;
         if self.uploads.is_full() {
             return Err(Status::resource_exhausted(
                 "too many files are being given to the node; give fewer at once",
@@ -102,18 +120,19 @@ impl Worker {
         let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
         let is_awaited = |file: &Transfer| {
-            file.recipients.iter().all(|it| !matches!(it.state(), State::Lost | State::Removed))
+            file.recipients.iter().all(|it| {
+                self.catalog.retired.contains(&it.node) || !matches!(it.state(), State::Lost | State::Removed)
+            })
         };
         let is_same = |file: &Transfer| {
-            self.sender
-                .files
-                .get(&file.id)
-                .is_some_and(|it| Manifest { sent_ms, epoch: None, ..it.manifest.clone() } == manifest)
+            self.sender.files.get(&file.id).is_some_and(|it| {
+                it.manifest.sent_ms > self.catalog.cancelled_ms
+                    && Manifest { sent_ms, epoch: None, ..it.manifest.clone() } == manifest
+            })
         };
-        let named = |it: &Manifest| {
-            (&it.kind, &it.name, &it.origin) == (&manifest.kind, &manifest.name, &manifest.origin)
-        };
-        match self.list(named).pop().filter(|last| is_same(last) && is_awaited(last)) {
+        // Any later file of that name may have taken it from the last, also one that is cancelled or that the log has lost.
+        let last = self.in_order(|it| it.has_name_of(&manifest)).pop().filter(|_| !self.sender.is_behind());
+        match last.and_then(|id| self.list_one(id)).filter(|last| is_same(last) && is_awaited(last)) {
             Some(last) => Ok(last.id),
             None => self.sender.add(&self.shelf, id, manifest).map(|()| id),
         }
@@ -132,45 +151,37 @@ impl Worker {
                 request.kind
             )));
         }
-        let mut files = self.named(request);
-        // Only each teammate's newest, or a program would be given an older file after a newer one.
-        let newest: BTreeMap<_, _> = files.iter().map(|file| (file.origin.clone(), file.id)).collect();
-        let is_superseded =
-            |id| request.id == 0 && self.receiver.files.get(&id).is_some_and(|it| it.is_superseded);
-        files.retain(|file| file.origin != *me && newest[&file.origin] == file.id && !is_superseded(file.id));
-        let can_be_sent = |file: &Transfer| self.catalog.source(file.id) == Some(Source::Kept);
-        let is_at_hand = |file: &&Transfer| !matches!(file.state(), State::Removed | State::Lost);
-        // By its name alone, a file that has been sent and taken stands for the next of that name.
-        let is_meant = |file: &Transfer| request.id != 0 || file.offered || file.bytes < file.size;
-        let can_come_again =
-            |file: &&Transfer| file.state() == State::Removed && is_meant(file) && can_be_sent(file);
-        let Some(file) = files.iter().rfind(is_at_hand).or_else(|| files.iter().rfind(can_come_again)) else {
-            return match files.last() {
-                None if request.id == 0 => Ok(None),
-                // A new file of that name may come.
-                Some(file) if request.id == 0 && file.state() == State::Removed => Ok(None),
-                Some(file) if file.state() == State::Lost => Err(Status::invalid_argument(format!(
-                    "{} no longer has a sound copy of {name:?}; have it sent again",
-                    file.origin
-                ))),
-                _ => Err(Status::invalid_argument(format!("{name:?} has been cancelled or removed"))),
-            };
+        let gone = || Status::invalid_argument(format!("{name:?} has been cancelled or removed"));
+        // By its name alone, a file that is gone stands for the next of that name.
+        let await_next = || if request.id == 0 { Ok(None) } else { Err(gone()) };
+        let Some(file) = self.named(request).into_iter().rfind(|file| file.origin != *me && !file.superseded)
+        else {
+            return await_next();
         };
+        let is_meant = request.id != 0 || file.offered || file.bytes < file.size;
         match file.state() {
             State::Whole => {
+                if request.offset == 0 {
+                    self.hand_over(file.id).map_err(disk_failure)?;
+                }
                 let length = file.size.saturating_sub(request.offset).min(PIECE_BYTES as u64);
                 let data = self
                     .shelf
                     .read(file.id, request.offset, length)
                     .map_err(|error| disk_failure(error.into()))?;
-                return Ok(Some(FilePiece { file: Some(file.clone()), data: data.into() }));
+                Ok(Some(FilePiece { file: Some(file), data: data.into() }))
             }
-            State::Offered | State::Removed => {
-                self.receiver.ask_for(&self.shelf, file.id, &self.catalog.manifests[&file.id].0)
+            State::Lost => Err(Status::invalid_argument(format!(
+                "{} no longer has a sound copy of {name:?}; have it sent again",
+                file.origin
+            ))),
+            State::Removed if !is_meant || self.catalog.source(file.id) != Some(Source::Kept) => await_next(),
+            State::Offered | State::Removed | State::Delivered => {
+                self.receiver.ask_for(&self.shelf, file.id, &self.catalog.manifests[&file.id].0);
+                Ok(None)
             }
-            _ => {}
+            _ => Ok(None),
         }
-        Ok(None)
     }
 
     fn remove(&mut self, request: &FileRequest) -> Result<()> {
@@ -214,77 +225,6 @@ impl Worker {
                 self.list_one(id).filter(|it| it.kind == request.kind && it.name == request.name),
             ),
         }
-    }
-
-    /// Those of the notes, and those that only this disk has.
-    fn manifests(&self) -> impl Iterator<Item = (FileId, &Manifest)> {
-        let here = self.sender.files.keys().chain(self.receiver.files.keys());
-        let ids =
-            self.catalog.manifests.keys().chain(here.filter(|id| !self.catalog.manifests.contains_key(id)));
-        ids.filter_map(|id| Some((*id, self.manifest(*id)?)))
-    }
-
-    fn manifest(&self, id: FileId) -> Option<&Manifest> {
-        let here = self.sender.files.get(&id).map(|it| &it.manifest).or(self
-            .receiver
-            .files
-            .get(&id)
-            .map(|it| &it.manifest));
-        here.or(self.catalog.manifests.get(&id).map(|(manifest, _)| manifest))
-    }
-
-    /// Oldest first.
-    fn list(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
-        let mut chosen: Vec<_> =
-            self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id, it)).collect();
-        chosen.sort_by_key(|(_, _, manifest)| manifest.rank());
-        // No file counts as sent before an earlier one of its origin.
-        let mut latest_ms = BTreeMap::new();
-        for (sent_ms, _, manifest) in &mut chosen {
-            let latest_ms = latest_ms.entry(&manifest.origin).or_default();
-            *latest_ms = manifest.sent_ms.max(*latest_ms);
-            *sent_ms = *latest_ms;
-        }
-        chosen.sort_by_key(|(sent_ms, ..)| *sent_ms);
-        chosen.into_iter().filter_map(|(_, id, _)| self.list_one(id)).collect()
-    }
-
-    /// `None` unless this node is the file's origin or a recipient.
-    fn list_one(&self, id: FileId) -> Option<Transfer> {
-        let (catalog, manifest) = (&self.catalog, self.manifest(id)?);
-        let source = catalog.source(id);
-        let unheard = if manifest.offered { State::Offered } else { State::Receiving };
-        let told =
-            |node: &str| catalog.progress(id, node).map_or((unheard, 0), |it| (it.stage.state(), it.bytes));
-        let mut recipients = Vec::new();
-        let (state, bytes) = if manifest.origin == catalog.me {
-            recipients.extend(catalog.recipients(&manifest.kind, &manifest.origin).map(|node| {
-                let (state, bytes) = told(node);
-                Recipient { node: node.into(), state: state.into(), bytes }
-            }));
-            let state = match self.sender.files.get(&id) {
-                Some(file) if file.is_cancelled => return None,
-                Some(_) if manifest.offered => State::Offered,
-                Some(_) => State::Sending,
-                None if source == Some(Source::Delivered) => State::Delivered,
-                None => State::Lost,
-            };
-            (state, manifest.size)
-        } else {
-            let is_gone = source.is_some_and(|source| source != Source::Kept);
-            match (self.receiver.files.get(&id), told(&catalog.me)) {
-                (Some(file), _) if is_gone && !file.stage.is_done() && file.bytes() < manifest.size => {
-                    (State::Lost, file.bytes())
-                }
-                (Some(file), _) => (file.stage.state(), file.bytes()),
-                (None, _) if !catalog.is_for_me(manifest) => return None,
-                (None, removed @ (State::Removed, _)) => removed,
-                (None, _) => (if is_gone { State::Lost } else { unheard }, 0),
-            }
-        };
-        let Manifest { kind, name, origin, size, sha256, offered, carry, .. } = manifest.clone();
-        let (sha256, state) = (sha256.to_vec().into(), state.into());
-        Some(Transfer { id, kind, name, origin, size, sha256, offered, carry, state, bytes, recipients })
     }
 }
 

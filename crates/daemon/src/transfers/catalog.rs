@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rille_client::proto::peer::Link;
-use rille_client::{Client, Error, Record, Status, check_file_name};
+use rille_client::{Client, Record, Status, check_file_name};
 use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
 
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
@@ -17,27 +17,18 @@ pub struct Catalog {
     roles: Roles,
     pub retired: BTreeSet<String>,
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
+    /// The version of each manifest's note, which for a file that has ended tells when.
+    pub versions: BTreeMap<FileId, u64>,
     /// By recipient. One may come before its manifest.
     progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
-    /// The highest value of [`CANCELLED`], and whether this node has yet to write it.
+    /// The highest value of [`CANCELLED`].
     pub cancelled_ms: u64,
-    is_cancel_unsaved: bool,
 }
 
 impl Catalog {
     pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
-        let (manifests, progress, retired, cancelled_ms, is_cancel_unsaved) = Default::default();
-        Self {
-            client,
-            roles: team.roles,
-            team,
-            me,
-            manifests,
-            progress,
-            retired,
-            cancelled_ms,
-            is_cancel_unsaved,
-        }
+        let (manifests, progress, retired, cancelled_ms, versions) = Default::default();
+        Self { client, roles: team.roles, team, me, manifests, progress, retired, cancelled_ms, versions }
     }
 
     /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.
@@ -70,23 +61,6 @@ impl Catalog {
         Some(notes.into_iter().filter_map(|note| self.learn(&note).map(|_| note.id.origin)).collect())
     }
 
-    pub async fn cancel(&mut self, id: FileId, manifest: &Manifest) -> rille_client::Result<()> {
-        (self.cancelled_ms, self.is_cancel_unsaved) = (self.cancelled_ms.max(manifest.sent_ms), true);
-        self.save_cancel().await?;
-        self.delete(id).await
-    }
-
-    /// A full log takes only the deletion, so this is then left for a later call.
-    pub async fn save_cancel(&mut self) -> rille_client::Result<()> {
-        if self.is_cancel_unsaved {
-            match self.client.write(FILE_NOTES, CANCELLED, encode(&self.cancelled_ms)).await {
-                Err(Error::DiskFull(_)) => {}
-                written => written.map(|_| self.is_cancel_unsaved = false)?,
-            }
-        }
-        Ok(())
-    }
-
     /// Deletes every node's note on a file.
     pub async fn delete(&mut self, id: FileId) -> rille_client::Result<()> {
         self.client.delete(FILE_NOTES, &id_text(id)).await?;
@@ -96,6 +70,7 @@ impl Catalog {
 
     pub fn forget(&mut self, id: FileId) {
         self.manifests.remove(&id);
+        self.versions.remove(&id);
         self.progress.remove(&id);
     }
 
@@ -118,6 +93,11 @@ impl Catalog {
     /// The nodes that are owed the files which `origin` sends as `kind`.
     pub fn recipients<'a>(&'a self, kind: &str, origin: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
         self.recipients_among(kind, origin, self.team.everyone())
+    }
+
+    /// Whether this node's files of a type have an unretired recipient.
+    pub fn has_recipients(&self, kind: &str) -> bool {
+        self.recipients(kind, &self.me).any(|node| !self.retired.contains(node))
     }
 
     /// Those for which the origin keeps a file. An observer is one only if the type's `to` names it.
@@ -164,6 +144,7 @@ impl Catalog {
         match note {
             Note::Manifest(mut manifest, source) => {
                 manifest.epoch.get_or_insert(epoch_of(version));
+                self.versions.insert(id, version);
                 self.manifests.insert(id, (manifest, source));
             }
             Note::Progress(progress) => {

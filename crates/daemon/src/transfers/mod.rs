@@ -9,28 +9,34 @@
 //! Invariants:
 //! - A recipient's cursor passes a chunk only once that is fsynced in `files/`, or has been dropped.
 //! - A file is whole only once it is fsynced and has its manifest's checksum.
-//! - The origin keeps its copy until each recipient has had it whole, has removed it or has been retired.
+//! - The origin keeps its copy until there is an unretired recipient, and each has had it whole or has declined it.
 
 mod calls;
 mod catalog;
+mod check;
+mod listing;
+mod names;
 mod notes;
 mod receiver;
+mod report;
+mod room;
 mod sender;
 mod shelf;
 mod uploads;
 mod worker;
 
 use std::io;
+use std::sync::Arc;
 
 use rille_client::Transfer;
 use rille_client::proto::{FilePiece, FileRequest};
-use rille_types::NodeDir;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::{Result, Status};
 
-use crate::directory::Identity;
+pub use self::check::damaged_files;
+use crate::shared::Shared;
 
 /// The calls that may wait for the thread. Further ones wait to be queued.
 const QUEUED_CALLS: usize = 16;
@@ -41,7 +47,7 @@ enum Call {
     Send(FilePiece, Answer<Transfer>),
     Receive(FileRequest, Answer<FilePiece>),
     Remove(FileRequest, Answer<()>),
-    List(Answer<Vec<Transfer>>),
+    List(Option<u64>, Answer<Vec<Transfer>>),
 }
 
 impl Call {
@@ -50,7 +56,7 @@ impl Call {
             Self::Send(_, answer) => drop(answer.send(Err(status))),
             Self::Receive(_, answer) => drop(answer.send(Err(status))),
             Self::Remove(_, answer) => drop(answer.send(Err(status))),
-            Self::List(answer) => drop(answer.send(Err(status))),
+            Self::List(_, answer) => drop(answer.send(Err(status))),
         }
     }
 }
@@ -65,11 +71,11 @@ pub struct Transfers {
 }
 
 impl Transfers {
-    pub fn start(identity: &Identity, dir: &NodeDir) -> io::Result<Self> {
+    pub fn start(shared: &Arc<Shared>) -> io::Result<Self> {
         let mut this = Self::default();
-        if identity.team.has_files() {
+        if shared.team().has_files() {
             let (calls, received) = mpsc::channel(QUEUED_CALLS);
-            let work = worker::run(identity.team.clone(), identity.name().into(), dir.clone(), received);
+            let work = worker::run(shared.clone(), received);
             let (work, running) =
                 (this.stopping.clone().run_until_cancelled_owned(work), this.thread.token());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -103,8 +109,9 @@ impl Transfers {
         self.call(|answer| Call::Remove(request, answer)).await
     }
 
-    pub async fn list(&self) -> Result<Vec<Transfer>> {
-        if self.calls.is_none() { Ok(Vec::new()) } else { self.call(Call::List).await }
+    /// All files, or the one with `id`.
+    pub async fn list(&self, id: Option<u64>) -> Result<Vec<Transfer>> {
+        if self.calls.is_none() { Ok(Vec::new()) } else { self.call(|answer| Call::List(id, answer)).await }
     }
 
     async fn call<T>(&self, call: impl FnOnce(Answer<T>) -> Call) -> Result<T> {

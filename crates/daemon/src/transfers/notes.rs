@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 /// Names a file. It is random, and never 0.
 pub type FileId = u64;
 
-/// The key under which an origin keeps the highest [`Manifest::sent_ms`] of the files that it has cancelled. A recipient may still
-/// have those, and later files must outrank them.
+/// The key under which 0.6.0 kept the highest [`Manifest::sent_ms`] of the files that it had cancelled, by deleting their notes.
+/// A recipient may still have those, and later files must outrank them.
 pub const CANCELLED: &str = "cancelled";
 
 /// A value of the type of notes.
@@ -39,8 +39,11 @@ pub struct Manifest {
 impl Manifest {
     /// Whether its name has ceased to stand for `other`.
     pub fn supersedes(&self, other: &Self) -> bool {
-        (&self.kind, &self.name, &self.origin) == (&other.kind, &other.name, &other.origin)
-            && self.rank() > other.rank()
+        self.has_name_of(other) && self.origin == other.origin && self.rank() > other.rank()
+    }
+
+    pub fn has_name_of(&self, other: &Self) -> bool {
+        (&self.kind, &self.name) == (&other.kind, &other.name)
     }
 
     /// Its place among its origin's files. Those that have no note yet come last.
@@ -60,6 +63,7 @@ pub enum Source {
     Kept,
     Delivered,
     Lost,
+    Cancelled,
 }
 
 /// How far a recipient has got.
@@ -76,8 +80,8 @@ pub enum Stage {
     NoRoom,
     Whole,
     Removed,
-    /// It has twice arrived with a wrong checksum, so the origin's copy is damaged.
-    Damaged,
+    /// It has twice arrived with a wrong checksum, or the origin's last chunk has come and some are missing.
+    Lost,
 }
 
 impl Stage {
@@ -91,7 +95,7 @@ impl Stage {
             Self::NoRoom => State::NoRoom,
             Self::Whole => State::Whole,
             Self::Removed => State::Removed,
-            Self::Damaged => State::Lost,
+            Self::Lost => State::Lost,
         }
     }
 }
@@ -106,8 +110,14 @@ pub struct Ask {
 /// What a record of a file's type is, by its key.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Piece {
-    Chunk { offset: u64 },
-    EndOf { pass: u32 },
+    Chunk {
+        offset: u64,
+    },
+    EndOf {
+        pass: u32,
+    },
+    /// No pass will follow.
+    End,
 }
 
 impl Piece {
@@ -115,6 +125,7 @@ impl Piece {
         match self {
             Self::Chunk { offset } => format!("{id:016x}+{offset}"),
             Self::EndOf { pass } => format!("{id:016x}.{pass}"),
+            Self::End => format!("{id:016x}.end"),
         }
     }
 
@@ -122,6 +133,7 @@ impl Piece {
         let (id, rest) = key.split_at_checked(16)?;
         let piece = match rest.split_at_checked(1)? {
             ("+", offset) => Self::Chunk { offset: offset.parse().ok()? },
+            (".", "end") => Self::End,
             (".", pass) => Self::EndOf { pass: pass.parse().ok()? },
             _ => return None,
         };

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tokio::task::JoinSet;
 
 use super::catalog::Catalog;
@@ -28,8 +27,10 @@ pub struct Incoming {
     held: RangeSet<u64>,
     ask: Option<Ask>,
     has_failed_check: bool,
-    /// Whether a later file of its name has been whole here. That one's manifest may be gone.
+    /// Whether a later file of its name has been taken here. That one's manifest may be gone.
     pub is_superseded: bool,
+    /// Whether a program has begun to read it.
+    pub is_handed_over: bool,
     #[serde(skip)]
     is_unsaved: bool,
     #[serde(skip)]
@@ -43,6 +44,9 @@ pub struct Incoming {
     /// Whether its notes have been deleted. If they are merely not here, as after a lost log, teammates will bring them.
     #[serde(skip)]
     is_forgotten: bool,
+    /// Whether it is known not to have been removed here. A log that is behind may have yet to regain that note.
+    #[serde(skip)]
+    is_wanted: bool,
 }
 
 impl Incoming {
@@ -75,9 +79,14 @@ impl Incoming {
                 self.manifest.name,
                 self.manifest.origin
             );
-            self.start_again(Stage::NoRoom);
-            let _ = shelf.open(id).and_then(|file| file.set_len(0));
+            self.empty(shelf, id, Stage::NoRoom);
         }
+    }
+
+    /// Drops what has arrived, and frees its room.
+    fn empty(&mut self, shelf: &Shelf, id: FileId, stage: Stage) {
+        self.start_again(stage);
+        let _ = shelf.open(id).and_then(|file| file.set_len(0));
     }
 
     fn save(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
@@ -98,11 +107,14 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// Takes on a file that is sent to this node unasked, unless it has had it.
-    pub fn note_manifest(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) {
-        if catalog.manifests.get(&id).is_some_and(|(_, source)| *source == Source::Kept) {
-            self.expect(catalog, shelf, id);
+    /// Takes on a file that is sent to this node unasked, unless it has had it. Drops one that is cancelled.
+    pub fn note_manifest(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
+        match catalog.manifests.get(&id) {
+            Some((_, Source::Kept)) => self.expect(catalog, shelf, id),
+            Some((_, Source::Cancelled)) => self.drop_unless_whole(shelf, id)?,
+            _ => {}
         }
+        Ok(())
     }
 
     fn expect(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) {
@@ -118,6 +130,7 @@ impl Receiver {
     /// Asks for a file that is only offered, or that was removed here.
     pub fn ask_for(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) {
         let file = self.begin(shelf, id, manifest);
+        file.is_wanted = true;
         // If the origin is past that pass, it answers with a marker.
         file.ask = file.lacking(0).filter(|_| file.stage == Stage::Receiving);
     }
@@ -130,11 +143,13 @@ impl Receiver {
             ask: None,
             has_failed_check: false,
             is_superseded: false,
+            is_handed_over: false,
             is_unsaved: true,
             is_being_checked: false,
             told_at: Instant::now(),
             is_told: false,
             is_forgotten: false,
+            is_wanted: false,
         };
         file.find_room(shelf, id);
         self.files.entry(id).insert_entry(file).into_mut()
@@ -150,17 +165,20 @@ impl Receiver {
         origin: &str,
         payload: &[u8],
     ) {
-        // The chunks of a file that its origin has lost may all be on their way.
-        if catalog.manifests.get(&id).is_some_and(|(_, source)| *source == Source::Lost) {
+        // The chunks of a file that its origin no longer has may all be on their way.
+        if piece != Piece::End && matches!(catalog.source(id), Some(Source::Lost | Source::Delivered)) {
             self.expect(catalog, shelf, id);
         }
         let Some(file) = self.files.get_mut(&id) else { return };
-        if file.stage != Stage::Receiving || file.is_being_checked || file.manifest.origin != origin {
+        let is_of_use = file.stage == Stage::Receiving || file.stage == Stage::NoRoom && piece == Piece::End;
+        if !is_of_use || file.is_being_checked || file.manifest.origin != origin {
             return;
         }
         file.is_unsaved = true;
         match piece {
             Piece::EndOf { pass } => file.ask = file.lacking(pass),
+            Piece::End if file.bytes() == file.manifest.size => {}
+            Piece::End => file.empty(shelf, id, Stage::Lost),
             Piece::Chunk { offset } => {
                 let range = offset..offset.saturating_add(payload.len() as u64);
                 if range.end <= file.manifest.size && !range.is_empty() {
@@ -181,11 +199,31 @@ impl Receiver {
             .for_each(|file| file.is_told = false);
     }
 
-    /// The origin has cancelled a file, or has forgotten it. One that has all arrived stays.
+    /// The origin has forgotten a file.
     pub fn note_deletion(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
-        let Some(file) = self.files.get_mut(&id) else { return Ok(()) };
-        file.is_forgotten = true;
-        if file.stage == Stage::Removed || file.bytes() < file.manifest.size {
+        self.files.entry(id).and_modify(|file| file.is_forgotten = true);
+        self.drop_unless_whole(shelf, id)
+    }
+
+    pub fn note_handed_over(&mut self, id: FileId) {
+        self.files
+            .entry(id)
+            .and_modify(|file| file.is_unsaved |= !std::mem::replace(&mut file.is_handed_over, true));
+    }
+
+    /// Durably takes a file's name from it.
+    pub fn supersede(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        let Some(file) = self.files.get_mut(&id).filter(|file| !file.is_superseded) else { return Ok(()) };
+        file.is_superseded = true;
+        file.save(shelf, id).inspect_err(|_| file.is_superseded = false)
+    }
+
+    fn drop_unless_whole(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        if self
+            .files
+            .get(&id)
+            .is_some_and(|file| file.stage == Stage::Removed || file.bytes() < file.manifest.size)
+        {
             shelf.remove_all(id)?;
             self.files.remove(&id);
         }
@@ -207,7 +245,19 @@ impl Receiver {
 
     /// Starts the checks that are due, and writes the notes.
     pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
+        let mut is_behind = false;
         for (&id, file) in &mut self.files {
+            if !file.is_wanted && !file.stage.is_done() {
+                is_behind = is_behind || catalog.read(id).await.is_none();
+                if is_behind {
+                    continue;
+                }
+                file.is_wanted = true;
+                if catalog.progress(id, &catalog.me).is_some_and(|own| own.stage == Stage::Removed) {
+                    file.stage = Stage::Removed;
+                    continue;
+                }
+            }
             let is_due = file.told_at.elapsed() >= REPORT_INTERVAL;
             if file.stage == Stage::NoRoom && is_due {
                 file.find_room(shelf, id);
@@ -217,7 +267,15 @@ impl Receiver {
             if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
                 if !std::mem::replace(&mut file.is_being_checked, true) {
                     let shelf = shelf.clone();
-                    self.checks.spawn_blocking(move || (id, checksum(&shelf, id)));
+                    self.checks.spawn_blocking(move || {
+                        (
+                            id,
+                            shelf
+                                .open(id)
+                                .and_then(|bytes| bytes.sync_data())
+                                .and_then(|()| shelf.checksum(id)),
+                        )
+                    });
                 }
                 continue;
             }
@@ -252,17 +310,6 @@ impl Receiver {
         match found {
             Ok(found) if found == file.manifest.sha256 => {
                 let whole = Incoming { stage: Stage::Whole, ask: None, is_unsaved: false, ..file.clone() };
-                let is_older =
-                    |file: &Incoming| !file.is_superseded && whole.manifest.supersedes(&file.manifest);
-                self.files
-                    .values_mut()
-                    .filter(|file| is_older(file))
-                    .for_each(|file| (file.is_superseded, file.is_unsaved) = (true, true));
-                for (id, file) in &mut self.files {
-                    if file.is_superseded && file.is_unsaved {
-                        file.save(shelf, *id)?;
-                    }
-                }
                 shelf.save(id, &Saved::Incoming(whole.clone()))?;
                 self.files.insert(id, whole);
             }
@@ -273,7 +320,7 @@ impl Receiver {
                     file.manifest.origin
                 );
                 let is_second = std::mem::replace(&mut file.has_failed_check, true);
-                file.start_again(if is_second { Stage::Damaged } else { Stage::Receiving });
+                file.start_again(if is_second { Stage::Lost } else { Stage::Receiving });
             }
             Err(error) => file.give_up_room(shelf, id, error.into()),
         }
@@ -287,11 +334,4 @@ impl Receiver {
             .filter(|(_, file)| file.is_unsaved)
             .try_for_each(|(id, file)| file.save(shelf, *id))
     }
-}
-
-/// Syncs a file's bytes, and reads them.
-fn checksum(shelf: &Shelf, id: FileId) -> io::Result<[u8; 32]> {
-    let (mut file, mut checksum) = (shelf.open(id)?, Sha256::new());
-    file.sync_data()?;
-    io::copy(&mut file, &mut checksum).map(|_| checksum.finalize().into())
 }

@@ -9,12 +9,12 @@ use anyhow::{Context, Result};
 use rangemap::RangeSet;
 use rille_client::proto::Peer;
 use rille_client::{Error, Receipt, Status};
-use rille_types::Urgency;
+use rille_types::{FILE_NOTES, NodeId, TypeId, Urgency};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::catalog::Catalog;
-use super::notes::{FileId, Manifest, Note, Piece, Source};
+use super::notes::{FileId, Manifest, Note, Piece, Source, Stage};
 use super::shelf::{Saved, Shelf};
 
 /// How many seconds of the radio's rate may be written to one lane and not yet replicated. A new file waits that long
@@ -61,8 +61,10 @@ pub struct Sender {
     /// The bytes of the chunks since that status.
     uncounted: u64,
     refused: Refused,
-    /// Whether the log has said that a file waits for a recipient.
-    is_paused: bool,
+    /// What that status counts as owed although it is not in the log, by lane and recipient.
+    unwritten: BTreeMap<(TypeId, NodeId), u64>,
+    /// The delivered files whose last marker has been written since a recipient last spoke.
+    closed: BTreeSet<FileId>,
 }
 
 /// The types for which the log has had no room since the last status. They hold up no other.
@@ -108,6 +110,7 @@ impl Sender {
 
     /// A recipient has written a note. It may have missed the marker, or have come since.
     pub fn note_progress(&mut self, catalog: &Catalog, id: FileId, node: &str) {
+        self.closed.remove(&id);
         if let (Some(file), Some(progress)) = (self.files.get_mut(&id), catalog.progress(id, node)) {
             file.is_marked &= progress.stage.is_done();
         }
@@ -148,10 +151,12 @@ impl Sender {
                 }
             }
 
-            let source = if is_delivered { Source::Delivered } else { Source::Kept };
-            if file.is_cancelled {
-                catalog.cancel(id, &file.manifest).await?;
-            } else if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
+            let source = match () {
+                () if file.is_cancelled => Source::Cancelled,
+                () if is_delivered => Source::Delivered,
+                () => Source::Kept,
+            };
+            if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
                 catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await?;
             }
             if file.is_cancelled || is_delivered {
@@ -168,20 +173,37 @@ impl Sender {
 
     /// Tells the team of this node's files that it has lost with a disk, and forgets the oldest of those that have ended.
     pub async fn tidy(&mut self, catalog: &mut Catalog) -> Result<()> {
-        catalog.save_cancel().await?;
-        let ended = catalog
-            .manifests
-            .iter()
-            .filter(|(id, (it, _))| it.origin == catalog.me && !self.files.contains_key(id));
+        let own = || catalog.manifests.iter().filter(|(_, (it, _))| it.origin == catalog.me);
+        // The next file must outrank that one, whatever the clock says.
+        let last = own().max_by_key(|(_, (manifest, _))| manifest.sent_ms).map(|(id, _)| *id);
+        let ended = own().filter(|(id, _)| !self.files.contains_key(id));
         let mut ended: Vec<_> =
             ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
-        ended.sort_by_key(|(_, manifest, _)| std::cmp::Reverse(manifest.rank()));
+        ended.sort_by_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
+            let waits = |node| {
+                catalog
+                    .progress(id, node)
+                    .is_some_and(|it| matches!(it.stage, Stage::Receiving | Stage::NoRoom))
+            };
             if source == Source::Kept {
-                catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
-            } else if place >= ENDED_FILES && !self.files.values().any(|it| manifest.supersedes(&it.manifest))
+                // A log that is behind may lack the note of its end.
+                if catalog.read(id).await.is_some() && catalog.source(id) == Some(Source::Kept) {
+                    catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
+                }
+            } else if place >= ENDED_FILES
+                && Some(id) != last
+                && !self.files.values().any(|it| manifest.supersedes(&it.manifest))
             {
                 catalog.delete(id).await?;
+                self.closed.remove(&id);
+            } else if source == Source::Delivered
+                && !self.closed.contains(&id)
+                && catalog.recipients(&manifest.kind, &manifest.origin).any(waits)
+            {
+                let written =
+                    self.refused.write(catalog, &manifest.lane(), &Piece::End.key(id), Vec::new()).await?;
+                self.closed.extend(written.map(|_| id));
             }
         }
         Ok(())
@@ -210,26 +232,56 @@ impl Sender {
     fn has_room(&self, catalog: &Catalog, file: &Manifest) -> bool {
         let is_key = catalog.file_type(&file.kind).is_some_and(|def| def.urgency == Urgency::Key);
         let is_recipient = |peer: &&Peer| catalog.awaited(file).any(|node| node == peer.node);
-        let owed = |peer: &Peer| if is_key { peer.owed_key } else { peer.owed_mission_critical };
+        let owed = |peer: &Peer| {
+            let unwritten = self.unwritten.iter().filter(|((lane, node), _)| {
+                catalog.team.nodes[node.index()] == peer.node
+                    && is_key == (catalog.team.types[lane.index()].urgency == Urgency::Key)
+            });
+            let owed = if is_key { peer.owed_key } else { peer.owed_mission_critical };
+            owed.saturating_sub(unwritten.map(|(_, bytes)| bytes).sum())
+        };
         let share = self.status.disk_used.saturating_add(self.status.disk_room) / 4;
         file.size <= *CHUNK_BYTES.end()
             || self.status.peers.iter().filter(is_recipient).all(|peer| owed(peer) + self.uncounted <= share)
     }
 
-    /// Takes a fresh status, and tries the types again that had no room.
-    pub fn note_status(&mut self, catalog: &Catalog, status: Status) {
-        (self.status, self.uncounted, self.refused) = (status, 0, Refused::default());
-        let paused = self
-            .files
-            .values()
-            .find(|file| !file.queue.is_empty() && !self.has_room(catalog, &file.manifest));
-        if let Some(file) = paused.filter(|_| !self.is_paused) {
-            tracing::warn!(
-                "sending {:?} pauses, since a recipient is owed a quarter of the log's room; `rille status` shows which",
-                file.manifest.name
-            );
+    /// Counts what the passes have yet to write, by lane and recipient. The next status must include that.
+    pub fn count_unwritten(&mut self, catalog: &Catalog) -> Vec<(TypeId, NodeId, u64)> {
+        self.unwritten.clear();
+        for (id, file) in self.files.iter().filter(|(_, file)| !file.is_cancelled) {
+            let bytes: u64 = file.queue.iter().map(|range| range.end - range.start).sum();
+            let wants =
+                |node| catalog.progress(*id, node).map_or(!file.manifest.offered, |it| !it.stage.is_done());
+            let nodes = catalog
+                .awaited(&file.manifest)
+                .filter(|node| !catalog.retired.contains(*node) && wants(node));
+            let lane = catalog.team.type_id(&file.manifest.lane());
+            for key in nodes.filter_map(|node| lane.zip(catalog.team.node_id(node))) {
+                *self.unwritten.entry(key).or_default() += bytes;
+            }
         }
-        self.is_paused = paused.is_some();
+        self.unwritten.iter().map(|(&(lane, node), &bytes)| (lane, node, bytes)).collect()
+    }
+
+    /// Whether it has files, or status still counts some.
+    pub fn is_busy(&self) -> bool {
+        !self.files.is_empty() || !self.unwritten.is_empty()
+    }
+
+    /// Whether the log may lack notes that this node has written.
+    pub fn is_behind(&self) -> bool {
+        self.status.catching_up.iter().any(|kind| kind == FILE_NOTES)
+    }
+
+    /// Takes a fresh status, and tries the types again that had no room.
+    pub fn note_status(&mut self, status: Status) {
+        (self.status, self.uncounted, self.refused) = (status, 0, Refused::default());
+    }
+
+    /// A file that waits because a recipient is owed too much.
+    pub fn paused(&self, catalog: &Catalog) -> Option<&Manifest> {
+        let unwritten = self.files.values().filter(|file| !file.queue.is_empty() && !file.is_cancelled);
+        unwritten.map(|file| &file.manifest).find(|file| !self.has_room(catalog, file))
     }
 
     pub async fn write_chunk(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
@@ -298,12 +350,12 @@ impl Sender {
 }
 
 fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
-    let retired = &catalog.retired;
-    let has_it = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
-    // If all its recipients are observers, it would otherwise count as delivered before it is sent.
-    let is_taken = catalog.awaited(file).next().is_some()
-        || catalog.recipients(&file.kind, &file.origin).any(|node| !retired.contains(node) && has_it(node));
-    !file.offered && is_taken && catalog.awaited(file).all(|node| retired.contains(node) || has_it(node))
+    let is_unretired = |node: &&str| !catalog.retired.contains(*node);
+    let is_done = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
+    // Nobody is awaited if the recipients are observers, or have been retired.
+    !file.offered
+        && catalog.recipients(&file.kind, &file.origin).filter(is_unretired).any(is_done)
+        && catalog.awaited(file).filter(is_unretired).all(is_done)
 }
 
 fn window_bytes(catalog: &Catalog) -> f64 {

@@ -3,6 +3,7 @@
 //! A state is saved after the bytes that it speaks of are fsynced. Bytes without a state are an upload that a crash has cut
 //! off, and a state without bytes is a file that was removed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::notes::{FileId, encode, id_text, parse_id};
 use super::receiver::Incoming;
@@ -19,7 +21,7 @@ use super::sender::Outgoing;
 use crate::directory::{create_dir, replace_file};
 
 /// The room that files leave on the disk, in bytes, so that the log can still take chunks and two of the largest records.
-const LEFT_FREE: u64 = 48 << 20;
+pub const LEFT_FREE: u64 = 48 << 20;
 /// The most bytes that are written before an fsync, so that no single one takes long.
 pub const UNSYNCED_BYTES: u64 = 8 << 20;
 const STATE: &str = "state";
@@ -36,23 +38,48 @@ pub struct Shelf(pub PathBuf);
 impl Shelf {
     /// Every state, with whether its bytes are there. It clears away all else.
     pub fn load(&self) -> Result<Vec<(FileId, Saved, bool)>> {
-        let entries = match fs::read_dir(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
-        };
         let mut found = Vec::new();
-        for path in entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()? {
-            let Some(id) = path.file_stem().and_then(|stem| parse_id(stem.to_str()?)) else { continue };
-            if path == self.state_path(id) {
-                match decode(&fs::read(&path)?) {
-                    Some(saved) => found.push((id, saved, self.path(id).try_exists()?)),
-                    None => tracing::warn!("{} is damaged, so that file counts as lost here", path.display()),
-                }
-            } else if !self.state_path(id).try_exists()? {
+        for id in self.ids()? {
+            if !self.has_state(id)? {
                 self.remove_bytes(id)?;
+            } else if let Some(saved) = self.state(id)? {
+                found.push((id, saved, self.has_bytes(id)?));
+            } else {
+                tracing::warn!(
+                    "{} is damaged, so that file counts as lost here",
+                    self.state_path(id).display()
+                );
             }
         }
         Ok(found)
+    }
+
+    pub fn ids(&self) -> io::Result<BTreeSet<FileId>> {
+        let entries = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeSet::new()),
+            entries => entries?,
+        };
+        entries
+            .filter_map(|entry| entry.map(|it| parse_id(it.path().file_stem()?.to_str()?)).transpose())
+            .collect()
+    }
+
+    pub fn has_state(&self, id: FileId) -> io::Result<bool> {
+        self.state_path(id).try_exists()
+    }
+
+    pub fn has_bytes(&self, id: FileId) -> io::Result<bool> {
+        self.path(id).try_exists()
+    }
+
+    /// `None` if it is damaged.
+    pub fn state(&self, id: FileId) -> io::Result<Option<Saved>> {
+        Ok(decode(&fs::read(self.state_path(id))?))
+    }
+
+    pub fn checksum(&self, id: FileId) -> io::Result<[u8; 32]> {
+        let mut checksum = Sha256::new();
+        io::copy(&mut File::open(self.path(id))?, &mut checksum).map(|_| checksum.finalize().into())
     }
 
     /// Sets room aside for a file, or fails with [`ErrorKind::StorageFull`] and leaves it empty.
@@ -115,5 +142,8 @@ fn remove(path: PathBuf) -> Result<bool> {
 
 fn decode(checked: &[u8]) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
-    postcard::from_bytes(state).ok().filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))
+    // A state of 0.6.0 lacks the last flag of an incoming file. What is left over is ignored.
+    postcard::from_bytes(&[state, &[0]].concat())
+        .ok()
+        .filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))
 }

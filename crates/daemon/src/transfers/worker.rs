@@ -6,44 +6,48 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rille_client::proto::{FilePiece, FileRequest};
 use rille_client::{Client, Event, Record, Start, Subscription, Transfer};
-use rille_types::{FILE_NOTES, NodeDir, Team};
+use rille_types::FILE_NOTES;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
 use super::notes::{FileId, Piece, Stage, parse_id};
 use super::receiver::Receiver;
+use super::room::RoomWait;
 use super::sender::Sender;
 use super::shelf::{Saved, Shelf, UNSYNCED_BYTES};
 use super::uploads::Uploads;
 use super::{Answer, Call};
+use crate::shared::Shared;
 
 /// How often progress is saved, and how long a failed step waits before it is tried again.
 const TICK: Duration = Duration::from_secs(1);
 
 pub struct Worker {
+    pub shared: Arc<Shared>,
     pub catalog: Catalog,
     pub shelf: Shelf,
     pub sender: Sender,
     pub receiver: Receiver,
     pub uploads: Uploads,
+    pub room_waits: Vec<RoomWait>,
     /// The calls for files that are not whole yet.
     pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
     /// The bytes of chunks that the cursor has not passed, if there are any events.
     unacknowledged: Option<u64>,
     /// Why steps are left out until the next tick, such as a full disk.
     failure: Option<String>,
-    last_logged: Option<String>,
+    /// The same, until a whole tick has passed without one.
+    pub last_failure: Option<String>,
 }
 
 /// Works until it is cancelled. If the node or the folder cannot be read, it starts again from the disk.
-pub async fn run(team: Arc<Team>, me: String, dir: NodeDir, mut calls: mpsc::Receiver<Call>) {
+pub async fn run(shared: Arc<Shared>, mut calls: mpsc::Receiver<Call>) {
     let mut last_cause = String::new();
     loop {
-        let client = Client::new(dir.socket()).with_patience(Duration::MAX);
-        let mut worker = Worker::new(Catalog::new(client, team.clone(), me.clone()), Shelf(dir.files()));
-        let Err(error) = worker.serve(&mut calls).await else { return };
+        let Err(error) = Worker::new(shared.clone()).serve(&mut calls).await else { return };
         let cause = format!("files are held up: {error:#}");
+        shared.set_file_problems(vec![format!("Files are held up: {error:#}.")]);
         if std::mem::replace(&mut last_cause, cause.clone()) != cause {
             tracing::warn!("{cause}");
         }
@@ -55,9 +59,25 @@ pub async fn run(team: Arc<Team>, me: String, dir: NodeDir, mut calls: mpsc::Rec
 }
 
 impl Worker {
-    fn new(catalog: Catalog, shelf: Shelf) -> Self {
-        let (sender, receiver, uploads, waiting, unacknowledged, failure, last_logged) = Default::default();
-        Self { catalog, shelf, sender, receiver, uploads, waiting, unacknowledged, failure, last_logged }
+    fn new(shared: Arc<Shared>) -> Self {
+        let client = Client::new(shared.dir().socket()).with_patience(Duration::MAX);
+        let catalog = Catalog::new(client, shared.identity.team.clone(), shared.identity.name().into());
+        let shelf = Shelf(shared.dir().files());
+        let (sender, receiver, uploads, room_waits, waiting, unacknowledged, failure, last_failure) =
+            Default::default();
+        Self {
+            shared,
+            catalog,
+            shelf,
+            sender,
+            receiver,
+            uploads,
+            room_waits,
+            waiting,
+            unacknowledged,
+            failure,
+            last_failure,
+        }
     }
 
     async fn serve(&mut self, calls: &mut mpsc::Receiver<Call>) -> Result<()> {
@@ -68,7 +88,7 @@ impl Worker {
             let outcome = tokio::select! {
                 call = calls.recv() => {
                     let Some(call) = call else { return Ok(()) };
-                    if matches!(call, Call::List(_) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
+                    if matches!(call, Call::List(..) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
                         self.refresh(self.catalog.is_relay()).await?;
                     }
                     self.answer(call);
@@ -76,12 +96,12 @@ impl Worker {
                 }
                 note = notes.next() => self.take_note(note?.context("the notes have ended")?, true),
                 chunk = chunks.next() => {
-                    self.take_chunk(chunk?.context("the chunks have ended")?).await;
+                    self.take_chunk(chunk?.context("the chunks have ended")?).await?;
                     let is_due = self.unacknowledged >= Some(UNSYNCED_BYTES) && self.failure.is_none();
                     if is_due { self.acknowledge(&chunks).await } else { Ok(()) }
                 }
                 (id, found) = self.receiver.checked(), if self.failure.is_none() => {
-                    self.receiver.finish_check(&self.shelf, id, found)
+                    self.receiver.finish_check(&self.shelf, id, found).and_then(|()| self.mark_superseded(id))
                 }
                 () = self.sender.replicated() => Ok(()),
                 Some(id) = async { turn } => self.sender.write_chunk(&self.catalog, &self.shelf, id).await,
@@ -129,11 +149,13 @@ impl Worker {
 
     /// `was_idle`: whether the node has taken on no file so far, as at its start or as a relay.
     async fn refresh(&mut self, was_idle: bool) -> Result<()> {
+        let unwritten = self.sender.count_unwritten(&self.catalog);
+        let _ = self.shared.with_boot(|boot, _| boot.node.set_unwritten(unwritten));
         let status = self.catalog.refresh().await?;
         for id in self.catalog.manifests.keys().filter(|_| was_idle) {
-            self.receiver.note_manifest(&self.catalog, &self.shelf, *id);
+            self.receiver.note_manifest(&self.catalog, &self.shelf, *id)?;
         }
-        self.sender.note_status(&self.catalog, status);
+        self.sender.note_status(status);
         Ok(())
     }
 
@@ -141,7 +163,7 @@ impl Worker {
         match note {
             Event::Record(record) => {
                 if let Some(id) = self.catalog.learn(&record).filter(|_| is_new) {
-                    self.note_news(id, &record.id.origin);
+                    self.note_news(id, &record.id.origin)?;
                 }
             }
             Event::Deletion(deletion) => {
@@ -158,23 +180,23 @@ impl Worker {
     }
 
     /// The catalog has a new note of `origin`.
-    fn note_news(&mut self, id: FileId, origin: &str) {
+    fn note_news(&mut self, id: FileId, origin: &str) -> Result<()> {
         self.sender.note_progress(&self.catalog, id, origin);
-        self.receiver.note_manifest(&self.catalog, &self.shelf, id);
+        self.receiver.note_manifest(&self.catalog, &self.shelf, id)
     }
 
-    async fn take_chunk(&mut self, event: Event) {
+    async fn take_chunk(&mut self, event: Event) -> Result<()> {
         let bytes = self.unacknowledged.get_or_insert(0);
         match event {
             Event::Record(Record { id: place, key, payload, .. }) => {
                 *bytes += payload.len() as u64;
                 let Some((id, piece)) = Piece::parse(&key).filter(|_| place.origin != self.catalog.me) else {
-                    return;
+                    return Ok(());
                 };
                 // The manifest may have come in the same frame, and wait in the other subscription.
                 if !self.catalog.manifests.contains_key(&id) {
                     for origin in self.catalog.read(id).await.unwrap_or_default() {
-                        self.note_news(id, &origin);
+                        self.note_news(id, &origin)?;
                     }
                 }
                 self.receiver.take(&self.catalog, &self.shelf, id, piece, &place.origin, &payload);
@@ -182,20 +204,22 @@ impl Worker {
             Event::Gap(place) => self.receiver.note_gap(&place.origin),
             Event::Deletion(_) => {}
         }
+        Ok(())
     }
 
     async fn tick(&mut self, chunks: &Subscription) -> Result<()> {
         let has_failed = self.failure.take().is_some();
         if !has_failed {
-            self.last_logged = None;
+            self.last_failure = None;
         }
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
-        if !self.sender.files.is_empty() || !self.waiting.is_empty() || has_failed || self.catalog.is_relay()
-        {
+        if self.sender.is_busy() || !self.waiting.is_empty() || has_failed || self.catalog.is_relay() {
             self.refresh(self.catalog.is_relay()).await?;
         }
+        self.seek_room();
+        self.shared.set_file_problems(self.problems());
         freed
             .and(acknowledged)
             .and(self.sender.save(&self.shelf))
@@ -214,7 +238,7 @@ impl Worker {
     fn note_outcome(&mut self, outcome: Result<()>) {
         if let Err(error) = outcome {
             let cause = self.failure.insert(format!("{error:#}"));
-            if self.last_logged.replace(cause.clone()).is_none() {
+            if self.last_failure.replace(cause.clone()).is_none() {
                 tracing::warn!("files are held up: {cause}");
             }
         }

@@ -108,6 +108,16 @@ impl Bulk {
                 }
             }
         }
+        for (_, _, bytes) in
+            self.unwritten.iter().filter(|(kind, to, _)| *to == node && route.kinds.contains(kind))
+        {
+            for &receiver in route.hops.keys() {
+                let transfer = transfers.entry((store.me, receiver)).or_default();
+                transfer.written += *bytes as f64;
+                transfer.lacking += *bytes as f64;
+                transfer.owed += if receiver == node { *bytes as f64 } else { 0.0 };
+            }
+        }
         transfers
     }
 

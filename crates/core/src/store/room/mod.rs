@@ -47,6 +47,8 @@ pub struct Room {
     lent: u64,
     /// The least `disk_budget` that a teammate has said it has.
     least_budget_of_others: Option<u64>,
+    /// The bytes of the disk that files need to be free.
+    wanted_free: u64,
 }
 
 impl Room {

@@ -62,6 +62,7 @@ impl Store {
     /// Whether key records will still fit when pruning has had a few more turns.
     pub fn has_room_to_spare(&self) -> bool {
         self.log.room() > self.room_kept_from(Class::Key) + self.headroom() / 4
+            && self.lacking_for_files() == 0
     }
 
     /// Whether no records of a class may be received, not even in transit.
@@ -75,8 +76,24 @@ impl Store {
     /// Without a budget, history is kept until it is in the way.
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.repay_overdraft();
-        self.log.want_room(self.room_kept_from(Class::Key) + refused);
-        self.is_tight(refused)
+        let lacking = self.lacking_for_files();
+        let for_files = if lacking > 0 { self.log.room() + lacking } else { 0 };
+        self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused));
+        self.is_tight(refused) || lacking > 0
+    }
+
+    /// See [`Node::want_free_space`](crate::Node::want_free_space).
+    pub fn want_free_space(&mut self, bytes: u64) {
+        self.room.wanted_free = bytes;
+    }
+
+    /// See [`Node::free_space`](crate::Node::free_space).
+    pub fn free_space(&self) -> std::ops::Range<u64> {
+        self.log.free_space()..self.log.free_space().saturating_add(self.most_prunable())
+    }
+
+    fn lacking_for_files(&self) -> u64 {
+        self.room.wanted_free.saturating_sub(self.log.free_space())
     }
 
     pub(super) fn is_tight(&self, refused: u64) -> bool {

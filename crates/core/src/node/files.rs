@@ -1,0 +1,23 @@
+//! What the core knows of files, which lie outside the log and share its disk.
+
+use rille_types::{NodeId, TypeId};
+
+use super::Node;
+
+impl Node {
+    /// Has history pruned until the disk has so many bytes free, as for a write that was refused.
+    pub fn want_free_space(&mut self, bytes: u64) {
+        self.store.want_free_space(bytes);
+    }
+
+    /// The disk's free bytes now, and the most that pruning could make of them.
+    pub fn free_space(&mut self) -> std::ops::Range<u64> {
+        self.store.refresh_room();
+        self.store.free_space()
+    }
+
+    /// Says how many bytes of each type have yet to be written for each recipient, so that status counts them as owed.
+    pub fn set_unwritten(&mut self, unwritten: Vec<(TypeId, NodeId, u64)>) {
+        self.bulk.unwritten = unwritten;
+    }
+}

@@ -1,0 +1,29 @@
+//! Cuts the message of an error short. It travels in a header, and a client that finds that too long reports another error.
+
+use http_body_util::BodyExt;
+use hyper::{HeaderMap, Response};
+use tonic::Status;
+use tonic::body::Body;
+
+/// Escaping can triple it, and gRPC's own libraries allow headers 8 KiB.
+const MOST_BYTES: usize = 2000;
+
+/// An error is in the headers, or after some messages in the trailers.
+pub fn shorten(mut response: Response<Body>) -> Response<Body> {
+    cut(response.headers_mut());
+    response.map(|body| {
+        Body::new(body.map_frame(|mut frame| {
+            frame.trailers_mut().map(cut);
+            frame
+        }))
+    })
+}
+
+fn cut(headers: &mut HeaderMap) {
+    if let Some(status) =
+        Status::from_header_map(headers).filter(|status| status.message().len() > MOST_BYTES)
+    {
+        let start = &status.message()[..status.message().floor_char_boundary(MOST_BYTES)];
+        Status::new(status.code(), format!("{start}…")).add_header(headers).expect("any text can be escaped");
+    }
+}

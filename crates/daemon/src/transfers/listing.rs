@@ -1,0 +1,125 @@
+//! Works out the state of each file that this node knows.
+
+use std::collections::BTreeMap;
+
+use rille_client::Transfer;
+use rille_client::proto::transfer::{Recipient, State};
+
+use super::notes::{FileId, Manifest, Source};
+use super::worker::Worker;
+
+impl Worker {
+    /// Those of the notes, and those that only this disk has.
+    pub fn manifests(&self) -> impl Iterator<Item = (FileId, &Manifest)> {
+        let here = self.sender.files.keys().chain(self.receiver.files.keys());
+        let ids =
+            self.catalog.manifests.keys().chain(here.filter(|id| !self.catalog.manifests.contains_key(id)));
+        ids.filter_map(|id| Some((*id, self.manifest(*id)?)))
+    }
+
+    pub fn manifest(&self, id: FileId) -> Option<&Manifest> {
+        let here = self.sender.files.get(&id).map(|it| &it.manifest).or(self
+            .receiver
+            .files
+            .get(&id)
+            .map(|it| &it.manifest));
+        here.or(self.catalog.manifests.get(&id).map(|(manifest, _)| manifest))
+    }
+
+    /// Oldest first.
+    pub fn list(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
+        let mut files: Vec<_> =
+            self.in_order(is_chosen).into_iter().filter_map(|id| self.list_one(id)).collect();
+        self.find_superseded(&mut files);
+        files
+    }
+
+    /// The same with those that are not listed, such as cancelled ones.
+    pub fn in_order(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<FileId> {
+        let mut chosen: Vec<_> =
+            self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id, it)).collect();
+        chosen.sort_by_key(|(_, _, manifest)| manifest.rank());
+        // No file counts as sent before an earlier one of its origin.
+        let mut latest_ms = BTreeMap::new();
+        for (sent_ms, _, manifest) in &mut chosen {
+            let latest_ms = latest_ms.entry(&manifest.origin).or_default();
+            *latest_ms = manifest.sent_ms.max(*latest_ms);
+            *sent_ms = *latest_ms;
+        }
+        chosen.sort_by_key(|(sent_ms, ..)| *sent_ms);
+        chosen.into_iter().map(|(_, id, _)| id).collect()
+    }
+
+    /// `None` unless this node is the file's origin or a recipient. A cancelled file is listed only where it has all arrived.
+    pub fn list_one(&self, id: FileId) -> Option<Transfer> {
+        self.describe(id).filter(|file| file.origin != self.catalog.me || file.state() != State::Removed)
+    }
+
+    /// The same, and a file that this node has cancelled too.
+    pub fn describe(&self, id: FileId) -> Option<Transfer> {
+        let (catalog, manifest) = (&self.catalog, self.manifest(id)?);
+        let source = catalog.source(id);
+        let unheard = if manifest.offered { State::Offered } else { State::Receiving };
+        let told =
+            |node: &str| catalog.progress(id, node).map_or((unheard, 0), |it| (it.stage.state(), it.bytes));
+        let mut recipients = Vec::new();
+        let (state, bytes) = if manifest.origin == catalog.me {
+            recipients.extend(catalog.recipients(&manifest.kind, &manifest.origin).map(|node| {
+                let (state, bytes) = told(node);
+                let never_will =
+                    catalog.retired.contains(node) && !matches!(state, State::Whole | State::Removed);
+                Recipient {
+                    node: node.into(),
+                    state: if never_will { State::Lost } else { state }.into(),
+                    bytes,
+                }
+            }));
+            let is_damaged = catalog.awaited(manifest).any(|node| told(node).0 == State::Lost);
+            let state = match self.sender.files.get(&id) {
+                Some(file) if file.is_cancelled => State::Removed,
+                Some(_) if manifest.offered => State::Offered,
+                Some(_)
+                    if is_damaged || !recipients.is_empty() && !catalog.has_recipients(&manifest.kind) =>
+                {
+                    State::Lost
+                }
+                Some(_) => State::Sending,
+                None if source == Some(Source::Cancelled) => State::Removed,
+                None if source == Some(Source::Delivered) => State::Delivered,
+                None if source == Some(Source::Kept) => State::Sending,
+                None => State::Lost,
+            };
+            (state, manifest.size)
+        } else {
+            // The chunks of a delivered file may still be on their way, until its origin's last marker comes.
+            let is_gone = source == Some(Source::Lost) || catalog.retired.contains(&manifest.origin);
+            match (self.receiver.files.get(&id), told(&catalog.me)) {
+                (Some(file), _) if is_gone && !file.stage.is_done() && file.bytes() < manifest.size => {
+                    (State::Lost, file.bytes())
+                }
+                (Some(file), _) => (file.stage.state(), file.bytes()),
+                (None, _) if source == Some(Source::Cancelled) => return None,
+                (None, _) if !catalog.is_for_me(manifest) => return None,
+                (None, removed @ (State::Removed, _)) => removed,
+                (None, _) if source == Some(Source::Delivered) => (State::Delivered, 0),
+                (None, _) => (if is_gone { State::Lost } else { unheard }, 0),
+            }
+        };
+        let Manifest { kind, name, origin, size, sha256, offered, carry, .. } = manifest.clone();
+        let (sha256, state) = (sha256.to_vec().into(), state.into());
+        Some(Transfer {
+            id,
+            kind,
+            name,
+            origin,
+            size,
+            sha256,
+            offered,
+            carry,
+            state,
+            bytes,
+            recipients,
+            superseded: false,
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! Which of the teammates' files a name stands for.
+//!
+//! It is the last that was sent and not cancelled. A cancelled file that is whole has the name only if no other does.
+//!
+//! Invariant: once a program has been given a file, no earlier one has its name again, whatever becomes of the later one.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use rille_client::Transfer;
+use rille_client::proto::transfer::State;
+
+use super::notes::{FileId, Source};
+use super::worker::Worker;
+
+impl Worker {
+    /// Sets `superseded` in a list that has all files of its names, oldest first.
+    pub fn find_superseded(&self, files: &mut [Transfer]) {
+        let name = |file: &Transfer| (file.kind.clone(), file.name.clone());
+        let is_cancelled = |file: &Transfer| self.catalog.source(file.id) == Some(Source::Cancelled);
+        let files: Vec<_> = files.iter_mut().filter(|file| file.origin != self.catalog.me).collect();
+        let uncancelled: BTreeSet<_> =
+            files.iter().filter(|file| !is_cancelled(file)).map(|file| name(file)).collect();
+        let mut passed = BTreeSet::new();
+        for file in files.into_iter().rev() {
+            let is_marked = self.receiver.files.get(&file.id).is_some_and(|it| it.is_superseded);
+            let yields = is_cancelled(file) && uncancelled.contains(&name(file));
+            file.superseded = is_marked || yields || passed.contains(&name(file));
+            if is_marked || self.is_taken(file) || file.state() == State::Whole && !yields {
+                passed.insert(name(file));
+            }
+        }
+    }
+
+    /// Must succeed before a program gets any of a file.
+    pub fn hand_over(&mut self, id: FileId) -> Result<()> {
+        self.receiver.note_handed_over(id);
+        self.mark_superseded(id)
+    }
+
+    /// Saves which files of the same name as `id` have lost it for good, since the origin will forget the later one.
+    pub fn mark_superseded(&mut self, id: FileId) -> Result<()> {
+        let Some(named) = self.manifest(id) else { return Ok(()) };
+        let files = self.list(|it| it.has_name_of(named));
+        let last_taken = files.iter().rposition(|file| self.is_taken(file)).unwrap_or(0);
+        files[..last_taken].iter().try_for_each(|file| self.receiver.supersede(&self.shelf, file.id))
+    }
+
+    fn is_taken(&self, file: &Transfer) -> bool {
+        file.state() == State::Removed && file.bytes == file.size
+            || self.receiver.files.get(&file.id).is_some_and(|it| it.is_handed_over)
+    }
+}
