@@ -51,9 +51,9 @@ fn running_it_again_puts_no_old_key_back() {
     for step in ["change", "end"] {
         assert!(rille(team.path(), &["key", step, "a"]).status.success());
         let changed = keys();
-        let said = String::from_utf8(rille(team.path(), &["init", "."]).stdout).unwrap();
+        let said = refusal(team.path(), &["init", "."]);
         assert!(keys() == changed);
-        assert!(said.contains("a/  (its key differs") && said.matches("differs").count() == 1, "{said}");
+        assert!(said.contains("/a has another key"), "{said}");
     }
 }
 

@@ -145,7 +145,9 @@ impl Worker {
         let is_left_out = |def: &rille_types::TypeDef| {
             def.to.zip(self.catalog.team.node_id(me)).is_some_and(|(to, me)| !to.contains(me))
         };
-        if self.catalog.file_type(&request.kind).is_some_and(is_left_out) {
+        let file = self.named(request).into_iter().rfind(|file| file.origin != *me && !file.superseded);
+        let is_here = file.as_ref().is_some_and(|file| file.state() == State::Whole);
+        if !is_here && self.catalog.file_type(&request.kind).is_some_and(is_left_out) {
             return Err(Status::invalid_argument(format!(
                 "the `to` of {:?} does not name this node",
                 request.kind
@@ -154,8 +156,7 @@ impl Worker {
         let gone = || Status::invalid_argument(format!("{name:?} has been cancelled or removed"));
         // By its name alone, a file that is gone stands for the next of that name.
         let await_next = || if request.id == 0 { Ok(None) } else { Err(gone()) };
-        let Some(file) = self.named(request).into_iter().rfind(|file| file.origin != *me && !file.superseded)
-        else {
+        let Some(file) = file else {
             return await_next();
         };
         let is_meant = request.id != 0 || file.offered || file.bytes < file.size;

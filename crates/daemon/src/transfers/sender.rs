@@ -127,6 +127,15 @@ impl Sender {
             let is_delivered = is_delivered(catalog, id, &file.manifest)
                 && catalog.read(id).await.is_some()
                 && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?;
+            // The folder may be a backup, and the log may have yet to regain the note of the file's end.
+            if file.manifest.epoch.is_some()
+                && catalog.source(id).is_none()
+                && catalog.read(id).await.is_none()
+            {
+                continue;
+            }
+            let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
+            file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
             if let Some((told, _)) = catalog.manifests.get(&id) {
                 file.is_unsaved |= std::mem::replace(&mut file.manifest.epoch, told.epoch) != told.epoch;
             }
@@ -188,7 +197,9 @@ impl Sender {
             };
             if source == Source::Kept {
                 // A log that is behind may lack the note of its end.
-                if catalog.read(id).await.is_some() && catalog.source(id) == Some(Source::Kept) {
+                if catalog.read(id).await.is_some_and(|origins| origins.contains(&catalog.me))
+                    && catalog.source(id) == Some(Source::Kept)
+                {
                     catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
                 }
             } else if place >= ENDED_FILES
