@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -385,3 +386,28 @@ def test_a_copy_that_is_cut_short_is_called_lost(team: list[Node], inbox: Path) 
     file = team[0].client.send_file("file", made(inbox.parent / "image", 1000), offer=True)
     made(team[0].directory / f"files/{file.id:016x}", 10)
     assert "no longer has" in command(team[1], "receive", "file", "image", "--into", inbox, status=1)
+
+
+def test_a_file_that_is_there_already_is_synced(team: list[Node], inbox: Path) -> None:
+    team[0].client.send_file("file", made(inbox / "scan", 10))
+    node, trace = team[1].directory, inbox.parent / "trace"
+    in_python = f"import rille; rille.Client('{node}').receive_file('file', 'scan', into='{inbox}')"
+    programs: list[list[str | Path]] = [
+        [sys.executable, "-c", in_python],
+        [BINARY, "receive", "file", "scan", "--into", inbox, "-n", node],
+    ]
+    for program in programs:
+        subprocess.run(["strace", "-fyo", trace, "-e", "fsync", *program], check=True, timeout=LONG)
+        assert f"<{inbox}/scan>" in trace.read_text()
+
+
+def test_a_file_is_saved_without_hard_links(
+    team: list[Node], inbox: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> None:
+        raise PermissionError
+
+    monkeypatch.setattr(os, "link", refuse)
+    team[0].client.send_file("file", source := made(inbox.parent / "scan", 10))
+    fetch(team[1], source, inbox)
+    assert not list(inbox.iterdir())

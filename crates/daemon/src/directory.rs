@@ -299,3 +299,23 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 pub(crate) fn parent_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_look_at_the_lock_keeps_no_node_from_starting() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = NodeDir::new(folder.path());
+        fs::write(dir.name_file(), "rover").unwrap();
+        let looker = File::open(dir.path()).unwrap();
+        looker.lock_shared().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            drop(looker);
+        });
+        let _node = lock(&dir).unwrap();
+        assert!(is_running(&dir) && lock(&dir).is_err());
+    }
+}
