@@ -108,10 +108,8 @@ impl Urgent {
             let version = self.board.floor(record).max(record.version);
             self.save_floor(now, store, (record.id.kind, &record.key, record.id.origin), version);
         }
-        if !self.has_floors(record.id.kind) {
-            self.rivals.note(store, record);
-        }
-        has_floor || self.flags.is_unsaved
+        let lacks_note = !self.has_floors(record.id.kind) && self.rivals.note(store, record);
+        has_floor || lacks_note || self.flags.is_unsaved
     }
 
     fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {

@@ -2,10 +2,10 @@
 //!
 //! A later write of another origin can have a lower version, since a restart or a fast clock puts versions ahead. All that was
 //! shown is below the disk's ceiling, but so is every fresh pose for some seconds. So the disk also notes which origins have
-//! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, and ride in commits
-//! that are made anyway. Only a read that comes before that has to wait for one.
+//! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, so only a writer's
+//! first value of a key waits for a commit.
 //!
-//! Invariant: no read is answered with a brief value until its origin is durably noted for its key, or its version is marked as unnoted.
+//! Invariant: no brief value is posted until its origin is durably noted for its key, or its version is marked as unnoted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,11 +61,11 @@ impl Rivals {
         Self { durable, ceiling, unnoted, ..Self::default() }
     }
 
-    /// Stages the note of a brief value that is to be shown.
-    pub(super) fn note(&mut self, store: &mut Store, record: &Record) {
+    /// Stages the note of a brief value that is to be shown. Returns whether that must wait for a commit.
+    pub(super) fn note(&mut self, store: &mut Store, record: &Record) -> bool {
         let ((kind, number), origin) = (note_of(record), record.id.origin);
         if self.is_noted(record) {
-            return;
+            return false;
         }
         let prefix = store.type_prefix(kind);
         let key = [&prefix[..], &number.to_be_bytes()].concat();
@@ -80,6 +80,7 @@ impl Rivals {
             }
         }
         self.staged.insert(((kind, number), origin));
+        true
     }
 
     pub(super) fn begin_commit(&mut self) {

@@ -1,6 +1,6 @@
 //! The winner of a short-lived key after its reader's crash.
 
-use rille_core::{CallId, Keys, Notice};
+use rille_core::Keys;
 
 use super::*;
 use crate::team::{BUDGET, records};
@@ -21,8 +21,6 @@ fn reader_beside_one_writer(budget: Option<u64>) -> (Script, TypeId) {
 fn crash_and_meet_other_writer(team: &mut Script, kind: TypeId, key: &str) {
     team.run(1);
     assert_eq!(team.get(1, kind, "drill").unwrap(), b"high");
-    save_read(team, kind, "drill");
-    team.step();
     team.group(&[]);
     team.restart(1);
     team.wall_ms = START_MS + 1000;
@@ -31,12 +29,6 @@ fn crash_and_meet_other_writer(team: &mut Script, kind: TypeId, key: &str) {
     team.group(&[1, 2]);
     team.run(1);
     assert_eq!(team.history(1, kind), records(["low"]));
-}
-
-fn save_read(team: &mut Script, kind: TypeId, key: &str) -> Option<CallId> {
-    let values = team.read(1, kind, Keys::One(key.into()));
-    assert_eq!(values.records.len(), 1, "{key}");
-    team.nodes[1].save_read(team.now, &values)
 }
 
 fn assert_withheld(team: &mut Script, kind: TypeId) {
@@ -101,7 +93,7 @@ fn a_shared_key_is_read_once_each_writer_is_back_or_a_version_is_above_all_from_
 }
 
 #[test]
-fn only_a_read_of_a_writers_first_value_of_a_key_waits_for_the_readers_disk() {
+fn only_a_writers_first_value_of_a_key_waits_for_the_readers_disk() {
     let (mut team, kind) = reader_beside_one_writer(None);
     team.write(0, kind, "drill", b"first");
     team.run(1);
@@ -109,20 +101,33 @@ fn only_a_read_of_a_writers_first_value_of_a_key_waits_for_the_readers_disk() {
     team.run(6);
     team.write(0, kind, "light", b"on");
     team.run(1);
-    // That key's note rides in this commit.
-    team.write(1, crate::team::NONE, "", b"");
     team.call_write(1, crate::team::NONE, &[("", b"")]).unwrap();
     let slow = team.nodes[1].poll_commit(team.now, team.wall_ms).unwrap();
     team.write_all(0, kind, &[("drill", b"next"), ("light", b"next"), ("arm", b"next")]).unwrap();
     team.run(1);
-    assert_eq!(team.history(1, kind), records(["next"; 3]));
-    let [None, None, Some(call)] = ["drill", "light", "arm"].map(|key| save_read(&mut team, kind, key))
-    else {
-        panic!("only the new key's read must wait")
-    };
+    assert_eq!((team.history(1, kind), team.get(1, kind, "arm")), (records(["next"; 2]), None));
     team.nodes[1].handle_commit(team.now, slow.run()).unwrap();
-    assert!(std::iter::from_fn(|| team.nodes[1].poll_notice()).all(|it| it != Notice::ReadSaved(call)));
     team.step();
-    assert!(team.notices[1].contains(&Notice::ReadSaved(call)));
-    assert_eq!(save_read(&mut team, kind, "arm"), None);
+    assert_eq!(team.get(1, kind, "arm").unwrap(), b"next");
+}
+
+#[test]
+fn a_winner_that_only_a_subscriber_has_had_does_not_fall_after_a_crash() {
+    let (mut team, kind) = reader_beside_one_writer(None);
+    team.write(0, kind, "light", b"on");
+    team.run(1);
+    team.wall_ms += 500;
+    team.call_write(0, kind, &[("drill", b"high")]).unwrap();
+    team.wall_ms = START_MS;
+    while !team.history(1, kind).contains(&Some(b"high".into())) {
+        team.step();
+    }
+    team.group(&[]);
+    team.restart(1);
+    team.run(1);
+    team.write(2, kind, "drill", b"low");
+    team.group(&[1, 2]);
+    team.run(1);
+    assert_eq!(team.history(1, kind), records(["low"]));
+    assert_withheld(&mut team, kind);
 }
