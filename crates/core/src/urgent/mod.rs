@@ -267,7 +267,7 @@ impl Urgent {
 
     /// Stages what each commit says of time-sensitive records, and takes what waits for it.
     pub fn begin_commit(&mut self, now: Time, store: &mut Store) -> AfterCommit {
-        self.rivals.begin_commit();
+        self.rivals.begin_commit(now, store);
         self.boots.begin_commit(now, store);
         self.dating.note_reading(now, store, true);
         self.save_brief_floors(now, store);
@@ -281,7 +281,7 @@ impl Urgent {
     pub fn settle(&mut self, now: Time, staged: AfterCommit) {
         self.flags.is_unsaved = false;
         self.level.posted += staged.posts.len();
-        self.rivals.settle();
+        self.rivals.settle(now);
         staged.posts.into_iter().for_each(|post| self.post(now, post));
         self.confirmations.saved.extend(staged.saves.into_iter().map(|save| (save, now)));
     }

@@ -3,22 +3,25 @@
 //! A later write of another origin can have a lower version, since a restart or a fast clock puts versions ahead. All that was
 //! shown is below the disk's ceiling, but so is every fresh pose for some seconds. So the disk also notes which origins have
 //! written each key, its *rivals*, and a key with one writer is never in doubt. Notes are kept for good, so only a writer's
-//! first value of a key waits for a commit.
+//! first value of a key waits for a commit. A slow disk has no time for that (P6), and says in advance that notes may be missing.
 //!
 //! Invariant: no brief value is posted until its origin is durably noted for its key, or its version is marked as unnoted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use crate::Record;
-use crate::intervals::Class;
+use crate::intervals::{Class, ms};
 use crate::key::key_hash;
 use crate::store::{Section, Store};
 
 /// A type's keys share this many notes, which bounds those to some tens of kB. Keys that share one only have more rivals.
 const NOTES: u64 = 1024;
+/// P6 has room for the writer's commits and the reader's if each takes this long.
+const SLOW_COMMIT: Duration = ms(50);
 
 /// A note's type and number.
 type RivalNote = (TypeId, u16);
@@ -33,6 +36,14 @@ pub struct Rivals {
     /// The origins that the next commit notes, and those that the running one does.
     staged: BTreeSet<(RivalNote, NodeId)>,
     committing: BTreeSet<(RivalNote, NodeId)>,
+    /// The types of which a note has had no room.
+    roomless: BTreeSet<TypeId>,
+    /// When the last commit began, and whether the last that has ended was slow.
+    began: Time,
+    is_slow: bool,
+    /// Whether the last commit marks every version as unnoted, and whether values can rely on that.
+    is_marked: bool,
+    is_covered: bool,
 }
 
 fn note_of(record: &Record) -> RivalNote {
@@ -73,6 +84,7 @@ impl Rivals {
             Some(staged) if staged.contains(origin) => {}
             // No pruning frees a note, so a new one stays out of the room that poses and the transit rely on.
             None if !store.has_room(Class::MissionCritical) => {
+                self.roomless.insert(kind);
                 store.save(Section::UrgentRivals, &prefix, &u64::MAX)
             }
             staged => {
@@ -80,14 +92,25 @@ impl Rivals {
             }
         }
         self.staged.insert(((kind, number), origin));
-        true
+        !self.is_covered
     }
 
-    pub(super) fn begin_commit(&mut self) {
+    pub(super) fn begin_commit(&mut self, now: Time, store: &mut Store) {
+        if self.is_marked != self.is_slow {
+            for (&kind, &unnoted) in &self.unnoted {
+                if !store.schema.is_lasting(kind) && !self.roomless.contains(&kind) {
+                    let version = if self.is_slow { u64::MAX } else { unnoted };
+                    store.save(Section::UrgentRivals, &store.type_prefix(kind), &version);
+                }
+            }
+        }
+        (self.began, self.is_marked) = (now, self.is_slow);
+        self.is_covered &= self.is_marked;
         self.committing = std::mem::take(&mut self.staged);
     }
 
-    pub(super) fn settle(&mut self) {
+    pub(super) fn settle(&mut self, now: Time) {
+        (self.is_slow, self.is_covered) = (now - self.began > SLOW_COMMIT, self.is_marked);
         for (note, origin) in std::mem::take(&mut self.committing) {
             self.durable.entry(note).or_default().insert(origin);
         }

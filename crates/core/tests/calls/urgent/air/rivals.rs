@@ -113,15 +113,30 @@ fn only_a_writers_first_value_of_a_key_waits_for_the_readers_disk() {
 
 #[test]
 fn a_winner_that_only_a_subscriber_has_had_does_not_fall_after_a_crash() {
+    [0, 2].into_iter().for_each(assert_subscribers_winner_stays);
+}
+
+/// After slow commits the value must not wait for another.
+fn assert_subscribers_winner_stays(slow_commits: usize) {
     let (mut team, kind) = reader_beside_one_writer(None);
     team.write(0, kind, "light", b"on");
     team.run(1);
+    for _ in 0..slow_commits {
+        team.stuck_disks = vec![1];
+        team.call_write(1, crate::team::NONE, &[("", b"")]).unwrap();
+        let slow = team.nodes[1].poll_commit(team.now, team.wall_ms).unwrap();
+        team.run(1);
+        team.nodes[1].handle_commit(team.now, slow.run()).unwrap();
+    }
+    let deadline = team.now + rille_types::DEADLINE;
     team.wall_ms += 500;
     team.call_write(0, kind, &[("drill", b"high")]).unwrap();
     team.wall_ms = START_MS;
     while !team.history(1, kind).contains(&Some(b"high".into())) {
+        assert!(team.now < deadline);
         team.step();
     }
+    team.stuck_disks.clear();
     team.group(&[]);
     team.restart(1);
     team.run(1);
