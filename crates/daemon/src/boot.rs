@@ -1,15 +1,13 @@
 //! One boot of the node, with the callers that wait for its news.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use rille_claims::TaskView;
 use rille_core::{CallId, Node, Notice, SubscriptionId};
-use rille_types::{BootId, Team};
+use rille_types::BootId;
 use tokio::sync::{broadcast, oneshot, watch};
 
 use crate::above::Above;
-use crate::pauses::Pauses;
 
 /// A watcher that falls further behind is given the whole list again.
 const TASK_CHANGES_KEPT: usize = 256;
@@ -19,7 +17,6 @@ pub struct Boot {
     pub id: BootId,
     pub node: Node,
     pub above: Option<Above>,
-    pub pauses: Pauses,
     callers: HashMap<CallId, Caller>,
     subscribers: HashMap<SubscriptionId, watch::Sender<()>>,
     task_changes: broadcast::Sender<TaskView>,
@@ -32,18 +29,9 @@ struct Caller {
 }
 
 impl Boot {
-    pub fn new(id: BootId, node: Node, team: &Team) -> Self {
-        let lives = team.types.iter().filter_map(|def| Some(def.limits?.expiry));
+    pub fn new(id: BootId, node: Node) -> Self {
         let task_changes = broadcast::Sender::new(TASK_CHANGES_KEPT);
-        Self {
-            id,
-            node,
-            above: None,
-            pauses: Pauses::new(lives.min().unwrap_or(Duration::MAX)),
-            callers: HashMap::new(),
-            subscribers: HashMap::new(),
-            task_changes,
-        }
+        Self { id, node, above: None, callers: HashMap::new(), subscribers: HashMap::new(), task_changes }
     }
 
     /// Where the notice that answers `call` will come.

@@ -141,8 +141,7 @@ impl Driver {
                 commits.start(commit, boot.node.coders());
             }
             boot.hand_out_notices();
-            let wake_at = boot.node.poll_at().min(link.next_look());
-            (boot.pauses.end_turn(clock.now(), wake_at), more_frames)
+            (boot.node.poll_at().min(link.next_look()), more_frames)
         };
         let next = shared.with_boot(turn).expect("only the driver ends a boot");
         if let Some(problems) = link.changed_problems() {

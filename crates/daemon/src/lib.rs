@@ -20,7 +20,6 @@ mod keys;
 mod link;
 mod metrics;
 mod moves;
-mod pauses;
 mod rest;
 mod room;
 mod shared;

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Short pauses of a node add up to an age that no write has, so fresh warnings of a `.proto` client are saved and never delivered (B3, A5).
+"""A saved warning of a `.proto` client is delivered, however often its node pauses (P3).
 
-n0 is stopped for 0.9 s and runs for 0.1 s, 20 times. In each run a client without `called_us` writes a warning, which is answered within a second.
-Warnings live 10 s. Expected: n1 gets them all. `--control`: the client gives `called_us`.
+n0 is stopped for 0.9 s and runs for 0.1 s, 20 times. In each run a client writes a warning without `called_us`, and again with it if that is
+refused. Warnings live 10 s. Expected: n1 gets each once. `--control`: the client gives `called_us` at once.
 """
 
 import signal
@@ -46,19 +46,20 @@ try:
     while thread.is_alive():
         called = now()
         record = proto.NewRecord(kind="warning", payload=b"%d" % len(took))
-        write(
-            proto.WriteRequest(
-                records=[record], called_us=int(called * 1e6) if "--control" in sys.argv else None
-            )
-        )
+        timed = proto.WriteRequest(records=[record], called_us=int(called * 1e6))
+        try:
+            write(timed if "--control" in sys.argv else proto.WriteRequest(records=[record]))
+        except grpc.RpcError as error:
+            assert error.code() == grpc.StatusCode.INVALID_ARGUMENT and "`called_us`" in error.details()
+            write(timed)
         took.append(now() - called)
         time.sleep(0.5)
     time.sleep(4)
     assert max(took) < 3, took
 except Exception as error:
     leave(2, f"set-up failed: {error!r}")
-lost = [n for n in range(len(took)) if b"%d" % n not in got]
+lost = [n for n in range(len(took)) if got.count(b"%d" % n) != 1]
 leave(
     int(bool(lost)),
-    f"{len(took)} warnings were saved, each within {max(took):.1f} s of its call; n1 never got {lost}",
+    f"{len(took)} warnings were saved, each within {max(took):.1f} s of its call; n1 did not get exactly once {lost}",
 )

@@ -4,6 +4,8 @@ A connected client made from the `.proto` writes a record that lives for 200 ms 
 waits in the node's socket, not in the client. Expected: no subscriber gets it. `--control` gives the time of the call.
 """
 
+# Variants: --control
+
 import signal
 import time
 
@@ -29,6 +31,6 @@ for turn in range(10):
     answer = write.future(request.SerializeToString())
     time.sleep(0.25)
     a.process.send_signal(signal.SIGCONT)
-    answer.result()
+    assert not answer.exception() or (not lab.CONTROL and "`called_us`" in answer.details())
     ages += [event for event in lab.drain(events) if isinstance(event, rille.Record)]
 lab.verdict(not ages, f"a subscriber got {len(ages)} of 10 records, each over 250 ms old")

@@ -128,8 +128,8 @@ impl Writer {
             )));
         }
         let (form, called_us, sent_us) = (Form::asked_by(&request), request.called_us, request.sent_us);
-        let arrived = self.shared.with_same_boot(boot, |boot, now| boot.pauses.earliest_arrival(now))?;
         let records = requests::writes(self.shared.team(), request)?;
+        let born_us = self.birth(&records, called_us.or(sent_us))?;
         let has_value = |record: &&Write| self.shared.team().types[record.kind.index()].policy != Policy::All;
         let keys: Vec<_> =
             records.iter().filter(has_value).map(|record| Subject::of((record.kind, &record.key))).collect();
@@ -148,12 +148,29 @@ impl Writer {
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
             self.order.admit(&keys, sent_us, called_us)?;
-            batch.age =
-                called_us.or(sent_us).map_or(now - arrived, |called| Reading::now().most_time_since(called));
+            batch.age = born_us.map(|born| Reading::now().most_time_since(born)).unwrap_or_default();
             let call =
                 boot.node.write_batch(now, self.shared.clock.wall_ms(), batch).map_err(replies::refusal)?;
             Ok(Accepted { answer: boot.answer_to(call, Some(Box::new((room, admission)))), form })
         })?
+    }
+
+    /// The time from which the age of a batch's time-sensitive records counts, if it has any. A request without a time may have
+    /// waited in its client for longer than they live (P5).
+    fn birth(&self, records: &[Write], called_us: Option<u64>) -> Result<Option<u64>> {
+        let mut types = records.iter().map(|record| &self.shared.team().types[record.kind.index()]);
+        let Some(def) = types.find(|def| def.urgency == Urgency::TimeSensitive) else { return Ok(None) };
+        let now_us = Reading::now().boot_time;
+        let fault = match called_us {
+            Some(called) if called <= now_us => return Ok(called_us),
+            Some(called) => format!("has {called} while that clock reads {now_us}"),
+            None => "has none".into(),
+        };
+        Err(Status::invalid_argument(format!(
+            "{:?} records expire, so their write needs `called_us`, the time of the call in microseconds of CLOCK_BOOTTIME, \
+             and this one {fault}",
+            def.name
+        )))
     }
 
     /// Time-sensitive records do not count: they have budgets of their own, and must not wait. So a little that comes
@@ -220,7 +237,11 @@ mod tests {
         let _unsaved = take(&writer.room, UNSAVED_BYTES).await;
         let record = |kind: &&str| proto::NewRecord { kind: (*kind).into(), ..Default::default() };
         for (kinds, passes) in [(&["warning", "finding"][..], true), (&["finding"], false)] {
-            let request = WriteRequest { records: kinds.iter().map(record).collect(), ..Default::default() };
+            let request = WriteRequest {
+                records: kinds.iter().map(record).collect(),
+                called_us: Some(Reading::now().boot_time),
+                ..Default::default()
+            };
             let submitted =
                 tokio::time::timeout(Duration::ZERO, writer.submit(boot, request, Admission::default()))
                     .await;

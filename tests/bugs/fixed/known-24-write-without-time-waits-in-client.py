@@ -4,6 +4,8 @@ A client made from the `.proto` writes a record that lives for 10 s while its no
 Expected: the node does not show it. `--control` gives the time of the call, as the manual asks.
 """
 
+# Variants: --control
+
 import time
 
 import grpc
@@ -22,6 +24,6 @@ request = proto.WriteRequest(
 write = channel.unary_unary("/rille.v1.Node/Write").future(request.SerializeToString(), wait_for_ready=True)
 time.sleep(12)
 a.start()
-write.result()
+assert not write.exception() or (not lab.CONTROL and "`called_us`" in write.details())
 shown = lab.until(lambda: a.value("order", "drive"), 2)
 lab.verdict(not shown, f"12 s after the call the node shows {shown}")
