@@ -39,7 +39,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
-        client.status().await?;
+        tokio::time::timeout(ANSWER_WITHIN, client.status()).await.ok().transpose()?;
         let listener = tokio::net::TcpListener::bind(args.listen).await;
         let listener = listener.with_context(|| format!("cannot listen at {}", args.listen))?;
         let stop = rille_program::interruption()?;

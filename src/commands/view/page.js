@@ -1,11 +1,9 @@
 // Asks for the team's state once a second, and fills the page with it.
 
 import * as mesh from "./mesh.js";
-import { chart, html, percent, size, span, table } from "./parts.js";
+import { chart, html, named, percent, size, span, table } from "./parts.js";
 
 const [REFRESH_MS, ANSWER_MS, HISTORY_MS] = [1e3, 5e3, 600e3];
-// A node's word counts as old after this long.
-const OLD_MS = 30e3;
 const CLASSES = { header_bytes: "headers", control_bytes: "control", urgent_bytes: "time-sensitive", bulk_bytes: "bulk" };
 
 const history = { backlogs: [], air: [] };
@@ -13,10 +11,15 @@ const history = { backlogs: [], air: [] };
 const words = new Map();
 let answeredAt = null;
 
-const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+// What has not changed stays, and so does a selection in it.
+function show(id, ...children) {
+  const [before, after] = [document.getElementById(id), html("div", {}, children)];
+  if (before.innerHTML !== after.innerHTML) before.replaceChildren(...after.childNodes);
+}
+
 const alert = (lines) => show("alerts", ...lines.map((line) => html("p", {}, line)));
 const some = (names) => names.length > 6 ? `${names.slice(0, 5).join(", ")} and ${names.length - 5} more` : names.join(", ");
-const backlog = (node) => node.waiting.map(({ type, bytes }) => `${size(bytes)} of ${type}`).join(", ");
+const backlog = (node) => node.waiting.map(({ type, bytes }) => `${size(bytes)} of ${named(type)}`).join(", ");
 
 function record(samples, time, values) {
   samples.push({ time, values: new Map(values) });
@@ -36,43 +39,52 @@ function airShares(nodes, now, rate) {
   return Object.entries(CLASSES).map(([key, name]) => [name, pairs.reduce((sum, pair) => sum + share(key, pair), 0)]);
 }
 
-function troubles(nodes, links, now) {
-  const away = nodes.filter((node) => !node.isReached);
+function troubles(status, nodes, links, now) {
+  const away = nodes.filter((node) => node.isAway);
+  const isAway = (name) => away.some((node) => node.node === name);
   const gone = links.filter((link) => link.state === "gone" && link.isBorder);
-  const owing = nodes.filter((node) => node.isReached && away.some((other) => other.node === node.slowest));
+  const owed = status.peers.filter((peer) => isAway(peer.node)).map((peer) => ({ ...peer, bytes: peer.owed_bytes.mission_critical + peer.owed_bytes.key }));
+  const owing = nodes.filter((node) => !node.isAway && node.node !== status.node && isAway(node.slowest));
   const largest = (among) => among.filter((node) => node.bytes).sort((a, b) => b.bytes - a.bytes).slice(0, 2);
   const sentences = [
-    `Out of reach: ${some(away.map((node) => node.node))}.`,
-    gone.length ? `Gone: ${some(gone.map(({ ends, upAt }) => `the link of ${ends.join(" and ")}, for ${span(now - upAt)}`))}.` : [],
-    largest(owing).map((node) => `${node.node} holds ${backlog(node)}.`),
-    largest(away).map((node) => `${node.node} held ${backlog(node)}, ${span(node.age_ms)} ago.`),
+    `Out of reach: ${some(away.map((node) => named(node.node)))}.`,
+    gone.length ? `Gone: ${some(gone.map(({ ends, upAt }) => `the link of ${ends.map(named).join(" and ")}, for ${span(now - upAt)}`))}.` : [],
+    largest(owed).map((peer) => `${named(status.node)} holds ${size(peer.bytes)} for ${named(peer.node)}.`),
+    largest(owing).map((node) => `${named(node.node)} holds ${backlog(node)}, and needs longest for ${named(node.slowest)}.`),
+    largest(away).map((node) => `${named(node.node)} held ${backlog(node)}, ${span(node.age_ms)} ago.`),
   ];
   return away.length ? [sentences.flat().join(" ")] : [];
+}
+
+function silences(nodes) {
+  const silent = nodes.filter((node) => !node.isAway && !mesh.isFresh(node)).sort((a, b) => b.age_ms - a.age_ms);
+  const since = (node) => `${named(node.node)} ${node.age_ms === null ? "yet" : `for ${span(node.age_ms)}`}`;
+  return silent.length ? [`No word from ${some(silent.map(since))}.`] : [];
 }
 
 function render({ status, nodes, claims, transfers }, now) {
   const roles = new Map([status, ...status.peers].map(({ node, role }) => [node, role]));
   nodes.forEach((node) => Object.assign(node, { role: roles.get(node.node), bytes: node.waiting.reduce((sum, it) => sum + it.bytes, 0) }));
   const links = mesh.follow(nodes, status.node, now);
-  const current = nodes.filter((node) => node.isReached && node.age_ms !== null);
+  const current = nodes.filter((node) => !node.isAway && mesh.isFresh(node));
 
   document.title = `Team ${status.team}`;
-  show("title", `Team ${status.team}, as ${status.node} sees it`);
-  alert([...troubles(nodes, links, now), ...status.problems]);
+  show("title", `Team ${named(status.team)}, as ${named(status.node)} sees it`);
+  alert([...troubles(status, nodes, links, now), ...silences(nodes), ...status.problems]);
   show("mesh", mesh.draw(nodes, links, status.node));
   show("backlogs", chart(record(history.backlogs, now, current.map((node) => [node.node, node.bytes])), size, 1e3));
-  show("air", chart(record(history.air, now, airShares(current, now, status.rate_bps)), percent, 0.1));
+  show("air", chart(record(history.air, now, airShares(nodes.filter((node) => !node.isAway && node.age_ms !== null), now, status.rate_bps)), percent, 0.1));
   show("nodes", table(["Node", "Role", "As of", "Version", "Waiting", "Drain", "Hears, with loss"], nodes.map((node) => [
-    node.node, node.role, node.age_ms === null ? "never" : `${span(node.age_ms)} ago`, node.version, backlog(node),
-    node.slowest && `${span(node.drain_ms)} for ${node.slowest}`,
-    some([...node.hears.map((it) => `${it.node} ${percent(it.loss)}`), ...Array(node.hears_more)]),
-  ]), (row) => current.includes(nodes[row]) && nodes[row].age_ms < OLD_MS ? "" : "old"));
+    named(node.node), node.role, node.age_ms === null ? "never" : `${span(node.age_ms)} ago`, node.version, backlog(node),
+    node.slowest && `${span(node.drain_ms)} for ${named(node.slowest)}`,
+    [...node.hears.map((it) => `${named(it.node)} ${percent(it.loss)}`), node.hears_more ? `${node.hears_more} more` : []].flat().join(", "),
+  ]), (row) => current.includes(nodes[row]) ? "" : "old"));
   const open = claims.toSorted((a, b) => (b.state === "held") - (a.state === "held"));
-  show("claims", table(["Task", "State", "Node", "Fence"], open.map((it) => [it.task, it.state, it.node, it.fence])));
+  show("claims", table(["Task", "State", "Node", "Fence"], open.map((it) => [named(it.task), it.state, named(it.node), it.fence])));
   show("wants", table(["Node", "Type", "Keys"], (status.wants ?? []).map((it) =>
-    [it.node, it.type, some([...it.keys, ...it.prefixes.map((prefix) => `${prefix}*`)])])));
-  show("transfers", transfers === null ? "Files are held up. The node's log says why." : table(["File", "From", "State", "Here"],
-    transfers.map((it) => [it.name, it.origin, it.state, `${size(it.bytes)} of ${size(it.size)}`])));
+    [named(it.node), named(it.type), some([...it.keys, ...it.prefixes.map((prefix) => `${prefix}*`)].map(named))])));
+  show("transfers", transfers === null ? "Files are held up." : table(["File", "From", "State", "Here"],
+    transfers.map((it) => [named(it.name), named(it.origin), it.state, `${size(it.bytes)} of ${size(it.size)}`])));
 }
 
 async function refresh() {
@@ -83,6 +95,7 @@ async function refresh() {
     document.body.className = "";
   } catch (cause) {
     alert([`${answeredAt ? `This page is ${span(Date.now() - answeredAt)} old` : "There is no data"}: ${cause.message}`]);
+    document.querySelectorAll("#nodes td:nth-child(3)").forEach((age) => age.replaceChildren("unknown"));
     document.body.className = "stale";
   }
   setTimeout(refresh, REFRESH_MS);

@@ -10,12 +10,19 @@ export const html = (tag, attributes, ...children) => build(document.createEleme
 export const svg = (tag, attributes, ...children) =>
   build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+// A user's text, with what would be obeyed or unseen spelled out. Text that may run from right to left is kept apart from what is around it.
+export function named(text) {
+  const spelled = (text ?? "").replace(/[\p{Cc}\p{Zl}\p{Zp}\p{Bidi_Control}]/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
+  return /^[ -~]*$/.test(spelled) ? spelled : `\u2068${spelled}\u2069`;
+}
+
 export function size(bytes) {
   const [unit, name] = [[1e9, "GB"], [1e6, "MB"], [1e3, "kB"]].find(([unit]) => bytes >= unit) ?? [];
   return unit ? `${(bytes / unit).toFixed(1)} ${name}` : `${Math.round(bytes)} B`;
 }
 
 export function span(ms) {
+  if (ms > Number.MAX_SAFE_INTEGER) return "never";
   const [unit, name] = ms >= 2 * 3600e3 ? [3600e3, "h"] : ms >= 120e3 ? [60e3, "min"] : [1e3, "s"];
   return `${Math.round(ms / unit)} ${name}`;
 }
@@ -32,6 +39,7 @@ export function table(headings, rows, classOf = () => "") {
     shown.map((row, index) => html("tr", { class: classOf(index) }, row.map((cell) => html("td", {}, cell ?? "")))));
 }
 
+const BREAK_MS = 5e3;
 const COLOURS = ["#3b78d8", "#d9930d", "#2e9e6b", "#d93f3f", "#8e62c9", "#1fa2b8", "#c95f9d", "#8a8f3a"];
 
 // Draws the largest series. A sample has a `time`, and `values` by the series' names.
@@ -48,12 +56,14 @@ export function chart(samples, label, leastTop) {
     const y = height - share * (height - 10);
     return [svg("line", { x1: left, x2: width, y1: y, y2: y }), svg("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, label(share * top))];
   });
-  const lines = names.map((name, index) => svg("polyline", {
-    stroke: COLOURS[index],
-    points: samples.filter(({ values }) => values.has(name)).map(({ time, values }) => point(time, values.get(name))).join(" "),
-  }));
+  // A line breaks where nothing is known.
+  const step = (name) => ({ time, values }, at) => {
+    const goesOn = samples[at - 1]?.values.has(name) && time - samples[at - 1].time < BREAK_MS;
+    return values.has(name) ? `${goesOn ? "L" : "M"}${point(time, values.get(name))}` : "";
+  };
+  const lines = names.map((name, index) => svg("path", { stroke: COLOURS[index], d: samples.map(step(name)).join("") }));
   const keys = names.map((name, index) => {
-    const key = html("span", { class: "key" }, `\u25a0 ${name}`);
+    const key = html("span", { class: "key" }, `\u25a0 ${named(name)}`);
     key.style.color = COLOURS[index];
     return key;
   });

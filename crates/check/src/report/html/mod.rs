@@ -37,7 +37,7 @@ impl Report {
         let tiles = [
             (format!("{:.3}", self.picture_share), "picture share".to_owned()),
             (format!("{:.3}", self.delivered_share), "delivered share".to_owned()),
-            (format!("{:.2} Mbit/s", self.goodput_bps / 1e6), "goodput".to_owned()),
+            (format!("{:.1} kbit/s", self.goodput_bps / 1e3), "goodput".to_owned()),
             (format!("{} late", self.urgent.late), format!("of {} urgent", self.urgent.count)),
         ];
         html! {
@@ -96,8 +96,7 @@ impl Report {
                 } }
             }
             footer {
-                "The emulated radio has no collisions and sends broadcast at the full rate, which flatters broadcast. "
-                "It has no spatial reuse, which is harsh on long chains."
+                "These figures come from an emulated radio, with the losses and collisions that its scenario gives it."
             }
         }
     }
