@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use crate::commands::{finish, objects, text};
 use crate::team::{self, Node};
@@ -85,4 +86,22 @@ fn no_command_brings_a_revoked_key_back() {
     for node in [lander, rover] {
         assert_eq!(keys(&node.path), [fs::read(&new).ok(), None]);
     }
+}
+
+#[test]
+fn a_change_ends_by_itself_once_every_node_has_the_key() {
+    let (team, nodes) = team::running();
+    key("change", team.path(), None, 0);
+    for node in &nodes {
+        key("change", &node.path, Some(&team.path().join("team.key")), 0);
+    }
+    let start = Instant::now();
+    while nodes
+        .iter()
+        .any(|node| keys(&node.path)[1].is_some() || text(node, &["status"], 0).contains("old key"))
+    {
+        assert!(start.elapsed() < Duration::from_secs(90), "the old key is still there");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    send(&nodes[1], "lander", "60s", 0);
 }

@@ -60,7 +60,7 @@ pub fn revoke_old_key(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
     if let Some(old) = keys.old.as_ref().filter(|old| !revoked.contains(old)) {
         replace_file(&dir.revoked_keys_file(), format!("{}{}\n", revoked.0, hash(old)), OWNER_ONLY)?;
     }
-    write_keys(dir, &keys.current.clone().into())
+    remove_file(&dir.old_key_file())
 }
 
 /// The keys that a directory has given up.

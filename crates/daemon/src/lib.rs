@@ -16,6 +16,7 @@ mod files;
 mod fingerprint;
 mod growth;
 mod heap;
+mod key_change;
 mod keys;
 mod link;
 mod metrics;
@@ -184,6 +185,7 @@ async fn serve_team(
             looking.look_above();
         }
     });
+    tasks.spawn(key_change::end_once_all_have_it(shared.clone(), Alarm::new(clock)?));
     let driver = Driver::new(shared.clone(), link)?;
     let transfers = Transfers::start(&shared)?;
     let server = api::Server::start(listeners, shared.clone(), transfers.clone());

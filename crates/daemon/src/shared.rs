@@ -72,9 +72,8 @@ impl Shared {
 
     /// Has this boot and all later ones use `keys`.
     pub fn set_keys(&self, keys: TeamKeys) -> Result<(), Down> {
-        self.give_input(|boot, now| boot.node.set_keys(now, &keys))?;
-        *lock(&self.identity.keys) = keys;
-        Ok(())
+        *lock(&self.identity.keys) = keys.clone();
+        self.give_input(|boot, now| boot.node.set_keys(now, &keys))
     }
 
     /// Opens the log and starts a new boot.

@@ -18,6 +18,8 @@ use crate::wire::{Draft, Envelope, Item, Sealer};
 
 /// How long a node without a session is taken to be listening: as long as it is greeted.
 const LISTENS_FOR: Duration = Duration::from_secs(6);
+/// The age up to which a bulletin shows which key its node has. One can take minutes along a slow line.
+const LATELY: Duration = Duration::from_secs(600);
 
 /// The keys of one radio: the team's, and then perhaps the old one.
 pub struct Keyring(Vec<HeldKey>);
@@ -112,6 +114,17 @@ impl Node {
         }
     }
 
+    /// Whether this node has an old key, and each unretired node has said lately that it has the new one. It asks them.
+    pub fn is_old_key_needless(&mut self, now: Time) -> bool {
+        let [new, old] = self.key_ids()[..] else { return false };
+        let said = self.bulletins(now).into_iter();
+        let have: NodeSet = said
+            .filter(|(_, age, it)| *age < LATELY && it.keys.first() == Some(&new))
+            .map(|(node, ..)| node)
+            .collect();
+        new != old && (self.schema.team.everyone() - self.store.retired - have).is_empty()
+    }
+
     /// Public names of this node's keys: the team's, and then perhaps the old one.
     pub(super) fn key_ids(&self) -> Vec<[u8; 2]> {
         self.radios[0].keyring.ids().map(|id| (id as u16).to_be_bytes()).collect()
@@ -123,8 +136,8 @@ impl Node {
         let behind: NodeSet = old_keys.iter().flat_map(|key| key.needed_by.keys().copied()).collect();
         Some(match behind & self.store.teammates() {
             NodeSet::EMPTY => {
-                "This node still accepts the old key. Run `rille key end` once `rille status --team` shows \
-                               the new one on every node."
+                "This node still accepts the old key, until it has word that every node has the new one. `rille status --team` shows \
+                 which have. `rille key end` locks the others out."
                     .into()
             }
             behind => format!(
