@@ -10,24 +10,18 @@ pub struct Keepers {
     views: Vec<(Time, NodeId, NodeSet)>,
     /// When somebody asked to make a node one.
     promotions: Vec<(Time, NodeId)>,
-    /// The nodes that somebody has asked to make observers or relays.
-    pub demoted: NodeSet,
 }
 
 impl Keepers {
     pub fn new(team: &Team) -> Self {
         let first = team.everyone() & team.roles.keepers();
-        Self { first, views: Vec::new(), promotions: Vec::new(), demoted: NodeSet::EMPTY }
+        Self { first, views: Vec::new(), promotions: Vec::new() }
     }
 
     /// A change can take effect without its caller ever hearing of that.
     pub fn asked(&mut self, at: Time, change: &Change) {
-        for &(node, role) in &change.roles {
-            match role {
-                Role::Voter | Role::Member => self.promotions.push((at, node)),
-                Role::Observer | Role::Relay => self.demoted.insert(node),
-            }
-        }
+        let promoted = change.roles.iter().filter(|(_, role)| matches!(role, Role::Voter | Role::Member));
+        self.promotions.extend(promoted.map(|(node, _)| (at, *node)));
     }
 
     pub fn heard(&mut self, at: Time, node: NodeId, keepers: NodeSet) {

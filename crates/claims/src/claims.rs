@@ -220,6 +220,11 @@ impl Claims {
         self.recovered_while_open
     }
 
+    /// Whether this disk is new or behind, and has yet to learn the rosters that were chosen before that.
+    pub fn may_lack_rosters(&self) -> bool {
+        !self.has_caught_up() && (self.past.is_lost() || self.past == Past::First)
+    }
+
     /// The nodes that are known to be retired.
     pub fn retired(&self) -> NodeSet {
         self.retired

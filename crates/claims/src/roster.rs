@@ -23,6 +23,8 @@ pub struct Roster {
     pub size: usize,
     /// The role that each has now, or had when it was retired.
     pub roles: Roles,
+    /// The relays and observers that have been voters or members, and so may hold the second copy of a record.
+    pub demoted: NodeSet,
     /// The places that have left for good.
     pub retired: NodeSet,
     /// The most disk faults that the team survives, whatever its team files say, once a change has set a limit.
@@ -82,6 +84,7 @@ impl Roster {
             number: 0,
             size,
             roles: config.roles.first(size),
+            demoted: NodeSet::EMPTY,
             retired,
             disk_faults: None,
             newcomers: Vec::new(),
@@ -182,7 +185,9 @@ impl Roster {
         } else if self.retired.contains(node) {
             return Err("that node has been retired, and a name is never used again".into());
         }
+        let keepers = self.everyone() & self.roles.keepers();
         self.roles.set(node, role);
+        self.demoted = (self.demoted | keepers) & self.roles.guests();
         Ok(())
     }
 

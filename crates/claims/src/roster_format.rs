@@ -1,6 +1,6 @@
 //! How a roster is written in messages and in the saved state.
 //!
-//! Rosters from before roles remain in logs, in the middle of other values. So roles are a third case of what was an
+//! Rosters from before roles remain in logs, in the middle of other values. So roles are further cases of what was an
 //! optional number, and a team of voters is written as it always was.
 
 use std::net::SocketAddrV4;
@@ -24,14 +24,16 @@ enum Settings {
     Plain,
     DiskFaults(usize),
     WithRoles { disk_faults: Option<usize>, roles: Roles, first_roles: Vec<Role> },
+    WithDemoted { disk_faults: Option<usize>, roles: Roles, first_roles: Vec<Role>, demoted: NodeSet },
 }
 
 impl From<Roster> for RosterFormat {
-    fn from(Roster { number, size, roles, retired, disk_faults, newcomers }: Roster) -> Self {
+    fn from(Roster { number, size, roles, demoted, retired, disk_faults, newcomers }: Roster) -> Self {
         let first_roles: Vec<_> = newcomers.iter().map(|newcomer| newcomer.role).collect();
         let settings = match roles == Roles::default() && first_roles.iter().all(Role::is_default) {
             true => disk_faults.map_or(Settings::Plain, Settings::DiskFaults),
-            false => Settings::WithRoles { disk_faults, roles, first_roles },
+            false if demoted.is_empty() => Settings::WithRoles { disk_faults, roles, first_roles },
+            false => Settings::WithDemoted { disk_faults, roles, first_roles, demoted },
         };
         let newcomers = newcomers.into_iter().map(|newcomer| (newcomer.name, newcomer.address)).collect();
         Self { number, size, unretired: NodeSet::all(size) - retired, settings, newcomers }
@@ -40,14 +42,19 @@ impl From<Roster> for RosterFormat {
 
 impl From<RosterFormat> for Roster {
     fn from(RosterFormat { number, size, unretired, settings, newcomers }: RosterFormat) -> Self {
-        let (disk_faults, roles, first_roles) = match settings {
+        let (disk_faults, roles, first_roles, demoted) = match settings {
             Settings::Plain => Default::default(),
-            Settings::DiskFaults(faults) => (Some(faults), Roles::default(), Vec::new()),
-            Settings::WithRoles { disk_faults, roles, first_roles } => (disk_faults, roles, first_roles),
+            Settings::DiskFaults(faults) => (Some(faults), Roles::default(), Vec::new(), NodeSet::EMPTY),
+            Settings::WithRoles { disk_faults, roles, first_roles } => {
+                (disk_faults, roles, first_roles, NodeSet::EMPTY)
+            }
+            Settings::WithDemoted { disk_faults, roles, first_roles, demoted } => {
+                (disk_faults, roles, first_roles, demoted)
+            }
         };
         let first_roles = first_roles.into_iter().chain(std::iter::repeat(Role::default()));
         let newcomer = |((name, address), role)| Newcomer { name, address, role };
         let newcomers = newcomers.into_iter().zip(first_roles).map(newcomer).collect();
-        Self { number, size, roles, retired: NodeSet::all(size) - unretired, disk_faults, newcomers }
+        Self { number, size, roles, demoted, retired: NodeSet::all(size) - unretired, disk_faults, newcomers }
     }
 }

@@ -136,7 +136,7 @@ pub fn survives(facts: &Facts, entry: &Entry) -> bool {
     let losses = || world.losses.iter().filter(|loss| loss.at >= entry.write.called);
     let left_origin = losses().find(|loss| loss.node == entry.origin).map_or(Time::NEVER, |loss| loss.at);
     let awaited = facts.setup.cast.keepers | counted(facts, entry, left_origin);
-    let intact = awaited - world.keepers.demoted - world.lost_disks(entry.write.called);
+    let intact = awaited - world.lost_disks(entry.write.called);
     let holders = match entry.write.phase {
         Phase::History => facts.audience(entry.origin, entry.kind),
         Phase::Backlog | Phase::Run => entry.write.given,
@@ -144,9 +144,8 @@ pub fn survives(facts: &Facts, entry: &Entry) -> bool {
     if !((holders & intact) - origin).is_empty() {
         return true;
     }
-    // A keeper that becomes a guest is no longer waited for, as if its disk were lost.
     let of_keepers = losses().filter(|loss| (world.keepers.possible(loss.at) | origin).contains(loss.node));
-    let lost = of_keepers.map(|loss| loss.node).collect::<NodeSet>() | (world.keepers.demoted - origin);
+    let lost = of_keepers.map(|loss| loss.node).collect::<NodeSet>();
     (lost & (counted(facts, entry, Time::NEVER) | origin)).len() <= 1 && is_replicated(facts, entry)
 }
 

@@ -79,7 +79,7 @@ fn lose_replicated(story: &mut Story) {
 }
 
 #[test]
-fn a_demotion_excuses_a_loss_only_until_the_writer_has_heard_of_it() {
+fn a_demotion_excuses_no_loss() {
     for has_heard in [false, true] {
         let mut story = Story::with(Setup { applications_may_lag: true, ..setup() });
         change_role(story.at(1.0), Observer);
@@ -87,7 +87,7 @@ fn a_demotion_excuses_a_loss_only_until_the_writer_has_heard_of_it() {
             story.at(2.0).observe(Observation::Keepers(A, [A, C].into_iter().collect()));
         }
         lose_replicated(&mut story);
-        judge(story, !has_heard, Promise::P2, "never got");
+        judge(story, false, Promise::P2, "never got");
     }
 }
 

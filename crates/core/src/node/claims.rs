@@ -370,9 +370,12 @@ impl Node {
         let (team, machine) = (&self.schema.team, &self.claims.machine);
         let (mut roles, known) = (machine.roster().roles, NodeSet::all(machine.roster().size));
         (team.everyone() - known).iter().for_each(|node| roles.set(node, team.roles.of(node)));
-        let sure_guests = if machine.has_caught_up() { known - machine.keepers() } else { NodeSet::EMPTY };
+        // The rosters of version 0.6.0 do not list the demoted.
+        let ever_keepers = machine.keepers() | machine.roster().demoted | team.roles.keepers();
+        let sure_guests = if machine.has_caught_up() { known - ever_keepers } else { NodeSet::EMPTY };
+        let may_be_forgotten = machine.may_lack_rosters();
         self.store.retired = self.retired();
-        self.store.set_roles(roles, sure_guests);
+        self.store.set_roles(roles, sure_guests, may_be_forgotten);
     }
 
     pub(super) fn pending_claims(&self) -> Vec<Pending> {

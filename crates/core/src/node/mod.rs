@@ -279,6 +279,11 @@ impl Node {
                 StoreEvent::Damaged(no) => self.repair(now, no),
                 StoreEvent::ValuesLost => self.bar_older_values(),
                 StoreEvent::LostPast => self.bulk.level.fall_behind(&mut self.store),
+                StoreEvent::RoleChanged => {
+                    let (bulk, cx) = self.bulk(now);
+                    bulk.role_changed(&cx);
+                    self.wake_subscriptions(&Vec::from_iter(self.store.bulk_runs().map(|(no, _)| no)));
+                }
                 StoreEvent::HoldMoved => self.follow_hold(now),
             }
         }

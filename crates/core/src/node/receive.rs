@@ -210,9 +210,9 @@ impl Node {
             Item::Save { kind, seq } if self.store.disk_room() > self.store.room_kept_from_urgent() => {
                 self.urgent.save(&mut self.store, &self.links[radio], envelope, kind, seq);
             }
-            Item::Saved { kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
+            Item::Saved { as_guest, kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
                 let kind = self.links[radio].session(from).kinds.ours(&self.schema, kind);
-                let is_keeper = self.store.roles().keepers().contains(from);
+                let is_keeper = !as_guest && self.store.roles().keepers().contains(from);
                 self.urgent.saved(from, is_keeper, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {

@@ -15,6 +15,8 @@ pub enum StoreEvent {
     LostPast,
     /// The hold has begun, moved on a stage or ended.
     HoldMoved,
+    /// This node has another role.
+    RoleChanged,
 }
 
 impl Store {

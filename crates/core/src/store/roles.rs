@@ -1,11 +1,12 @@
 //! Who is waited for, now that some teammates may be *guests*: relays and observers.
 //!
-//! Invariant: no claim, pruning, hole or wait for replication depends on a guest that is out of reach.
+//! Invariant: no claim, pruning, hole or wait for replication depends on a guest that is out of reach. But a hole waits for
+//! one that has been a voter or member, and a disk that may have forgotten a promotion takes no node for a guest when it prunes.
 
 use rille_log::RunNo;
 use rille_types::{NodeSet, Role, Roles};
 
-use super::Store;
+use super::{Store, StoreEvent, table};
 
 /// What the claims and the links have last said of the team.
 #[derive(Default)]
@@ -13,6 +14,10 @@ pub struct Cast {
     roles: Roles,
     /// The guests that are sure to be none but that, under every roster so far.
     sure_guests: NodeSet,
+    /// Whether this disk is new or behind, and has yet to learn the present roles.
+    may_be_forgotten: bool,
+    /// Whether this boot has been given any.
+    is_set: bool,
     /// The teammates to which no way is known. A team without guests has no use for this, and leaves it empty.
     out_of_reach: NodeSet,
 }
@@ -27,13 +32,49 @@ impl Store {
     }
 
     /// Takes the roles of the claims' roster. That may be an old one, except about the `sure_guests`.
-    pub fn set_roles(&mut self, roles: Roles, sure_guests: NodeSet) {
-        let was_relay = self.role() == Role::Relay;
-        (self.cast.roles, self.cast.sure_guests) = (roles, sure_guests);
+    pub fn set_roles(&mut self, roles: Roles, sure_guests: NodeSet, may_be_forgotten: bool) {
+        let cast = Cast { roles, sure_guests, may_be_forgotten, is_set: true, ..self.cast };
+        let before = std::mem::replace(&mut self.cast, cast);
+        if before.is_set && before.roles == roles {
+            return;
+        }
+        let was_relay = before.roles.of(self.me) == Role::Relay;
+        self.forget_acks_of_guests(before.roles.guests() & roles.keepers());
+        if self.has_guests() || !(before.roles.guests() | self.schema.team.roles.guests()).is_empty() {
+            self.take_up_role(Some(before.roles.of(self.me)).filter(|_| before.is_set));
+        }
         // It has started no epoch for its disk's faults.
         if was_relay && self.role() != Role::Relay && self.incarnation() != 0 {
             self.fall_behind();
         }
+    }
+
+    /// Brings the runs in line with this node's role. The last one is saved, because damage can take the roster back.
+    fn take_up_role(&mut self, in_this_boot: Option<Role>) {
+        let (role, before) = (self.role(), in_this_boot.or_else(|| table::load(&self.log, &[table::KEPT])));
+        table::save(&mut self.log, &[table::KEPT], &role);
+        if before == Some(role) {
+            return;
+        }
+        let runs = self.runs().map(|(no, _)| no).filter(|no| self.has_records(*no));
+        for no in runs.collect::<Vec<_>>() {
+            match role {
+                Role::Relay if before.is_some() => self.keep_for_readers(no),
+                Role::Relay => {}
+                Role::Observer if !self[no].declined.is_empty() => {}
+                Role::Observer | Role::Member | Role::Voter if self.is_carried(no) => {}
+                Role::Observer | Role::Member | Role::Voter => {
+                    self.take_back_declined(no);
+                    self.forget_delivered(no);
+                }
+            }
+        }
+        self.events.extend(before.map(|_| StoreEvent::RoleChanged));
+    }
+
+    /// Whether a guest among `nodes` may be a voter or member, by a change that this disk has lost.
+    pub fn may_be_promoted(&self, nodes: NodeSet) -> bool {
+        self.cast.may_be_forgotten && !(nodes & self.teammates() & self.roles().guests()).is_empty()
     }
 
     pub fn set_out_of_reach(&mut self, nodes: NodeSet) {
@@ -76,10 +117,14 @@ impl Store {
     /// Panics if a guest counts as a keeper, or if this node vouches for bytes that it has let go.
     pub(super) fn check_roles(&self) {
         let check = |no: RunNo| {
-            let (run, ack) = (&self[no], self[no].own_ack());
+            let (run, ack) = (&self[no], self.own_ack(no));
             assert!((self.keepers(no) & self.roles().guests()).is_empty(), "a guest keeps {:?}", run.name);
             assert!(ack.from >= run.delivered.min(ack.to), "{:?} is vouched for, and let go", run.name);
         };
+        for (_, run) in self.bulk_runs().filter(|_| !self.schema.team.roles.guests().is_empty()) {
+            let is_out_of_role = |node| self.is_out_of_role(node, run.ack(node));
+            assert!(!self.teammates().iter().any(is_out_of_role), "a guest's word counts for {:?}", run.name);
+        }
         self.bulk_runs().map(|(no, _)| no).filter(|_| self.has_guests()).for_each(check);
     }
 }

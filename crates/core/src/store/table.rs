@@ -69,7 +69,7 @@ pub const ACKED: u8 = b'A';
 pub const SKIPPED: u8 = b'@';
 /// Type number: the `to` of an `all` type at the last start, if it had one.
 pub const RECIPIENTS: u8 = b'o';
-/// Run number: how much of it this node held when it became a [carrier](super::runs::carry).
+/// Run number: how much of it this node held when it became a [carrier](super::runs::carry). Alone: its last role.
 pub const KEPT: u8 = b'y';
 /// Run number: the end and the start of the bytes that are [known to be replicated](super::Store::known_replicated).
 pub const REPLICATED: u8 = b'P';

@@ -53,6 +53,7 @@ struct LoggedPart {
 
 #[derive(PartialEq)]
 pub struct Save {
+    as_guest: bool,
     kind: TypeId,
     origin: NodeId,
     boot: BootId,
@@ -179,8 +180,9 @@ impl Urgent {
         audience: NodeSet,
         draft: &mut Draft,
     ) {
-        self.confirmations.saved.retain(|&(Save { kind, origin, boot, seq }, _)| {
-            let is_told = audience.contains(origin) && draft.push(&Item::Saved { kind, origin, boot, seq });
+        self.confirmations.saved.retain(|&(Save { as_guest, kind, origin, boot, seq }, _)| {
+            let is_told =
+                audience.contains(origin) && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
             !is_told && links.all_neighbours.contains(origin)
         });
         if self.confirmations.take_turn_to_ask(
@@ -216,7 +218,7 @@ impl Urgent {
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
         self.feeds[index].want_again(seq);
         // Questions are repeated faster than many can be answered.
-        let save = Save { kind, origin, boot, seq };
+        let save = Save { as_guest: store.is_guest(), kind, origin, boot, seq };
         if self.log_asked(store, index, seq)
             && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
         {

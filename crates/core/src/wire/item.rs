@@ -39,6 +39,8 @@ pub enum Item<'a> {
     },
     /// The answer to that.
     Saved {
+        /// The sender takes itself for an observer, whose disk is no record's second one.
+        as_guest: bool,
         kind: TypeId,
         origin: NodeId,
         boot: BootId,
@@ -192,8 +194,8 @@ impl<'a> Item<'a> {
                 out.extend([ItemKind::Save.tag(&[]), kind.0]);
                 out.put_varint(*seq);
             }
-            Self::Saved { kind, origin, boot, seq } => {
-                out.extend([ItemKind::Saved.tag(&[]), kind.0, origin.0]);
+            Self::Saved { as_guest, kind, origin, boot, seq } => {
+                out.extend([ItemKind::Saved.tag(&[*as_guest]), kind.0, origin.0]);
                 out.extend(boot.0);
                 out.put_varint(*seq);
             }
@@ -221,11 +223,12 @@ impl<'a> Item<'a> {
             }
             Self::Boots(boots) => boots.encode(out),
             Self::Hearsay { run, node, ack, setbacks, asks } => {
-                let (is_writer, has_start) = (ack.to == u64::MAX, ack.from > 0);
+                let (is_writer, has_start) = (ack.to == u64::MAX, ack.from > 0 || ack.as_guest);
+                let start = ack.from << 1 | u64::from(ack.as_guest);
                 out.push(ItemKind::Hearsay.tag(&[is_writer, has_start, ack.is_rooted, *setbacks > 0]));
                 out.push(node.0 | u8::from(*asks) << 7);
                 run.encode(out, said);
-                let numbers = [(!is_writer, ack.to), (has_start, ack.from), (*setbacks > 0, *setbacks)];
+                let numbers = [(!is_writer, ack.to), (has_start, start), (*setbacks > 0, *setbacks)];
                 numbers
                     .iter()
                     .filter(|(is_told, _)| *is_told)
@@ -324,6 +327,7 @@ impl<'a> Item<'a> {
             | ItemKind::Expired => Self::Feedback(Feedback::decode(input, kind, flags)?),
             ItemKind::Save => Self::Save { kind: TypeId(input.byte()?), seq: input.varint()? },
             ItemKind::Saved => Self::Saved {
+                as_guest: flags[0],
                 kind: TypeId(input.byte()?),
                 origin: take_node(input)?,
                 boot: input.boot()?,
@@ -375,8 +379,9 @@ impl<'a> Item<'a> {
                     run: Label::decode(input, said)?,
                     ack: {
                         let to = if flags[0] { u64::MAX } else { take_offset(input)? };
-                        let from = if flags[1] { take_offset(input).filter(|from| *from <= to)? } else { 0 };
-                        Ack { from, to, is_rooted: flags[2] }
+                        let start =
+                            if flags[1] { input.varint().filter(|start| start >> 1 <= to)? } else { 0 };
+                        Ack { from: start >> 1, to, is_rooted: flags[2], as_guest: start & 1 == 1 }
                     },
                     setbacks: if flags[3] { take_offset(input)? } else { 0 },
                 }

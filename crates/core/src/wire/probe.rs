@@ -21,6 +21,7 @@ const TOMBSTONE: u8 = 8;
 const HASHED: u8 = 16;
 const FOLLOWING: u8 = 32;
 const LIVING: u8 = 64;
+const TO_GUEST: u8 = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
@@ -30,6 +31,10 @@ pub struct Probe {
     pub kind: TypeId,
     pub subject: Subject,
     pub answer: Option<bool>,
+    /// The origin knows that it asks an observer. A guest answers no other question, lest it pass for a second disk.
+    /// It is saved apart, since format 4 did not have it.
+    #[serde(skip)]
+    pub is_to_guest: bool,
     /// With a yes about a value: the records after it that the node holds too, by their boot and offsets. This spares
     /// their waits a question each, so it need not be saved.
     #[serde(skip)]
@@ -107,7 +112,10 @@ impl Probe {
             }
             Subject::Living { key, .. } => LIVING + key.flags(),
         };
-        let flags = answer + subject + FOLLOWING * u8::from(self.following.is_some());
+        let flags = answer
+            + subject
+            + FOLLOWING * u8::from(self.following.is_some())
+            + TO_GUEST * u8::from(self.is_to_guest);
         out.extend([ItemKind::Probe.tag(&[]), flags, self.origin.0, self.kind.0]);
         put_nodes(out, self.nodes);
         out.put_varint(life_ticks);
@@ -150,7 +158,15 @@ impl Probe {
         };
         let following = if has(FOLLOWING) { Some((input.boot()?, take_range(input, 0)?)) } else { None };
         Some((
-            Self { origin, nodes, kind, subject, answer: has(ANSWERED).then_some(has(HOLDS)), following },
+            Self {
+                origin,
+                nodes,
+                kind,
+                subject,
+                answer: has(ANSWERED).then_some(has(HOLDS)),
+                is_to_guest: has(TO_GUEST),
+                following,
+            },
             life_ticks,
         ))
     }
@@ -178,6 +194,7 @@ mod tests {
                 kind: TypeId(99),
                 subject,
                 answer,
+                is_to_guest: answer.is_none(),
                 following: (answer == Some(true)).then_some((BootId::from_u64(9), 300..900)),
             };
             let mut out = Vec::new();

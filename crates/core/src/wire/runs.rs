@@ -22,6 +22,7 @@ const ASKS: u8 = 2;
 const PRUNED: u8 = 4;
 const LIMITED: u8 = 8;
 const SKIPPED: u8 = 16;
+const GUEST: u8 = 32;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -46,16 +47,13 @@ pub struct Ack {
     pub to: u64,
     /// The same goes for all that precedes the run in its stream.
     pub is_rooted: bool,
+    /// It took itself for a relay or an observer, which may pass bytes that it has never had, and drop those that it has.
+    pub as_guest: bool,
 }
 
 impl Ack {
     /// That of a run's origin, which has whatever it adds.
-    pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false };
-
-    /// For a prefix of which only the end is known.
-    pub fn bare(to: u64) -> Self {
-        Self { from: to, to, is_rooted: false }
-    }
+    pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false, as_guest: false };
 }
 
 /// What the sender holds of a run. Within a boot, summaries add up.
@@ -86,7 +84,9 @@ impl Summary {
             (SKIPPED, self.ack.from),
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
-        let flags = rare().map(|(flag, _)| flag).sum::<u8>() + ASKS * u8::from(!self.ask.is_empty());
+        let flags = rare().map(|(flag, _)| flag).sum::<u8>()
+            + ASKS * u8::from(!self.ask.is_empty())
+            + GUEST * u8::from(self.ack.as_guest);
         out.push(ItemKind::Summary.tag(&[
             self.ack.is_rooted,
             self.extent.is_some(),
@@ -127,7 +127,12 @@ impl Summary {
         let mut rare = |flag| if flags & flag == 0 { Some(0) } else { take_offset(input) };
         let (to, pruned) = (prefix.checked_sub(rare(LAGS)?)?, rare(PRUNED)?);
         let limit = rare(LIMITED)?.checked_sub(1);
-        let ack = Ack { from: rare(SKIPPED).filter(|from| *from <= to)?, to, is_rooted };
+        let ack = Ack {
+            from: rare(SKIPPED).filter(|from| *from <= to)?,
+            to,
+            is_rooted,
+            as_guest: flags & GUEST != 0,
+        };
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
         let (mut ranges, mut after) = (Vec::new(), prefix);
@@ -252,6 +257,7 @@ mod tests {
                 from: if rng.random() { durable / 3 } else { 0 },
                 to: durable,
                 is_rooted: rng.random(),
+                as_guest: rng.random(),
             },
             ask,
             extent,

@@ -60,7 +60,7 @@ kinds! {
     Report = 0x62, flags: 0;
     Expired = 0x63, flags: 0;
     Save = 0x64, flags: 0;
-    Saved = 0x65, flags: 0;
+    Saved = 0x6e, flags: 1;
     Hole = 0x66, flags: 1;
     Date = 0x68, flags: 1;
     AskDate = 0x6a, flags: 0;

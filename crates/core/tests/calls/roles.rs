@@ -358,17 +358,19 @@ fn an_observer_that_starts_at_the_present_gets_later_deltas_on_what_it_has_decli
         team.restart(3);
         team.run(3);
         for events in [team.history(3, ALL), team.export(3, ALL)] {
-            assert!(
-                events[0].is_none()
-                    && events[1..].iter().eq(&Vec::from_iter(payloads[6..].iter().cloned().map(Some)))
-            );
+            let mut expected = Vec::from_iter(payloads.iter().cloned().map(Some));
+            if !becomes_member {
+                expected.splice(..6, [None]);
+            }
+            assert!(events == expected);
         }
         team.group(&[0, 1, 2, 3]);
         let [old, new] =
             [old, new].map(|receipt| team.nodes[0].wait_received(team.now, receipt, NodeId(3)).unwrap());
         team.run(20);
         team.notices[0].retain(|notice| !matches!(notice, Notice::Claim(..)));
-        assert_eq!(team.answers(0), [Notice::Expired(old), Notice::Replicated(new)]);
+        let old = if becomes_member { Notice::Replicated(old) } else { Notice::Expired(old) };
+        assert_eq!(team.answers(0), [old, Notice::Replicated(new)]);
     }
 }
 
@@ -543,4 +545,141 @@ fn a_voter_beyond_a_types_hops_confirms_nothing() {
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     team.run(12);
     assert_eq!(team.notices[0], [Notice::Unconfirmed(call)]);
+}
+
+/// Node 2 has been a relay, and is made a member while it is away. The others have a budget.
+fn relay_promoted_while_away(before: impl Fn(&mut Script)) -> Script {
+    let mut team = team_of(&[Voter, Voter, Relay], None);
+    (0..2).for_each(|node| give_budget(&mut team, node));
+    before(&mut team);
+    team.run(15);
+    team.group(&[0, 1]);
+    give_role(&mut team, 2, Member);
+    team.run(3);
+    team
+}
+
+#[test]
+fn what_a_relay_has_acknowledged_is_owed_to_it_once_it_is_a_member() {
+    let mut team = relay_promoted_while_away(|team| _ = team.write(0, ALL, "", b"carried"));
+    (0..2).for_each(|node| team.prune(node));
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    assert_eq!(team.history(2, ALL), records(["carried"]));
+}
+
+#[test]
+fn a_member_that_takes_itself_for_a_relay_lets_nothing_be_pruned_and_has_received_nothing() {
+    let mut team = relay_promoted_while_away(|_| ());
+    let receipt = team.write(0, ALL, "", b"owed");
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    // It cannot save the roster, and so does not learn of it.
+    team.stuck_disks = vec![2];
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    (0..2).for_each(|node| team.prune(node));
+    assert!(
+        !team.notices[0].iter().any(|notice| matches!(notice, Notice::Replicated(_) | Notice::Expired(_)))
+    );
+    team.stuck_disks.clear();
+    team.run(20);
+    assert_eq!(team.history(2, ALL), records(["owed"]));
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
+}
+
+#[test]
+fn a_new_disk_prunes_nothing_by_the_roles_of_the_team_file() {
+    let mut team = team_of(&[Voter, Voter, Observer], BUDGET);
+    team.team.types[ALL.index()].to = Some([NodeId(2)].into_iter().collect());
+    (0..3).for_each(|node| team.restart(node));
+    give_role(&mut team, 2, Member);
+    team.group(&[1, 2]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, ALL, "", b"owed");
+    for _ in 0..2 {
+        team.run(15);
+        team.prune(0);
+        team.restart(0);
+    }
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    assert_eq!(team.history(2, ALL), records(["owed"]));
+}
+
+#[test]
+fn a_cursor_keeps_its_records_while_its_node_is_a_relay() {
+    let mut team = team_of(&[Voter, Voter, Member], BUDGET);
+    team.write(0, ALL, "", b"unread");
+    team.run(15);
+    let unread = |team: &mut Script| team.events(2, ALL, Start::Cursor("science".into()));
+    assert_eq!(unread(&mut team), records(["unread"]));
+    for role in [Relay, Member] {
+        give_role(&mut team, 2, role);
+        team.run(5);
+        team.restart(2);
+        team.run(15);
+        (0..2).for_each(|node| team.prune(node));
+        assert_eq!(unread(&mut team), records(["unread"]));
+    }
+}
+
+#[test]
+fn a_demoted_node_is_no_second_disk_to_a_writer_that_has_yet_to_hear_of_that() {
+    let mut team = team_of(&[Voter, Member, Member], None);
+    let urgent = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+    team.run(5);
+    team.group(&[0, 1]);
+    give_role(&mut team, 1, Observer);
+    team.run(3);
+    for kind in [ALL, LATEST, urgent] {
+        let receipt = team.write(2, kind, "key", b"sample");
+        team.nodes[2].wait_replicated(team.now, receipt).unwrap();
+    }
+    // It cannot save the roster, and so does not learn of it.
+    team.stuck_disks = vec![2];
+    team.group(&[1, 2]);
+    team.run(20);
+    assert_eq!((team.history(1, ALL), team.nodes[2].roles().of(NodeId(1))), (records(["sample"]), Member));
+    assert_eq!(team.notices[2], []);
+}
+
+#[test]
+fn a_record_that_was_replicated_on_a_demoted_node_survives_its_writers_disk() {
+    for (first, last) in [(Member, Observer), (Observer, Relay)] {
+        let mut team = team_of(&[Member, Voter, first], None);
+        give_role(&mut team, 2, Member);
+        team.run(3);
+        team.group(&[0, 2]);
+        let receipt = team.write(0, ALL, "", b"the second copy");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(60);
+        assert!(team.notices[0].contains(&Notice::Replicated(call)));
+        team.cut = vec![(2, 0), (2, 1)];
+        team.announce(b"the second copy");
+        team.cut.clear();
+        team.group(&[0, 1]);
+        give_role(&mut team, 2, last);
+        team.replace_disk(0, SimDisk::new(9));
+        team.run(120);
+        team.group(&[0, 1, 2]);
+        team.run(20);
+        assert_eq!(team.history(1, ALL), records(["the second copy"]));
+    }
+}
+
+#[test]
+fn an_observer_that_becomes_a_member_gets_what_it_has_declined() {
+    let mut team = team_of(&[Voter, Observer], None);
+    team.group(&[0]);
+    let receipt = team.write(0, ALL, "", &vec![1; 1 << 20]);
+    (0..2).for_each(|node| team.restart(node));
+    team.nodes[1].start_at_present().unwrap();
+    team.group(&[0, 1]);
+    team.run(10);
+    assert_eq!(count_records(&mut team, 1), 0);
+    give_role(&mut team, 1, Member);
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+    team.run(20);
+    assert_eq!(count_records(&mut team, 1), 1);
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }

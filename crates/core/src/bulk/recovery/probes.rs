@@ -97,14 +97,18 @@ impl Kept {
 
 impl Probes {
     fn load(&mut self, store: &Store, now: Time) {
-        let saved: Vec<(u16, Probe, u64)> = store.load(Section::Probes, &[]).unwrap_or_default();
-        self.kept.extend(saved.into_iter().filter_map(|(type_number, probe, seconds)| {
-            Some(Kept::new(
-                now,
-                Probe { kind: store.kind_of(type_number)?, ..probe },
-                Duration::from_secs(seconds),
-            ))
-        }));
+        let (saved, to_guests): (Vec<(u16, Probe, u64)>, Vec<bool>) =
+            store.load_extended(Section::Probes, &[]).unwrap_or_default();
+        self.kept.extend(saved.into_iter().enumerate().filter_map(
+            |(index, (type_number, probe, seconds))| {
+                let is_to_guest = to_guests.get(index) == Some(&true);
+                Some(Kept::new(
+                    now,
+                    Probe { kind: store.kind_of(type_number)?, is_to_guest, ..probe },
+                    Duration::from_secs(seconds),
+                ))
+            },
+        ));
     }
 
     /// Notes that a neighbour has gone, and may have missed what was sent after `heard_at`.
@@ -148,7 +152,8 @@ impl Probes {
                     (kept.until - cx.now).as_secs(),
                 )
             };
-            let carried: Vec<_> = self.kept.iter().filter(|kept| kept.is_saved()).map(entry).collect();
+            let carried = self.kept.iter().filter(|kept| kept.is_saved());
+            let carried: (Vec<_>, Vec<_>) = carried.map(|kept| (entry(kept), kept.probe.is_to_guest)).unzip();
             cx.store.save(Section::Probes, &[], &carried);
         }
     }
@@ -248,7 +253,7 @@ impl Bulk {
                 unlogged.push(Kept::new(cx.now, probe, life));
                 unlogged.drain(..unlogged.len().saturating_sub(MOST_PROBES));
             }
-            None if probe.nodes.contains(me) => {
+            None if probe.nodes.contains(me) && (probe.is_to_guest || !cx.store.is_guest()) => {
                 if let answer @ Some(_) = holds(cx, &probe) {
                     let following = following(cx.store, &probe).filter(|_| answer == Some(true));
                     self.send_answer(cx, Probe { answer, following, ..probe }, life);

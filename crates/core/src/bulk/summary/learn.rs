@@ -230,14 +230,14 @@ impl Bulk {
         self.find_present(cx, no, summary.prefix);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
         if summary.ack.is_rooted {
-            self.take_ancestors(cx, from, no);
+            self.take_ancestors(cx, from, no, summary.ack.as_guest);
         } else if is_first {
             self.ask_about_parent(cx, no, from);
         }
     }
 
     /// Notes that `from` has fsynced all that precedes a run.
-    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo) {
+    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo, as_guest: bool) {
         while let Some((parent, len)) = cx.store[no].parent {
             let view = &mut self.views[parent as usize];
             let node = &mut view.nodes[from.index()];
@@ -258,7 +258,8 @@ impl Bulk {
                 }
                 // Its word on a later run does not say what it has skipped of this one.
                 let known = cx.store[parent].ack(from);
-                self.acknowledge(cx, parent, from, if known.to < len { Ack::bare(len) } else { known });
+                let bare = Ack { from: len, to: len, is_rooted: false, as_guest };
+                self.acknowledge(cx, parent, from, if known.to < len { bare } else { known });
             }
             no = parent;
         }

@@ -157,6 +157,8 @@ impl Bulk {
         // An origin that has all of its run will have whatever it adds.
         if is_counted && node == run.name.origin && ack.to >= run.end {
             ack = Ack::WRITER;
+        } else if cx.store.is_out_of_role(node, ack) {
+            ack = Ack::default();
         }
         let has_fallen =
             is_counted && (ack.to < run.ack(node).to || ack.to == 0 && cx.store.presumed(no, node).is_some());
@@ -199,7 +201,7 @@ impl Bulk {
         asks: bool,
     ) {
         let (no, ours) = (stretch.no, cx.store.setbacks(stretch.no, node));
-        if !cx.store.followed(no).contains(node) {
+        if !cx.store.followed(no).contains(node) || cx.store.is_out_of_role(node, theirs) {
             return;
         } else if setbacks < ours {
             return self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
@@ -247,6 +249,12 @@ impl Bulk {
             true => self.seek_word(now, no, node),
             false => _ = self.hearsay.disputed.insert((no, node), (self.neighbours, true)),
         }
+    }
+
+    /// Tells all runs anew, since what this node has said in its last role may count no more.
+    pub fn role_changed(&mut self, cx: &Context) {
+        self.add_views(cx);
+        cx.bulk_runs().into_iter().for_each(|no| self.introduce(cx, no));
     }
 
     /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.

@@ -330,7 +330,7 @@ impl Bulk {
         };
         let extent = (telling.extent || cx.store.is_current(no))
             .then(|| Extent { end, pruned: self.told_pruned(cx, no) });
-        let (ack, limit) = (run.own_ack(), cx.store.limit(no));
+        let (ack, limit) = (cx.store.own_ack(no), cx.store.limit(no));
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
         let summary = |run| Item::Summary(Summary { run, prefix, ack, ask, extent, limit, ranges });

@@ -54,6 +54,7 @@ impl Stretch {
 
     /// What is known of a node once `theirs` has been added to `known`. Its own word may end before that, and hearsay not.
     pub fn ack(&self, known: Ack, theirs: Ack, is_own_word: bool) -> Ack {
+        let known = if is_own_word && known.as_guest && !theirs.as_guest { Ack::default() } else { known };
         let to = self.prefix(known.to, theirs.to, theirs.is_rooted);
         if to < known.to && !is_own_word {
             return known;
@@ -69,7 +70,7 @@ impl Stretch {
             if theirs.from > self.theirs.start && to > self.start { self.position(theirs.from) } else { 0 };
         let is_rooted = theirs.is_rooted && theirs.to >= self.theirs.start
             || known.is_rooted && !(is_own_word && self.start == 0);
-        Ack { from: earlier.max(skipped).min(to), to, is_rooted }
+        Ack { from: earlier.max(skipped).min(to), to, is_rooted, as_guest: known.as_guest || theirs.as_guest }
     }
 
     pub fn given_up(&self, theirs: &GivenUp) -> GivenUp {

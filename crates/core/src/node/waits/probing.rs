@@ -79,11 +79,20 @@ impl Node {
                 LONGEST_FAR_GAP.min(question.gap * FAR_FACTOR)
             };
             (question.due, question.gap) = (Some(now + gap), LONGEST_GAP.min(question.gap * 2));
-            let subject = question.subject.clone();
+            let (subject, is_to_guest) =
+                (question.subject.clone(), self.store.roles().guests().covers(nodes));
             let (bulk, cx) = self.bulk(now);
             bulk.send_probe(
                 &cx,
-                Probe { origin: id.origin, nodes, kind: id.kind, subject, answer: None, following: None },
+                Probe {
+                    origin: id.origin,
+                    nodes,
+                    kind: id.kind,
+                    subject,
+                    answer: None,
+                    is_to_guest,
+                    following: None,
+                },
             );
         }
     }

@@ -43,6 +43,10 @@ impl Store {
 
     /// How much of a run nobody needs any more, once it has been read here.
     pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
+        let to = self.schema[self[no].name.kind].to;
+        if self.has_records(no) && self.may_be_promoted(to.unwrap_or(NodeSet::ANYBODY)) {
+            return 0;
+        }
         let must_yield = self[no].name.kind == self.schema.claims && !self.has_room(Class::MissionCritical);
         let old = must_yield
             .then(|| self.acked_in_range(no).min(self[no].durable().saturating_sub(self.claims_window())));

@@ -107,7 +107,8 @@ impl Store {
     }
 
     fn is_everywhere(&self, no: RunNo, run: &Run) -> bool {
-        self.keeping_teammates().iter().all(|node| run.ack(node).to >= self.held_end(no))
+        let has_all = |node| !run.ack(node).as_guest && run.ack(node).to >= self.held_end(no);
+        !self.may_be_promoted(NodeSet::ANYBODY) && self.keeping_teammates().iter().all(has_all)
     }
 
     /// Where the first record starts that has yet to arrive whole, or that such a one may be a delta on.

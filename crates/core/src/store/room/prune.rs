@@ -81,7 +81,7 @@ impl Store {
             let run = &self[no];
             let has_freed = match shared {
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
-                _ if self.is_carried(no) => self.prune_kept(no, passed(self, no)),
+                _ if self.is_carried(no) => self.prune_kept(no, passed(self, no).min(self.unowed_end(no))),
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
                 true => self.prune_run(no, &limit, &mut left),
             };

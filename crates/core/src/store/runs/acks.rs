@@ -3,6 +3,9 @@
 //! Invariant: a node has fsynced every record between the two ends of its [`Ack`], or has been told that a later value of
 //! the same origin supersedes it. Whatever else it passes without the record moves the start: pruned bytes, a hole that was
 //! given up, a value that another node has deleted, a delta without its base, and values that it has yet to enter.
+//!
+//! Invariant: nothing that a node has said [as a guest](Ack::as_guest) stands as the word of a voter or member, whichever of
+//! the two ends has the older roster.
 
 use std::collections::BTreeMap;
 
@@ -13,25 +16,48 @@ use crate::store::{Run, Store, table};
 use crate::wire::{Ack, RunName};
 
 /// The [`ACKED`](table::ACKED) entry: each node's `to`, its [setbacks](Store::setbacks), and the rest of its `Ack`.
-type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>);
+/// The last field has the nodes that spoke as guests.
+type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>);
 pub(super) type Setbacks = BTreeMap<NodeId, u64>;
 
 impl Run {
     pub fn ack(&self, node: NodeId) -> Ack {
         self.acks[node.index()]
     }
-
-    /// What this node acknowledges.
-    pub fn own_ack(&self) -> Ack {
-        Ack {
-            from: self.skipped.max(self.delivered).min(self.durable()),
-            to: self.durable(),
-            is_rooted: self.rooted,
-        }
-    }
 }
 
 impl Store {
+    /// What this node acknowledges of a run.
+    pub fn own_ack(&self, no: RunNo) -> Ack {
+        let run = &self[no];
+        Ack {
+            from: run.skipped.max(run.delivered).min(run.durable()),
+            to: run.durable(),
+            is_rooted: run.rooted,
+            // Every role treats claim messages alike.
+            as_guest: self.is_guest() && run.name.kind != self.schema.claims,
+        }
+    }
+
+    /// Whether `node` is a voter or member here, and did not know that when it gave `ack`.
+    pub fn is_out_of_role(&self, node: NodeId, ack: Ack) -> bool {
+        ack.as_guest && self.roles().keepers().contains(node)
+    }
+
+    /// Voids what voters and members have said as guests. Format 4 does not show all of that for the `promoted`.
+    pub(in crate::store) fn forget_acks_of_guests(&mut self, promoted: NodeSet) {
+        for no in self.bulk_runs().map(|(no, _)| no).collect::<Vec<_>>() {
+            for node in self.schema.team.everyone().iter() {
+                let ack = self[no].ack(node);
+                let is_doubtful = promoted.contains(node) && self.has_records(no) && ack != Ack::WRITER;
+                if is_doubtful || self.is_out_of_role(node, ack) {
+                    self.set_ack(no, node, Ack::default());
+                    self.save_acked(no);
+                }
+            }
+        }
+    }
+
     /// Returns whether that is a change.
     pub fn set_ack(&mut self, no: RunNo, node: NodeId, ack: Ack) -> bool {
         let changed = std::mem::replace(&mut self.runs.get_mut(no).acks[node.index()], ack) != ack;
@@ -138,25 +164,34 @@ impl Store {
         }
     }
 
-    /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record.
+    /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record. Format 4 saved no roles, so one
+    /// with a start counts as a guest's if its node began as that.
     pub(in crate::store) fn load_acks(&self, no: RunNo, run: &mut Run) {
-        let (acked, _, starts) = self.saved_acks(no);
+        let (acked, _, starts, as_guests) = self.saved_acks(no);
         for (index, (ack, to)) in run.acks.iter_mut().zip(acked).enumerate() {
             let unknown = (if to == u64::MAX { 0 } else { to }, false);
             let (from, is_rooted) = starts.get(index).copied().unwrap_or(unknown);
-            *ack = Ack { from, to, is_rooted };
+            let node = NodeId(index as u8);
+            let may_have_carried = from > 0 && self.schema.team.roles.guests().contains(node);
+            let as_guest = as_guests.map_or(may_have_carried, |nodes| nodes.contains(node));
+            *ack = Ack { from, to, is_rooted, as_guest };
         }
     }
 
     fn saved_acks(&self, no: RunNo) -> Saved {
         let mut rest = self.log.get(&table::key(table::ACKED, &no.to_be_bytes())).unwrap_or_default();
-        (table::take(&mut rest), table::take(&mut rest), table::take(&mut rest))
+        (table::take(&mut rest), table::take(&mut rest), table::take(&mut rest), table::take(&mut rest))
     }
 
     fn save_acked(&mut self, no: RunNo) {
-        let (ends, starts) = self[no].acks.iter().map(|ack| (ack.to, (ack.from, ack.is_rooted))).unzip();
-        let saved: Saved = (ends, self.setbacks_of(no).cloned().unwrap_or_default(), starts);
-        let entry = table::encode(&saved);
+        let (ends, starts): (Vec<_>, Vec<_>) =
+            self[no].acks.iter().map(|ack| (ack.to, (ack.from, ack.is_rooted))).unzip();
+        let mut entry = table::encode(&(ends, self.setbacks_of(no).cloned().unwrap_or_default(), starts));
+        let team = &self.schema.team;
+        let as_guests: NodeSet = team.everyone().iter().filter(|node| self[no].ack(*node).as_guest).collect();
+        if !(as_guests | team.roles.guests()).is_empty() {
+            entry.extend(table::encode(&Some(as_guests)));
+        }
         self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
         self.repeat_run(no);
     }
@@ -165,7 +200,7 @@ impl Store {
     pub fn known_replicated(&self, no: RunNo) -> Ack {
         let entry = self.log.get(&table::key(table::REPLICATED, &no.to_be_bytes()));
         let (to, from) = entry.map(table::decode_extended).unwrap_or_default();
-        Ack { from, to, is_rooted: true }
+        Ack { from, to, is_rooted: true, as_guest: false }
     }
 
     pub(in crate::store) fn save_replicated(&mut self, no: RunNo, Ack { from, to, .. }: Ack) {

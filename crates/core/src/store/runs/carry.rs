@@ -10,7 +10,7 @@
 //! - So a carrier's acknowledgement does not vouch for what it has let go. Pruning could take it for a keeper's once the
 //!   type's `to` has changed, so a change voids all that was acknowledged.
 //! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
-//!   would take it. The file may be wrong.
+//!   would take it. The file may be wrong, and a role may change back.
 //! - What it may have held as either is *disputed*. That stays too, and is given to nobody until an operator has said which.
 
 use std::ops::Range;
@@ -113,6 +113,15 @@ impl Store {
         }
     }
 
+    /// Keeps what this node, which has become a relay, holds of a run as one of its recipients.
+    pub(in crate::store) fn keep_for_readers(&mut self, no: RunNo) {
+        let is_recipient = self.schema[self[no].name.kind].to.is_none_or(|to| to.contains(self.me));
+        if is_recipient && self.is_carried(no) && self[no].rooted {
+            let readable = self.last_boundary(no).max(self.kept(no));
+            table::save(&mut self.log, &kept_key(no), &readable);
+        }
+    }
+
     /// Whether this node holds bytes of a carried run that a carrier would have let go.
     fn holds_delivered(&self, no: RunNo) -> bool {
         self.is_carried(no) && self.held(no).first().is_some_and(|held| held.start < self.acked_by_all(no))
@@ -173,7 +182,7 @@ impl Store {
         }
     }
 
-    /// Lets go of what is kept, if its readers have `passed` it. Returns whether there was any.
+    /// Lets go of what is kept, if its readers and keepers have `passed` it. Returns whether there was any.
     pub(in crate::store) fn prune_kept(&mut self, no: RunNo, passed: u64) -> bool {
         let may_go = (1..=passed).contains(&self.kept(no));
         if may_go {

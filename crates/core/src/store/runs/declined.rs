@@ -1,7 +1,7 @@
 //! What an observer has skipped to start at the present.
 //!
 //! Invariants:
-//! - Declined bytes are a gap to every reader, whether or not they are held.
+//! - Declined bytes are a gap to every reader, whether or not they are held, until the node becomes a voter or member.
 //! - No later record is lost with them. One may be a delta on a declined record, which the node then fetches after all, and
 //!   keeps for as long as any base.
 
@@ -42,6 +42,16 @@ impl Store {
         self.note_skipped(no, self[no].declined_end());
         self.learn_given_up(no, &GivenUp::default());
         self.stage(no, missing);
+    }
+
+    /// Needs again what is declined and not yet pruned, since a voter or member is owed that.
+    pub(in crate::store) fn take_back_declined(&mut self, no: RunNo) {
+        let run = self.runs.get_mut(no);
+        if run.declined_end() > run.pruned {
+            run.declined.remove(run.pruned..u64::MAX);
+            run.declined_bases.clear();
+            self.save_declined(no);
+        }
     }
 
     fn save_declined(&mut self, no: RunNo) {

@@ -91,7 +91,9 @@ impl Store {
     /// Whether this node can read the `all` record that ends at `end`, or could until it was pruned. `None` if that
     /// cannot be told yet.
     pub fn has_record(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        if end > self[no].durable() || !self.is_whole(no, end)? {
+        if end > self.shown_end(no) {
+            return None;
+        } else if end > self[no].durable() || !self.is_whole(no, end)? {
             return (end <= self[no].durable()).then_some(false);
         }
         match self.find_base(no, end) {
@@ -156,6 +158,12 @@ impl Store {
     /// Whether the run is of an `all` type.
     pub fn is_ordered(&self, no: RunNo) -> bool {
         self.schema[self[no].name.kind].policy == Policy::All
+    }
+
+    /// Whether it is of a bulk `all` type other than the claims'.
+    pub fn has_records(&self, no: RunNo) -> bool {
+        let kind = self[no].name.kind;
+        self.is_ordered(no) && self.schema.is_bulk(kind) && kind != self.schema.claims
     }
 
     fn remember_given_up(&mut self, no: RunNo, given_up: GivenUp) {

@@ -74,6 +74,7 @@ impl Urgent {
             kind,
             subject,
             answer: None,
+            is_to_guest: false,
             following: None,
         })
     }
