@@ -683,3 +683,48 @@ fn an_observer_that_becomes_a_member_gets_what_it_has_declined() {
     assert_eq!(count_records(&mut team, 1), 1);
     assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
+
+/// A line, whose second node is a relay with a budget.
+fn line_with_small_relay(roles: &[Role]) -> Script {
+    let mut team = team_of(roles, None);
+    give_budget(&mut team, 1);
+    team.line_up();
+    team
+}
+
+fn write_values(team: &mut Script, count: usize) {
+    (0..count).for_each(|key| _ = team.write(0, LATEST, &key.to_string(), &[1; 100_000]));
+}
+
+#[test]
+fn a_relay_that_is_full_of_values_forwards_records() {
+    let mut team = line_with_small_relay(&[Voter, Relay, Voter]);
+    write_values(&mut team, 60);
+    team.run(60);
+    team.write_all(0, ALL, &[("", &[1; 50_000][..]); 10]).unwrap();
+    team.run(90);
+    assert_eq!(count_records(&mut team, 2), 10);
+}
+
+#[test]
+fn what_a_relay_holds_for_an_absent_node_gives_way_to_values() {
+    let mut team = line_with_small_relay(&[Voter, Relay, Voter, Member]);
+    team.group(&[0, 1, 2]);
+    team.write_all(0, ALL, &[("", &[1; 100_000][..]); 30]).unwrap();
+    team.run(90);
+    write_values(&mut team, 10);
+    team.run(30);
+    team.write(0, ALL, "", b"later");
+    team.run(10);
+    assert_eq!((count_records(&mut team, 2), team.get(2, LATEST, "9").is_some()), (31, true));
+}
+
+#[test]
+fn a_full_member_holds_up_no_other_behind_a_full_relay() {
+    let mut team = line_with_small_relay(&[Voter, Relay, Voter, Member]);
+    give_budget(&mut team, 3);
+    team.events(3, ALL, Start::Cursor("unread".into()));
+    write_much(&mut team);
+    team.run(120);
+    assert_eq!(count_records(&mut team, 2), 200);
+}

@@ -265,7 +265,7 @@ impl Bulk {
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
             if !is_meeting {
-                cx.store.follow_keepers(no);
+                cx.store.follow_keepers(cx.now, no);
             }
             match cx.store[no].prefix().cmp(&prefix) {
                 Ordering::Less => self.introduce(cx, no),

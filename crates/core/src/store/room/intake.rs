@@ -85,6 +85,7 @@ impl Store {
         };
         let after_pruning = || self.log.room() + self.bulk_runs().map(passing).sum::<u64>();
         self[no].prefix() < end
+            && !self.is_relayed(no)
             && (self.log.room() == 0 || after_pruning() < self.least_room() + self.largest_record())
     }
 

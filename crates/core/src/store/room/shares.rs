@@ -79,6 +79,7 @@ impl Store {
         let lacking = self.lacking_for_files();
         let for_files = if lacking > 0 { self.log.room() + lacking } else { 0 };
         self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused));
+        self.drop_carried();
         self.is_tight(refused) || lacking > 0
     }
 
@@ -111,11 +112,14 @@ impl Store {
         let class = Class::of(&self.schema, self[no].name.kind);
         if class == Class::Claims {
             return self.claims_limit(no);
+        } else if self.is_relayed(no) {
+            return self.relayed_limit(no);
         } else if self.has_room(class) {
             return None;
         }
         // The holes before any byte that is taken must still fit.
-        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.least_room());
+        let kept = if self.is_ordered(no) { self.least_room() } else { self.room_kept_from_values() };
+        let fitting = self[no].prefix() + self.log.room().saturating_sub(kept);
         Some(self.intake_end(no, class).min(fitting))
     }
 

@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Policy, Role, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Role, Time, TypeId};
 
 use crate::store::{Store, table};
 use crate::wire::RunName;
@@ -108,7 +108,7 @@ impl Store {
         for no in self.runs().map(|(no, _)| no).collect::<Vec<_>>() {
             if let Some(presumed) = self.presumed_by_all(no).filter(|_| self.is_carried(no)) {
                 self.learn_end(no, presumed);
-                self.follow_keepers(no);
+                self.follow_keepers(Time::ZERO, no);
             }
         }
     }
@@ -169,7 +169,7 @@ impl Store {
     }
 
     /// How much of a carried run this node held as a keeper, and still keeps.
-    fn kept(&self, no: RunNo) -> u64 {
+    pub(in crate::store) fn kept(&self, no: RunNo) -> u64 {
         table::load(&self.log, &kept_key(no)).unwrap_or(0)
     }
 
@@ -203,12 +203,12 @@ impl Store {
     }
 
     /// Of the bytes that this node only carries, lets go of what the keepers have, and needs again what they have lost.
-    pub fn follow_keepers(&mut self, no: RunNo) {
+    pub fn follow_keepers(&mut self, now: Time, no: RunNo) {
         let delivered = if self.is_carried(no) {
             let by_all =
                 self.presumed_by_all(no).unwrap_or(self.acked_by(no, self.targets(no))).min(self[no].end);
             self.let_go(no, 0..by_all);
-            self.pass_on(no).unwrap_or(0).max(by_all)
+            self.pass_on(now, no).unwrap_or(0).max(by_all)
         } else if self[no].declined.is_empty() {
             // It may have been a relay until now.
             0

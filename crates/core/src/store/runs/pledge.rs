@@ -140,7 +140,7 @@ impl Store {
     }
 
     /// The longest prefix of a run that a keeper or its origin has acknowledged.
-    fn vouched_end(&self, no: RunNo) -> u64 {
+    pub(in crate::store) fn vouched_end(&self, no: RunNo) -> u64 {
         let origin = Some(self[no].name.origin).filter(|origin| self.teammates().contains(*origin));
         self.acked_by_any(no).max(origin.map_or(0, |origin| self[no].ack(origin).to))
     }
