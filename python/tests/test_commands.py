@@ -175,3 +175,16 @@ def test_a_program_stops_serving_when_its_node_becomes_a_relay(team: list[Node])
         lander.client.change_team(roles={"rover-1": "relay"}, timeout=LONG)
         with pytest.raises(rille.Invalid, match="is a relay"):
             requests.next(LONG)
+
+
+def test_calls_and_waits_end_on_a_frozen_node(alone: Node) -> None:
+    with rille.Client(alone.directory, patience=0) as client, client.serve("command") as requests:
+        client.status()
+        alone.pause()
+        with pytest.raises(TimeoutError):
+            requests.next(0.1)
+        with pytest.raises(rille.OutcomeUnknown):
+            client.call("command", "lander", b"late")
+        alone.resume()
+        with pytest.raises(TimeoutError):
+            requests.next(1)

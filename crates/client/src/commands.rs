@@ -11,6 +11,10 @@ use crate::{Client, Error, Receipt, Result, clock};
 
 /// How long the node keeps one request for a command open. Each costs a call, and lets the node note its uptime.
 const WAIT: Duration = Duration::from_secs(10);
+/// The same for the request that takes a command which is there. Another program may have been quicker.
+const TAKING: Duration = Duration::from_millis(100);
+/// How long beyond the client's patience a frozen node is given to save a command that has no timeout.
+const SAVING: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and returns the reply.
@@ -24,21 +28,22 @@ impl Client {
         payload: impl Into<Bytes>,
         timeout: impl Into<Option<Duration>>,
     ) -> Result<Bytes> {
-        let timeout = timeout.into();
+        let (timeout, called) = (timeout.into(), clock::now());
+        let saving = timeout.unwrap_or(self.connection.patience.saturating_add(SAVING));
         let command = &NewCommand {
             kind: kind.into(),
             to: to.into(),
             payload: payload.into(),
             timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
-            called_us: clock::now().as_micros() as u64,
+            called_us: called.as_micros() as u64,
+            given_up_us: called.saturating_add(saving).as_micros().try_into().ok(),
         };
         check_size(command)?;
         let silence = || Error::OutcomeUnknown(format!("{to} has not replied in time"));
         let send = self
             .connection
             .call(Repeat::Never, |mut node| async move { node.send_command(command.clone()).await });
-        let sent =
-            &tokio::time::timeout(timeout.unwrap_or(Duration::MAX), send).await.map_err(|_| silence())??;
+        let sent = &tokio::time::timeout(saving, send).await.map_err(|_| silence())??;
 
         let mut connection = self.connection.clone();
         connection.patience = Duration::MAX;
@@ -64,11 +69,19 @@ impl Client {
 
 /// Asks through `taker` for a command that `client` can reply to.
 async fn take(taker: Client, client: Client, kind: String, wait: Duration) -> Result<Option<Request>> {
-    let request = &TakeCommandRequest { kind: kind.clone(), wait_us: wait.as_micros() as u64 };
-    let taken = taker
-        .connection
-        .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await });
-    Ok(taken.await?.command.map(|command| Request {
+    let ask = async |wait: Duration, peek| {
+        let request = &TakeCommandRequest { kind: kind.clone(), wait_us: wait.as_micros() as u64, peek };
+        taker
+            .connection
+            .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await })
+            .await
+    };
+    // The long wait takes nothing, since it stays open when the program turns to other work.
+    if !ask(wait, true).await?.is_ready {
+        return Ok(None);
+    }
+    let taken = ask(TAKING, false).await?;
+    Ok(taken.command.map(|command| Request {
         caller: command.caller,
         payload: command.payload,
         deadline: Duration::from_micros(command.deadline_us),

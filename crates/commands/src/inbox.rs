@@ -1,10 +1,11 @@
 //! Picks out the commands that a node may hand over.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rille_core::{
-    CallId, DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token,
+    CallId, DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token, Write,
 };
 use rille_types::{NodeId, Team, Time, TypeId};
 
@@ -29,6 +30,8 @@ pub struct Command {
 pub enum Next {
     /// A command to hand over once the node has answered this call with `CursorSaved`.
     Saving(CallId, Command),
+    /// A command that has only been [peeked](Inbox::peek) at.
+    Ready,
     /// No verdict yet. Ask again soon.
     Undecided,
     /// Nothing, until the subscription is readable again.
@@ -38,13 +41,16 @@ pub enum Next {
 /// The commands of one type, for one boot. A boot must have only one for each type, and keep it.
 pub struct Inbox {
     me: NodeId,
-    name: String,
+    team: Team,
+    kind: TypeId,
     expiry: Duration,
     subscription: SubscriptionId,
     /// Just before `held`, or else before the subscription's next event.
     token: Token,
     /// The event that has had no verdict.
     held: Option<Event>,
+    /// For each caller, a time by which its last command had been handed over, while that may still live.
+    handed_at: BTreeMap<NodeId, Time>,
 }
 
 impl Inbox {
@@ -56,7 +62,9 @@ impl Inbox {
         let request =
             Subscribe { kinds: vec![kind], start: Start::Cursor(CURSOR.into()), floors: Vec::new() };
         let (subscription, token) = node.subscribe(now, request)?;
-        Ok(Self { me, name: team.nodes[me.index()].clone(), expiry, subscription, token, held: None })
+        node.note_expiry(now, kind, expiry);
+        let handed_at = team.everyone().iter().map(|caller| (caller, node.started())).collect();
+        Ok(Self { me, team: team.clone(), kind, expiry, subscription, token, held: None, handed_at })
     }
 
     /// Its subscription.
@@ -65,16 +73,29 @@ impl Inbox {
     }
 
     /// Moves on to the next command.
-    pub fn next(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
-        check_server(node, self.me, &self.name)?;
+    pub fn next(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
+        self.advance(node, now, wall_ms, true)
+    }
+
+    /// Moves up to it, so that it is still there for any program and any boot.
+    pub fn peek(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
+        self.advance(node, now, wall_ms, false)
+    }
+
+    fn advance(&mut self, node: &mut Node, now: Time, wall_ms: u64, takes: bool) -> Result<Next, Refusal> {
+        check_server(node, self.me, self.name())?;
         node.note_uptime(now, self.expiry);
+        for (caller, _) in self.handed_at.extract_if(.., |_, at| *at + self.expiry < now) {
+            node.set_last_boot(self.kind, caller, None);
+        }
         for _ in 0..EVENTS_AT_ONCE {
             let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {
                 return Ok(Next::Empty);
             };
             let command = match self.command_in(&event, now) {
                 None => None,
-                Some((command, age)) => match node.remembers(now, age) {
+                Some((command, age)) if !self.is_in_order(node, now, command.id, age) => None,
+                Some((command, age)) => match node.remembers(now, wall_ms, age) {
                     // The neighbour that brought it is about to answer. An own command would wait for one in vain.
                     None if command.id.origin != self.me => {
                         self.held = Some(event);
@@ -84,18 +105,41 @@ impl Inbox {
                     None | Some(true) => Some(command),
                 },
             };
+            if command.is_some() && !takes {
+                self.held = Some(event);
+                return Ok(Next::Ready);
+            }
             self.token.advance(&event);
             if let Some(command) = command {
+                self.handed_at.insert(command.id.origin, now);
+                node.set_last_boot(self.kind, command.id.origin, Some(command.id.boot));
+                // A type that has no room for this record still gets its command.
+                let key = crate::taken_key(&self.team, command.id);
+                node.write(
+                    now,
+                    wall_ms,
+                    vec![Write { kind: self.kind, key, payload: Bytes::new(), after: 0 }],
+                )
+                .ok();
                 return Ok(Next::Saving(node.set_cursor(now, CURSOR, Some(&self.token))?, command));
             }
         }
         Ok(Next::Undecided)
     }
 
+    fn name(&self) -> &str {
+        &self.team.nodes[self.me.index()]
+    }
+
+    /// Whether a command is known to be later than its caller's last one. A stream does not order boots across a disk fault.
+    fn is_in_order(&self, node: &Node, now: Time, id: RecordId, age: Duration) -> bool {
+        node.follows_last_boot(id) || self.handed_at.get(&id.origin).is_none_or(|at| age < now - *at)
+    }
+
     /// A command for this node whose deadline lies ahead, and the most that its age can be.
     fn command_in(&self, event: &Event, now: Time) -> Option<(Command, Duration)> {
         let record = event.record.as_ref()?;
-        let (timeout, expires) = (crate::timeout_for(&self.name, &record.key)?, record.expires?);
+        let (timeout, expires) = (crate::timeout_for(self.name(), &record.key)?, record.expires?);
         // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
         let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
         let deadline = expires - life.saturating_sub(timeout);

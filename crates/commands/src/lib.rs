@@ -6,7 +6,9 @@
 //! Invariants:
 //! - A command is handed over only by its addressee, and only before its deadline.
 //! - A cursor has durably passed it by then, so no later boot with that disk hands it over again.
-//! - One that is older than the node's [memory](rille_core::Node::remembers) is not handed over.
+//! - One that is older than the node's [memory](rille_core::Node::remembers) is not handed over. Each hand-over leaves a record, by
+//!   which teammates can tell a restored disk that it has forgotten something.
+//! - Nor is one that may be earlier than its caller's last.
 
 mod inbox;
 
@@ -62,7 +64,16 @@ fn timeout_for(me: &str, key: &str) -> Option<Duration> {
 
 /// The key of the reply to a command.
 pub fn reply_key(team: &Team, command: RecordId) -> String {
-    format!("reply/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
+    key_about("reply", team, command)
+}
+
+/// The key of the empty record which says that a command is being handed over.
+fn taken_key(team: &Team, command: RecordId) -> String {
+    key_about("taken", team, command)
+}
+
+fn key_about(word: &str, team: &Team, command: RecordId) -> String {
+    format!("{word}/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
 /// The payload of an event, if it is the addressee's reply with this [key](reply_key).

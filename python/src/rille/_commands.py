@@ -14,6 +14,10 @@ from ._writes import Payload, now_us
 
 # How many seconds the node keeps one request for a command open.
 _WAIT = 10.0
+# The seconds beyond the client's patience that a frozen node is given to save a command without a timeout.
+_SAVING = 10.0
+# The seconds beyond a reader's timeout that it is given to end the wait.
+_GRACE = 2.0
 
 Saved = TypeVar("Saved")
 Saving = Coroutine[Any, Any, Receipt]
@@ -38,9 +42,12 @@ async def call(connection: Connection, kind: str, to: str, payload: Payload, tim
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
     if (limit := Deadline(timeout).left()) is not None:
         command.timeout_us = int(limit * 1e6)
+    saving = Deadline(connection.patience + _SAVING if timeout is None else timeout).left()
+    if saving is not None:
+        command.given_up_us = command.called_us + int(saving * 1e6)
     silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
     try:
-        sent = await connection.call("SendCommand", command, proto.SentCommand, timeout=timeout, once=True)
+        sent = await connection.call("SendCommand", command, proto.SentCommand, timeout=saving, once=True)
     except TimeoutError:
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:
@@ -96,11 +103,12 @@ class AsyncRequests:
         self._connection.patience = math.inf
 
     async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
-        """The node ends the wait. If gRPC did, that could drop a command which is on its way."""
+        """The node ends the wait, unless it is frozen. gRPC could drop a command that is on its way."""
         request = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6)).SerializeToString()
-        connection = self._connection
+        connection, left = self._connection, deadline.left()
+        limit = Deadline(None if left is None else left + _GRACE)
         answer = await connection.retry(
-            lambda: connection.transport.call("TakeCommand", request, None), deadline
+            lambda: connection.transport.call("TakeCommand", request, limit.left()), deadline
         )
         return proto.TakenCommand.FromString(answer)
 

@@ -125,6 +125,8 @@ pub struct Node {
     /// The last number given to a call or a subscription.
     last_id: u64,
     started: Time,
+    /// No earlier boot that this one knows of has given a time-sensitive record a higher version.
+    top_at_start: u64,
     tick_at: Time,
     ticks: u64,
     counters: Counters,
@@ -177,6 +179,7 @@ impl Node {
             notices: VecDeque::new(),
             last_id: 0,
             started: now,
+            top_at_start: store.clock.saved_top,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),

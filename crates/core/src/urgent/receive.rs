@@ -90,6 +90,7 @@ impl Urgent {
             self.feeds[index].note_survivor(record.id.boot, part.first() + part.count);
         }
         let stamp = Stamp { version: record.version, is_ahead };
+        self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         if self.feeds[index].is_latest {
             self.accept_value(now, store, index, (record, stamp), part);
         } else {
@@ -183,7 +184,6 @@ impl Urgent {
         part: &Part,
     ) {
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
-        self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was

@@ -22,6 +22,7 @@ enum Fault {
     NewLog,
     Copied,
     Announced,
+    Unnoticed,
 }
 
 const DISK_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::NewLog, Fault::Copied, Fault::Announced];
@@ -32,8 +33,8 @@ struct Serving {
     kind: TypeId,
     inboxes: BTreeMap<usize, (Inbox, Option<(CallId, Command)>)>,
     backups: Vec<SimDisk>,
-    /// The addressee and the deadline of each command. Its payload is its place here.
-    sent: Vec<(usize, Time)>,
+    /// The caller, the addressee and the deadline of each command. Its payload is its place here.
+    sent: Vec<(usize, usize, Time)>,
     handed: Vec<usize>,
 }
 
@@ -50,18 +51,20 @@ impl Serving {
     fn call(&mut self, from: usize, to: usize, timeout: Duration) {
         let (key, payload) = (command_key(&self.team.team.nodes[to], timeout), self.sent.len().to_le_bytes());
         self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap();
-        self.sent.push((to, self.team.now + timeout.min(EXPIRY)));
+        self.sent.push((from, to, self.team.now + timeout.min(EXPIRY)));
     }
 
     fn run(&mut self, millis: u64) {
         let end = self.team.now + Duration::from_millis(millis);
         while self.team.now < end {
+            self.team.wall_ms = self.team.now.0 / 1_000;
             self.team.step();
             (0..self.team.nodes.len()).for_each(|node| self.serve(node));
         }
     }
 
     fn serve(&mut self, me: usize) {
+        let wall_ms = self.team.wall_ms;
         let (now, team, node) = (self.team.now, &self.team.team, &mut self.team.nodes[me]);
         let open = || (Inbox::open(team, NodeId(me as u8), node, now, self.kind).unwrap(), None);
         let (inbox, saving) = self.inboxes.entry(me).or_insert_with(open);
@@ -69,13 +72,16 @@ impl Serving {
             |(call, _): &mut (CallId, _)| self.team.notices[me].contains(&Notice::CursorSaved(*call));
         if let Some((_, command)) = saving.take_if(is_saved).filter(|(_, command)| now < command.deadline) {
             let number = usize::from_le_bytes(command.payload[..].try_into().unwrap());
-            let (addressee, deadline) = self.sent[number];
+            let (caller, addressee, deadline) = self.sent[number];
             assert!(me == addressee && command.deadline <= deadline, "command {number} is astray or late");
             assert!(!self.handed.contains(&number), "command {number} comes twice");
+            let is_later =
+                |other: &usize| *other > number && (self.sent[*other].0, self.sent[*other].1) == (caller, me);
+            assert!(!self.handed.iter().any(is_later), "command {number} comes after a later one");
             self.handed.push(number);
         }
         if saving.is_none()
-            && let Next::Saving(call, command) = inbox.next(node, now).unwrap()
+            && let Next::Saving(call, command) = inbox.next(node, now, wall_ms).unwrap()
         {
             *saving = Some((call, command));
         }
@@ -88,7 +94,7 @@ impl Serving {
             Fault::PowerCut => return self.team.restart(node),
             Fault::Emptied | Fault::NewLog => SimDisk::new(self.team.now.0),
             Fault::Copied => self.backups[node].copy_files(),
-            Fault::Announced => self.backups[node].snapshot(),
+            Fault::Announced | Fault::Unnoticed => self.backups[node].snapshot(),
         };
         let (team, me, shared) = (&self.team.team, NodeId(node as u8), Arc::new(disk.clone()));
         match fault {
@@ -140,7 +146,8 @@ fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
 #[test]
 fn no_command_comes_twice_late_or_astray_under_random_faults() {
     let (mut sent, mut handed) = (0, 0);
-    for seed in 0..12 {
+    for seed in 0..std::env::var("RILLE_COMMAND_SEEDS").map_or(60, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
         let (mut serving, mut rng) = (Serving::new(4, EXPIRY), rand_pcg::Pcg64::seed_from_u64(seed));
         for _ in 0..120 {
             let (node, other) = (rng.random_range(0..4), rng.random_range(0..4));
@@ -167,4 +174,45 @@ fn a_short_timeout_works_on_a_type_that_lives_for_a_day() {
         serving.run(300);
     }
     assert_eq!(serving.handed, [0, 1]);
+}
+
+#[test]
+fn a_command_from_a_callers_lost_disk_does_not_follow_a_later_one() {
+    for (fault, restarts) in
+        DISK_FAULTS.into_iter().chain([Fault::Unnoticed]).flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut serving = Serving::new(3, EXPIRY);
+        serving.team.group(&[0, 2]);
+        serving.call(0, 1, EXPIRY);
+        serving.run(1_000);
+        serving.strike(0, fault);
+        serving.team.group(&[0, 1]);
+        serving.call(0, 1, EXPIRY);
+        serving.run(3_000);
+        if restarts {
+            serving.strike(1, Fault::PowerCut);
+        }
+        serving.team.group(&[0, 1, 2]);
+        serving.run(8_000);
+        assert_eq!(serving.handed, [1], "{fault:?}");
+    }
+}
+
+#[test]
+fn a_command_does_not_come_again_after_a_fault_that_the_first_teammate_knows_nothing_of() {
+    for fault in [Fault::Unnoticed, Fault::NewLog] {
+        let mut serving = Serving::new(3, EXPIRY);
+        serving.call(0, 1, EXPIRY);
+        serving.run(1_000);
+        serving.team.group(&[1, 2]);
+        serving.strike(1, fault);
+        serving.strike(2, Fault::Emptied);
+        serving.run(3_000);
+        serving.team.group(&[0, 1, 2]);
+        for _ in 0..2 {
+            serving.run(5_000);
+            serving.strike(1, Fault::Kill);
+        }
+        assert_eq!(serving.handed, [0], "{fault:?}");
+    }
 }

@@ -42,7 +42,7 @@ impl Commands {
 
     /// Returns once the command is saved.
     pub async fn send(&self, writer: &Writer, command: proto::NewCommand) -> Result<proto::SentCommand> {
-        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us } = command;
+        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us, given_up_us } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
         let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
         let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
@@ -50,6 +50,11 @@ impl Commands {
         if called_us == 0 {
             return Err(Status::invalid_argument(
                 "a command needs `called_us`, from which its timeout counts",
+            ));
+        }
+        if given_up_us.is_some_and(|at| Duration::from_micros(at) <= clock::now()) {
+            return Err(Status::deadline_exceeded(
+                "the command has reached the node after its caller gave up",
             ));
         }
         let after = self.shared.give_input(|boot, now| {
@@ -99,16 +104,21 @@ impl Commands {
                 Some(current) => served.insert(current),
                 None => served.insert(Served::open(&self.shared, kind)?),
             };
-            if request.wait_us == 0 { Ok(None) } else { served.next(&self.shared).await.map(Some) }
+            if request.wait_us == 0 {
+                Ok(None)
+            } else {
+                served.next(&self.shared, request.peek).await.map(Some)
+            }
         };
-        let command = timeout(Duration::from_micros(request.wait_us), next).await.unwrap_or(Ok(None))?;
-        let command = command.map(|Command { id, payload, deadline }| proto::Command {
+        let found = timeout(Duration::from_micros(request.wait_us), next).await.unwrap_or(Ok(None))?;
+        let is_ready = found.is_some();
+        let command = found.flatten().map(|Command { id, payload, deadline }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
             deadline_us: self.shared.clock.expiry_on_host(deadline),
             reply_key: rille_commands::reply_key(team, id),
         });
-        Ok(proto::TakenCommand { command })
+        Ok(proto::TakenCommand { command, is_ready })
     }
 }
 
@@ -126,22 +136,29 @@ impl Served {
         })?
     }
 
-    /// Cancelling this loses nothing.
-    async fn next(&mut self, shared: &Shared) -> Result<Command> {
+    /// Waits for a command, and takes it unless it only `peeks`. Cancelling this loses nothing.
+    async fn next(&mut self, shared: &Shared, peeks: bool) -> Result<Option<Command>> {
+        if peeks && self.saving.is_some() {
+            return Ok(None);
+        }
+        let advance = if peeks { Inbox::peek } else { Inbox::next };
         loop {
             if let Some((saved, _)) = &mut self.saving {
                 let saved = saved.await;
                 let (_, command) = self.saving.take().expect("it was there before the wait");
                 saved.map_err(|_| shared.why_ended())?;
                 if shared.clock.now() < command.deadline {
-                    return Ok(command);
+                    return Ok(Some(command));
                 }
             }
             shared.wake_driver();
-            match shared.with_same_boot(self.boot, |boot, now| self.inbox.next(&mut boot.node, now))? {
+            match shared.with_same_boot(self.boot, |boot, now| {
+                advance(&mut self.inbox, &mut boot.node, now, shared.clock.wall_ms())
+            })? {
                 Ok(Next::Saving(call, command)) => {
                     self.saving = Some((shared.with_boot(|boot, _| boot.answer_to(call, None))?, command));
                 }
+                Ok(Next::Ready) => return Ok(None),
                 Ok(Next::Undecided) => sleep(UNDECIDED_PAUSE).await,
                 Ok(Next::Empty) => self.readiness.changed().await.map_err(|_| shared.why_ended())?,
                 Err(refusal) => return Err(replies::refusal(refusal)),

@@ -1,0 +1,15 @@
+# A command ran again after a fault that its robot had not noticed
+
+**Found by** the random test of commands, beyond its twelve seeds, and by a model that read the manual. It took an image that was put back without `rille restored`, or a log from `rille init` that first met an emptied teammate.
+
+**Cause.** Only a boot's first teammate was asked whether the disk had forgotten anything. A hand-over also left no trace outside that disk until the program replied.
+
+**Fix.** Each hand-over writes an empty `taken` record. Every greeting, and not only the first, is checked for a version that the disk does not know, so the teammate that brings the command again also tells of the fault.
+A first log hands over nothing that is older than itself.
+
+**Cost.** One small record for each command. A command that waits for a robot's very first start is dropped.
+
+**What is left.** An image is put back unannounced, and no teammate that the robot meets has heard the `taken` record since its own start. That robot has the same disk and hears the same frames as one that slept through the command.
+Two designs are exact, and neither was built. Dropping every command that is older than the boot ends the wait for a sleeper. Having the caller release each command to one boot takes three trips for every "stop", and needs the caller in reach.
+
+**Test.** `a_command_does_not_come_again_after_a_fault_that_the_first_teammate_knows_nothing_of`.
