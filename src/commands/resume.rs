@@ -15,6 +15,9 @@ pub struct Args {
     /// End the wait of the claims instead, where status asks for that. A task may then be granted twice
     #[arg(long, group = "wait")]
     claims: bool,
+    /// Let a restarted node vote with too few teammates left: its disk is no backup or copy. If it is, a task may be granted twice
+    #[arg(long, group = "wait")]
+    disk_is_intact: bool,
     /// Give subscribers the records of this type that an upgrade has held back, where status asks: the node was a recipient
     #[arg(long, value_name = "TYPE", group = "wait")]
     was_recipient: Option<String>,
@@ -32,6 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let was_waiting = match args.was_recipient.as_ref().or(args.was_carrier.as_ref()) {
             Some(kind) => client.settle_recipient(kind, args.was_recipient.is_some()).await,
             None if args.claims => client.resume_claims().await,
+            None if args.disk_is_intact => client.vouch_for_disk().await,
             None => client.resume().await,
         };
         args.output.answer(&Resumed(was_waiting?));

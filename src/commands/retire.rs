@@ -38,7 +38,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ensure!(args.yes, "retiring {dead} cannot be undone. If it is dead for good, add --yes");
         let request = RetireRequest { node: dead.clone(), force: args.force };
         let timeout = if args.force { args.timeout } else { args.timeout.after(LISTENING) };
-        if timeout.wait(client.retire_with(&request)).await?.is_none() {
+        if timeout.wait(tasks::minding_cover(&client, client.retire_with(&request))).await?.is_none() {
             return tasks::still_pending(&client, dead, args.output).await;
         }
         args.output.answer(&Retired(dead));

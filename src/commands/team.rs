@@ -96,7 +96,7 @@ impl Change {
             sent_us: None,
         };
         // The call stays open until the node has said what it waits for.
-        let mut change = pin!(client.change_team_with(&request));
+        let mut change = pin!(tasks::minding_cover(client, client.change_team_with(&request)));
         if self.timeout.wait(&mut change).await?.is_none() {
             let names: Vec<_> = self.add.iter().map(|node| &node.name).chain(&self.set).cloned().collect();
             let fate = match self.set.is_empty() {

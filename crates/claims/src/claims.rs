@@ -38,6 +38,10 @@ pub struct Claims {
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
     pub(crate) past: Past,
+    /// The last boot or an operator has said that the disk lacks nothing, so there is nothing to recover.
+    pub(crate) is_vouched_for: bool,
+    /// A teammate has told this boot of one that its disk did not know.
+    pub(crate) lacks_boots: bool,
     pub(crate) generations: Generations,
     pub(crate) capacities: Capacities,
     /// The newcomers whose addition this node has confirmed while nobody could say that they have never run.
@@ -59,6 +63,8 @@ pub struct Claims {
     pub(crate) calls: Calls,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
+    /// The same as the disk had it.
+    pub(crate) sent_before: Option<Position>,
     pub(crate) snapshot_wanted: bool,
     pub(crate) next_snapshot: Time,
     pub(crate) views_before: BTreeMap<String, TaskView>,
@@ -76,6 +82,7 @@ impl Claims {
             claims = Self::empty(Config { disk: DiskState::Behind, ..config }, now);
             claims.outputs.extend(saved.iter().map(|(key, _)| Output::Save(key.to_vec(), None)));
         }
+        claims.sent_before = claims.sent;
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.examine_disk();
@@ -90,6 +97,8 @@ impl Claims {
             recovered: false,
             recovered_while_open: false,
             past: Past::default(),
+            is_vouched_for: false,
+            lacks_boots: false,
             generations: Generations::default(),
             capacities: Capacities::default(),
             unwitnessed: NodeSet::EMPTY,
@@ -107,6 +116,7 @@ impl Claims {
             witness: Witness::default(),
             calls: Calls::default(),
             sent: None,
+            sent_before: None,
             snapshot_wanted: false,
             next_snapshot: Time::ZERO,
             views_before: BTreeMap::new(),

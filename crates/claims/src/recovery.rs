@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
+use crate::wire::Position;
 use crate::{Claims, DiskState, Obstacle};
 
 /// What is known of a disk. It outlasts restarts.
@@ -45,7 +46,31 @@ impl Past {
     }
 }
 
+/// The last message of a boot that had recovered. It must be kept only in memory, which no restore brings back.
+#[derive(Clone, Copy, Debug)]
+pub struct Handover(Position);
+
 impl Claims {
+    /// What lets the next boot of the same process [go on voting](Self::take_over).
+    pub fn handover(&self) -> Option<Handover> {
+        self.sent.filter(|_| self.votes() && self.recovered_while_open).map(Handover)
+    }
+
+    /// Spares this boot its recovery if its disk has all that the last one has said.
+    pub fn take_over(&mut self, Handover(last): Handover) {
+        (self.is_vouched_for, self.woken) = (self.sent_before == Some(last), true);
+    }
+
+    /// Takes an operator's word that this disk has all that its node has ever said. Returns whether that has ended a wait.
+    pub fn vouch_for_disk(&mut self) -> bool {
+        let was_waiting = self.past == Past::Whole
+            && !self.lacks_boots
+            && matches!(self.obstacle(), Some(Obstacle::Recovering(..) | Obstacle::NoRecovery));
+        self.is_vouched_for |= was_waiting;
+        self.woken |= was_waiting;
+        was_waiting
+    }
+
     /// Takes in what the host has found out about the disk, before the boot says anything.
     pub(crate) fn examine_disk(&mut self) {
         match (self.config.disk, self.past) {
@@ -63,6 +88,7 @@ impl Claims {
 
     /// Notes that a boot of this node has been heard of which did not run on this disk.
     pub(crate) fn note_foreign_boot(&mut self) {
+        self.lacks_boots = true;
         if self.past == Past::First {
             self.set_past(Past::SecondFirst);
         }
@@ -161,7 +187,7 @@ impl Claims {
             Some(Mistake::BareMajority) => return repliers.len() + 1 >= self.roster.majority(),
             _ => {}
         }
-        repliers.len() >= self.replies_needed()
+        self.is_vouched_for && self.past == Past::Whole || repliers.len() >= self.replies_needed()
     }
 
     /// How many teammates must answer this boot, going by those that have.

@@ -196,7 +196,7 @@ impl Claims {
         }
         let can_recover = self.teammates().len() >= self.roster.replies_needed(&self.config, 0);
         if !can_recover && (!self.recovered || recovering > 0) {
-            reason += "; too few are left after retirements, unless disk_faults is lowered";
+            reason += "; too few are left after retirements, unless disk_faults is lowered or an operator vouches for the disks";
         }
         (reason, silent)
     }

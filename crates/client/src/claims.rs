@@ -166,6 +166,15 @@ impl Client {
         Ok(())
     }
 
+    /// Says that the node's disk has had no fault since it last voted, so that it votes without more teammates' answers to its
+    /// start. If that is not true, a task may be granted twice. Returns whether the node was waiting for those answers.
+    pub async fn vouch_for_disk(&self) -> Result<bool> {
+        let vouch = self
+            .connection
+            .call(Repeat::Never, |mut node| async move { node.vouch_for_disk(Empty {}).await });
+        Ok(vouch.await?.was_waiting)
+    }
+
     /// Every task that this node has heard of. Returns at once, so it may be out of date.
     pub async fn claims(&self) -> Result<Vec<Task>> {
         let list =

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rille_claims::Handover;
 use rille_log::Committed;
 use rille_types::Time;
 
@@ -46,7 +47,7 @@ enum End {
 pub enum Exit {
     Stopped,
     /// The team has grown, and the node's directory says so by now.
-    Outgrown(Box<Identity>),
+    Outgrown(Box<Identity>, Option<Handover>),
 }
 
 impl Driver {
@@ -85,7 +86,7 @@ impl Driver {
         };
         let reason = match exit {
             Exit::Stopped => "the node is stopping",
-            Exit::Outgrown(_) => "the team has grown, and the node is reopening its log",
+            Exit::Outgrown(..) => "the team has grown, and the node is reopening its log",
         };
         self.shared.end_boot(reason.to_owned());
         Ok(exit)
@@ -100,7 +101,8 @@ impl Driver {
                 if let Err(error) = self.finish_commits().await {
                     tracing::error!("a commit failed: {error}");
                 }
-                return Ok(End::Exit(Exit::Outgrown(Box::new(grown))));
+                let handover = self.shared.with_boot(|boot, _| boot.node.handover()).unwrap_or(None);
+                return Ok(End::Exit(Exit::Outgrown(Box::new(grown), handover)));
             } else if self.growth.problem != problem {
                 self.show_problems();
             }

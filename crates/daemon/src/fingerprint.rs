@@ -28,6 +28,8 @@ const BOARD_FILES: [(u8, &str); 6] = [
 const DISK_FILES: [&str; 4] = ["device/cid", "device/serial", "device/wwid", "serial"];
 /// In the first byte of a MAC address: software has chosen it, perhaps anew at each boot.
 const LOCALLY_ADMINISTERED: u8 = 2;
+/// The drivers of virtual machines' cards. Their hosts choose such addresses, but for good, and another for each clone.
+const GUEST_DRIVERS: [&str; 5] = ["virtio_net", "vif", "hv_netvsc", "ena", "gve"];
 
 /// That of this machine, and of the directory `log`.
 pub fn read(log: &Path) -> io::Result<Fingerprint> {
@@ -66,7 +68,12 @@ fn makers_address(card: &Path) -> Option<String> {
     let address = text(&card.join("address"))?;
     let is_universal = u8::from_str_radix(address.get(..2)?, 16).ok()? & LOCALLY_ADMINISTERED == 0;
     let is_permanent = text(&card.join("addr_assign_type"))? == "0";
-    (is_universal && is_permanent && card.join("device").exists()).then_some(address)
+    let device = text(&card.join("device/uevent")).unwrap_or_default();
+    let is_guests = device
+        .lines()
+        .filter_map(|line| line.strip_prefix("DRIVER="))
+        .any(|name| GUEST_DRIVERS.contains(&name));
+    ((is_universal || is_guests) && is_permanent && card.join("device").exists()).then_some(address)
 }
 
 /// Some ARM boards have one. Unlike the device tree, it is visible in containers.
@@ -121,6 +128,15 @@ mod tests {
         assert!(DISK_FILES.into_iter().all(|file| differs(|robot| disk(file, robot, 0))));
         assert!(differs(|robot| card("wlan0", &format!("00:00:5e:00:53:0{robot}"), 0, "device")));
         assert!(differs(|robot| vec![format!("proc/cpuinfo=processor\t: 0\nSerial\t\t: 000{robot}")]));
+    }
+
+    #[test]
+    fn a_cloned_virtual_machine_differs_by_the_address_that_its_host_gave_it() {
+        assert!(differs(|clone| {
+            let mut files = card("eth0", &format!("52:54:00:00:00:0{clone}"), 0, "device/vendor");
+            files.push("sys/class/net/eth0/device/uevent=DRIVER=virtio_net".into());
+            files
+        }));
     }
 
     #[test]

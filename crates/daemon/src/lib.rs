@@ -90,13 +90,13 @@ async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
     growth::check_place(dir, &identity)?;
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
     // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.
-    let (mut has_grown, mut last_error) = (false, String::new());
+    let (mut has_grown, mut handover, mut last_error) = (false, None, String::new());
     loop {
-        match serve_team(dir, identity.clone(), &options, stop.as_mut()).await {
+        match serve_team(dir, identity.clone(), handover, &options, stop.as_mut()).await {
             Ok(Exit::Stopped) => break,
-            Ok(Exit::Outgrown(grown)) => {
+            Ok(Exit::Outgrown(grown, last)) => {
                 tracing::info!("the team has grown, so the node starts a new boot");
-                (identity, has_grown, options.from_now) = (*grown, true, false);
+                (identity, has_grown, handover, options.from_now) = (*grown, true, last, false);
             }
             Err(Failure::ToStart(error)) if has_grown => {
                 let error = format!("{error:#}");
@@ -132,6 +132,7 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 async fn serve_team(
     dir: &NodeDir,
     identity: Identity,
+    handover: Option<rille_claims::Handover>,
     options: &Options,
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Exit, Failure> {
@@ -165,6 +166,9 @@ async fn serve_team(
     let link = Link::new(&identity, clock)?;
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
     shared.start_boot().await?;
+    if let Some(handover) = handover {
+        let _ = shared.with_boot(|boot, now| boot.node.take_over(now, handover));
+    }
     if options.from_now {
         shared.with_boot(|boot, _| boot.node.start_at_present()).unwrap_or(Ok(())).context("--from-now")?;
     }

@@ -1,5 +1,6 @@
 //! Asking a majority about a task, and printing tasks.
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -45,6 +46,24 @@ impl TaskArgs {
             Ok(if worked { ExitCode::SUCCESS } else { NO.into() })
         })
     }
+}
+
+/// Makes a change of the team, and says on standard error if claims then survive fewer lost disks.
+pub async fn minding_cover(
+    client: &Client,
+    change: impl Future<Output = Result<(), Error>>,
+) -> Result<(), Error> {
+    let cover = async || client.status().await.map(|status| status.roster.unwrap_or_default().disk_faults);
+    let before = cover().await?;
+    change.await?;
+    if let Some(after) = cover().await.ok().filter(|after| *after < before) {
+        writeln!(
+            io::stderr(),
+            "note: the lost disks that claims survive have fallen from {before} to {after}, for good"
+        )
+        .ok();
+    }
+    Ok(())
 }
 
 /// Says why the request about `subject` has no answer yet.

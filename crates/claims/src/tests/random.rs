@@ -12,6 +12,8 @@ use crate::{Change, Newcomer, Outcome, Request, Revocation};
 
 /// The seeds from this one on draw roles too.
 const WITH_ROLES: u64 = 1 << 32;
+/// Seeds with this bit have restarts within one process.
+const WITH_HANDOVERS: u64 = 1 << 31;
 const ROLES: [Role; 5] = [Role::Voter, Role::Member, Role::Member, Role::Observer, Role::Relay];
 
 #[derive(Debug, Default)]
@@ -49,6 +51,7 @@ struct Run<'a> {
     /// Somebody has asked to change the team.
     has_changed: bool,
     has_roles: bool,
+    has_handovers: bool,
     /// The nodes for which somebody has asked for a role without a vote.
     demoted: NodeSet,
     counts: &'a mut Counts,
@@ -103,6 +106,7 @@ impl<'a> Run<'a> {
             old_disks,
             has_changed: false,
             has_roles,
+            has_handovers: seed & WITH_HANDOVERS != 0,
             demoted: NodeSet::EMPTY,
             counts,
         }
@@ -120,6 +124,7 @@ impl<'a> Run<'a> {
             2 => self.ask(node),
             3 => self.world.fire_timer(node),
             4 => self.regroup(),
+            5 if self.has_handovers && self.random.random() => self.world.reopen(node, None),
             5 => self.crash(node),
             6 => self.lose_disk(node),
             7 => self.prune(node),
@@ -484,6 +489,11 @@ fn random_faults_break_no_promise() {
 fn random_faults_break_no_promise_in_teams_with_roles() {
     let counts = check_seeds(WITH_ROLES..WITH_ROLES + 500);
     assert!(counts.changes_of_role > 100 && counts.wipes > 100, "a kind of event is too rare: {counts:?}");
+}
+
+#[test]
+fn random_faults_break_no_promise_with_handovers() {
+    check_seeds(WITH_HANDOVERS..WITH_HANDOVERS + 300);
 }
 
 #[test]

@@ -287,3 +287,30 @@ fn an_addition_of_two_is_repeated_after_a_founders_lost_disk() {
     }
     assert_eq!([A, B].map(|node| world.claims(node).unwitnessed()), [group([D, E]); 2]);
 }
+
+#[test]
+fn an_operators_word_for_an_intact_disk_lets_two_of_three_retire_the_third() {
+    for is_intact in [true, false] {
+        let (world, left) = (&mut World::settled(3, 1, None), group([A, B]));
+        if !is_intact {
+            world.swap_disk(B, Disk::default());
+        }
+        world.boot(B);
+        assert_eq!(call_within(world, left, A, Request::Retire(C)), None);
+        assert_eq!(world.tell(B, crate::Claims::vouch_for_disk), is_intact);
+        world.settle(left);
+        assert_eq!(world.answers[A.index()], is_intact.then_some(Outcome::Done));
+        assert_eq!(world.claims(A).disk_faults(), 1);
+    }
+}
+
+#[test]
+fn a_boot_takes_over_the_vote_only_with_the_disk_of_the_last() {
+    let world = &mut World::settled(3, 1, None);
+    let old = world.machine(B).disk.clone();
+    call(world, A, claim());
+    world.reopen(B, None);
+    assert!(world.claims(B).votes());
+    world.reopen(B, Some(old));
+    assert!(!world.claims(B).votes());
+}

@@ -205,6 +205,17 @@ impl World {
         self.run_until_crash(node, limit);
     }
 
+    /// Starts another boot in the same process, which has `disk` if that has been swapped meanwhile.
+    pub fn reopen(&mut self, node: NodeId, disk: Option<Disk>) {
+        let handover = self.claims(node).handover();
+        disk.into_iter().for_each(|disk| self.swap_disk(node, disk));
+        self.boot(node);
+        if let Some(handover) = handover {
+            self.machine_mut(node).claims.as_mut().expect("it has just booted").take_over(handover);
+            self.run(node);
+        }
+    }
+
     /// Switches on the machines that are off.
     pub fn boot_all(&mut self, nodes: NodeSet) {
         for node in nodes.iter() {

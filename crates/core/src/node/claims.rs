@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, DiskState, Fingerprint, Newcomer, Outcome, Output, Pending, Request, Roster, Sighting,
-    TaskState, TaskView,
+    Claims, Config, DiskState, Fingerprint, Handover, Newcomer, Outcome, Output, Pending, Request, Roster,
+    Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
@@ -321,6 +321,24 @@ impl Node {
         let was_waiting = self.claims.machine.rule_out_copy() || self.claims.machine.overlook_lost_disks();
         self.step_claims(now);
         was_waiting
+    }
+
+    /// Takes an operator's word that this disk has had no fault since the node last voted. Returns whether its vote was waiting for that.
+    pub fn vouch_for_disk(&mut self, now: Time) -> bool {
+        let was_waiting = self.claims.machine.vouch_for_disk();
+        self.step_claims(now);
+        was_waiting
+    }
+
+    /// What lets the boot that takes up a growth go on voting, which might otherwise take the newcomers' answers.
+    pub fn handover(&self) -> Option<Handover> {
+        self.claims.machine.handover()
+    }
+
+    /// Takes the last boot's [`handover`](Self::handover).
+    pub fn take_over(&mut self, now: Time, handover: Handover) {
+        self.claims.machine.take_over(handover);
+        self.step_claims(now);
     }
 
     /// Whether calls about tasks wait for [`resume_claims`](Self::resume_claims), because another robot may be running this node.

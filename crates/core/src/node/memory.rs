@@ -23,8 +23,9 @@ impl Node {
             // The new incarnation begins only at the next poll.
             Some(Stage::Behind | Stage::Copying(_)) => Some(false),
             _ => {
-                let age_of_log = || Some(Duration::from_millis(wall_ms.saturating_sub(self.first_start()?)));
-                Some(self.uptime_since_fault().or_else(age_of_log).is_none_or(|reach| span <= reach))
+                let age_of_log =
+                    self.first_start().map(|ms| Duration::from_millis(wall_ms.saturating_sub(ms)));
+                Some(self.uptime_since_fault().max(age_of_log).is_none_or(|reach| span <= reach))
             }
         }
     }
@@ -41,7 +42,7 @@ impl Node {
     pub fn note_expiry(&mut self, now: Time, kind: TypeId, expiry: Duration) {
         let key = self.store.type_prefix(kind);
         if self.store.load(Section::Uptime, &key).is_some_and(|before: Duration| before < expiry) {
-            self.save_uptime(now, Duration::ZERO);
+            self.note_forgetting(now);
         }
         self.store.save(Section::Uptime, &key, &expiry);
     }
@@ -50,7 +51,7 @@ impl Node {
     pub(super) fn check_memory(&mut self, now: Time, greeting: Greeting) {
         if greeting.top > self.top_at_start {
             self.top_at_start = greeting.top;
-            self.save_uptime(now, Duration::ZERO);
+            self.note_forgetting(now);
         }
     }
 
@@ -91,6 +92,11 @@ impl Node {
         [&self.store.type_prefix(kind)[..], &[origin.0]].concat()
     }
 
+    fn note_forgetting(&mut self, now: Time) {
+        self.store.delete(Section::Uptime, FIRST_START);
+        self.save_uptime(now, Duration::ZERO);
+    }
+
     fn save_uptime(&mut self, now: Time, uptime: Duration) {
         self.store.save(Section::Uptime, UPTIME, &(self.store.incarnation(), uptime));
         self.commits.within(now, Duration::ZERO);
@@ -106,6 +112,6 @@ impl Node {
     }
 
     fn first_start(&self) -> Option<u64> {
-        self.store.load(Section::Uptime, FIRST_START)
+        self.store.load(Section::Uptime, FIRST_START).filter(|_| self.store.incarnation() == 0)
     }
 }

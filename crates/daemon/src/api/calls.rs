@@ -3,10 +3,10 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
-use rille_claims::{self as claims, Objection, Outcome, TaskState, TaskView};
+use rille_claims::{self as claims, Newcomer, Objection, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
 use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal};
-use rille_types::{BootId, Team, Time};
+use rille_types::{BootId, Role, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -353,6 +353,14 @@ impl node_server::Node for Calls {
             growth::check_key(&self.shared)
                 .map_err(|error| replies::refusal(Refusal::Invalid(error.to_string())))?;
         }
+        let is_new_voter =
+            |node: &Newcomer| node.role == Role::Voter && self.team().node_id(&node.name).is_none();
+        if change.add.iter().any(is_new_voter)
+            && self.shared.with_boot(|boot, _| boot.node.roster().voters().len())? == 1
+        {
+            let cause = "a lone voter could decide nothing until the new one runs: add the node as a member, start it, and then make it a voter";
+            return Err(replies::refusal(Refusal::Invalid(cause.into())));
+        }
         let subjects: Vec<_> = change.roles.iter().map(|(node, _)| Subject::of(node)).collect();
         heed_cancellation(sent_us).await;
         self.role_order.admit(&subjects, sent_us, None)?;
@@ -415,6 +423,11 @@ impl node_server::Node for Calls {
 
     async fn resume_claims(&self, _: Request<Empty>) -> Reply<proto::Resumption> {
         let was_waiting = self.shared.give_input(|boot, now| boot.node.resume_claims(now))?;
+        Ok(proto::Resumption { was_waiting }.into())
+    }
+
+    async fn vouch_for_disk(&self, _: Request<Empty>) -> Reply<proto::Resumption> {
+        let was_waiting = self.shared.give_input(|boot, now| boot.node.vouch_for_disk(now))?;
         Ok(proto::Resumption { was_waiting }.into())
     }
 

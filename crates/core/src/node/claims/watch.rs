@@ -81,7 +81,8 @@ impl Node {
                  no majority. If a retired node still runs, bring it into range until the majority has shrunk."
             ),
             Some(Obstacle::NoRecovery) if !is_mendable => "Claims cannot be granted: too few nodes are left for this one to vote again \
-                                           after its restart. Lower `disk_faults` in every team file."
+                                           after its restart. If its disk is no backup or copy, run `rille resume --disk-is-intact`. \
+                                           Lower `disk_faults` in every team file to end this for good."
                 .into(),
             Some(Obstacle::LostDisks(_) | Obstacle::LostMajority) if !is_mendable && !forgotten.is_empty() => format!(
                 "Voters have lost their disks, and the team has added nodes that may hold tasks. So this node votes on \
