@@ -93,7 +93,9 @@ impl Client {
     /// withdraw the claim: claim again to learn how it went.
     pub async fn claim(&self, task: &str) -> Result<Outcome> {
         let claim = |mut node: Node, called_us| async move { node.claim(named(task, called_us)).await };
-        self.ask_in_order(Repeat::Safe, claim).await?.try_into()
+        // A grant to a retired node counts for nothing.
+        let is_final = |error: &Error| matches!(error, Error::Retired(_));
+        repeated(|repeat| self.ask_in_order(repeat, claim), is_final).await?.try_into()
     }
 
     /// Gives a task back. After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that
@@ -123,7 +125,7 @@ impl Client {
         let revoke = |mut node: Node, called_us| async move {
             node.revoke(RevokeRequest { task: task.into(), fence, reopen, called_us }).await
         };
-        let outcome = self.ask_in_order(Repeat::Safe, revoke).await?;
+        let outcome = repeated(|repeat| self.ask_in_order(repeat, revoke), |_| false).await?;
         match outcome.kind() {
             Kind::Revoked => Ok(RevokeOutcome::Revoked { from: outcome.node, fence: outcome.fence }),
             Kind::Done => Ok(RevokeOutcome::WasFree),
@@ -211,6 +213,22 @@ impl Client {
 }
 
 type Node = NodeClient<Channel>;
+
+/// Repeats a call that a restart has cut off. If the node has left the claims by then, the first try may still take effect,
+/// so its refusal stands only if it `is_final`.
+async fn repeated<T, F: Future<Output = Result<T>>>(
+    call: impl Fn(Repeat) -> F,
+    is_final: fn(&Error) -> bool,
+) -> Result<T> {
+    let doubt = match call(Repeat::Never).await {
+        Err(doubt @ Error::OutcomeUnknown(_)) => doubt,
+        answer => return answer,
+    };
+    match call(Repeat::Safe).await {
+        Err(refusal @ (Error::Invalid(_) | Error::Retired(_))) if !is_final(&refusal) => Err(doubt),
+        answer => answer,
+    }
+}
 
 fn named(task: &str, called_us: Option<u64>) -> TaskRequest {
     TaskRequest { task: task.into(), called_us }

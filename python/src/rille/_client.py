@@ -14,7 +14,7 @@ from . import _commands, _files
 from . import rille_pb2 as proto
 from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
-from ._errors import Invalid, Overtaken
+from ._errors import Invalid, OutcomeUnknown, Overtaken, Retired
 from ._progress import Floors, token_from_bytes
 from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
@@ -389,10 +389,22 @@ class AsyncClient:
     ) -> proto.Outcome:
         """Makes a call that carries its time, and again whenever a later one has overtaken it."""
         deadline, request.called_us = Deadline(timeout), now_us()
+        doubt = None
         while True:
-            outcome = await self._connection.call(
-                method, request, proto.Outcome, timeout=deadline.left(), once=once
-            )
+            try:
+                outcome = await self._connection.call(
+                    method, request, proto.Outcome, timeout=deadline.left(), once=doubt is None
+                )
+            except OutcomeUnknown as cut_off:
+                if once or doubt:
+                    raise
+                doubt = cut_off
+                continue
+            except (Invalid, Retired) as refusal:
+                # The first try may still take effect, but a grant to a retired node counts for nothing.
+                if doubt is None or (method == "Claim" and isinstance(refusal, Retired)):
+                    raise
+                raise doubt from refusal
             if not outcome.HasField("overtaken_us"):
                 return outcome
             request.called_us = outcome.overtaken_us
