@@ -64,16 +64,16 @@ fn timeout_for(me: &str, key: &str) -> Option<Duration> {
 
 /// The key of the reply to a command.
 pub fn reply_key(team: &Team, command: RecordId) -> String {
-    key_about("reply", team, command)
+    key_about("reply/", team, command)
 }
 
 /// The key of the empty record which says that a command is being handed over.
 fn taken_key(team: &Team, command: RecordId) -> String {
-    key_about("taken", team, command)
+    key_about(rille_core::TAKEN_PREFIX, team, command)
 }
 
-fn key_about(word: &str, team: &Team, command: RecordId) -> String {
-    format!("{word}/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
+fn key_about(prefix: &str, team: &Team, command: RecordId) -> String {
+    format!("{prefix}{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
 /// The payload of an event, if it is the addressee's reply with this [key](reply_key).

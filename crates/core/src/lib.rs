@@ -41,3 +41,6 @@ pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;
 pub use urgent::Coders;
+
+/// Starts the key of the record which says that a command was taken. Teammates remind a new boot of the last one.
+pub const TAKEN_PREFIX: &str = "taken/";

@@ -49,8 +49,8 @@ impl Node {
 
     /// Notes what a greeting says about this disk's memory. Any teammate may be the first that has seen a lost past.
     pub(super) fn check_memory(&mut self, now: Time, greeting: Greeting) {
-        if greeting.top > self.top_at_start {
-            self.top_at_start = greeting.top;
+        if greeting.taken > self.top_at_start {
+            self.top_at_start = greeting.taken;
             self.note_forgetting(now);
         }
     }

@@ -19,16 +19,18 @@ use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
 
 use super::Urgent;
 use super::feed::Feed;
-use crate::Record;
 use crate::link::Links;
 use crate::store::{Section, Stage, Store, epoch_of};
 use crate::wire::Greeting;
+use crate::{Record, TAKEN_PREFIX};
 
 pub struct ValueHold {
     stage: ValueStage,
     /// The own values from this version on are held.
     first_version: u64,
     tops: PerNode<OriginTop>,
+    /// The same for the records which say that a command was taken.
+    taken: PerNode<OriginTop>,
     /// Whether the values that are written again have been sent to retired nodes.
     pub was_misled: bool,
 }
@@ -42,6 +44,11 @@ struct OriginTop {
 }
 
 impl OriginTop {
+    fn hear(&mut self, boot: Option<BootId>, version: u64) {
+        let last = if self.boot == boot { self.last.max(version) } else { version };
+        *self = Self { boot, last, before: self.beside(boot) };
+    }
+
     /// The highest of the other boots. That leaves most greetings at a team's first meeting without a version.
     fn beside(self, boot: Option<BootId>) -> u64 {
         if self.boot == boot { self.before } else { self.before.max(self.last) }
@@ -75,20 +82,29 @@ impl ValueHold {
         if stage == ValueStage::Behind {
             store.save(Section::UrgentHold, &[], &first_version);
         }
-        Self { stage, first_version, tops: PerNode::default(), was_misled: false }
+        Self { stage, first_version, tops: PerNode::default(), taken: PerNode::default(), was_misled: false }
     }
 
     /// Notes the version of a value that has come, or without a `boot` that of a floor.
     pub fn hear(&mut self, origin: NodeId, boot: Option<BootId>, version: u64) {
-        let top = &mut self.tops[origin];
-        let last = if top.boot == boot { top.last.max(version) } else { version };
-        *top = OriginTop { boot, last, before: top.beside(boot) };
+        self.tops[origin].hear(boot, version);
+    }
+
+    /// Notes an `all` record that has come.
+    pub fn hear_of_stream(&mut self, record: &Record) {
+        if record.key.starts_with(TAKEN_PREFIX) {
+            self.taken[record.id.origin].hear(Some(record.id.boot), record.version);
+        }
     }
 
     /// What this node tells a boot that may be in a hold.
     pub fn greeting(&self, store: &Store, node: NodeId, boot: BootId) -> Greeting {
         let top = self.tops[node].beside(Some(boot));
-        Greeting { is_new: self.stage == ValueStage::NewLog, ..store.greeting(node, top) }
+        Greeting {
+            taken: self.taken[node].beside(Some(boot)),
+            is_new: self.stage == ValueStage::NewLog,
+            ..store.greeting(node, top)
+        }
     }
 
     /// Stages the end, in the commit that completes the values which are written again.

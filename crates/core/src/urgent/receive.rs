@@ -90,11 +90,11 @@ impl Urgent {
             self.feeds[index].note_survivor(record.id.boot, part.first() + part.count);
         }
         let stamp = Stamp { version: record.version, is_ahead };
-        self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         if self.feeds[index].is_latest {
             self.accept_value(now, store, index, (record, stamp), part);
         } else {
             store.clock.hear(kind, "", stamp);
+            self.hold.hear_of_stream(&record);
             self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
             self.post_in_order(now, index);
             if self.feeds[index].waiting.contains_key(&part.first()) && earlier.is_some() {
@@ -184,6 +184,7 @@ impl Urgent {
         part: &Part,
     ) {
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
+        self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
