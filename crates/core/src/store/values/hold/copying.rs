@@ -50,7 +50,10 @@ impl Store {
                 next = Some((kind, plain_key(key).to_owned()));
                 break;
             } else if origin == self.me && self.is_due(value, start) {
-                let is_outlived = self.written_after(kind, key).is_some_and(|later| later.version >= start);
+                // A value that is not held gets no copy, so its tombstone must not wait for one.
+                let is_final =
+                    |later: Current| later.version >= start || later.start < self.held_from(later.run);
+                let is_outlived = self.written_after(kind, key).is_some_and(is_final);
                 has_found |= !is_outlived;
                 ready.extend(self.batch_of(kind, key, value, start));
             }
