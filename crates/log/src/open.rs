@@ -46,7 +46,7 @@ impl Log {
         log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
         // After damage, the proof that is there may be all that shows it.
         let end = log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged);
-        let may_claim_filler = start_proof_file(&*disk, end).is_err();
+        let may_claim_filler = !start_proof_file(&*disk, end);
         let tail = tail_exists.then(|| log.cut_tail(may_claim_filler)).transpose()?;
         log.seal_soon |= tail.as_ref().is_some_and(|tail| tail.file.copies_on_write());
         let (reserve, filler_ahead, free) =
@@ -278,7 +278,11 @@ impl Log {
         let Tail { name, end, .. } = self.store.tail;
         let file = self.disk.open(&name.file())?;
         let keeps_room = self.disk.free_space()? < ROOM_FOR_SEAL && file.size()? <= file.capacity()?;
-        let tail = TailFile::cut(file, end.into(), may_claim_filler || keeps_room)?;
+        let tail = match () {
+            () if may_claim_filler => TailFile::erase(file, end.into())?,
+            () if keeps_room && let Ok(tail) = TailFile::erase(file.clone(), end.into()) => tail,
+            () => TailFile::cut(file, end.into())?,
+        };
         tail.file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
         tail.file.sync()?;
         Ok(tail)

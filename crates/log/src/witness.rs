@@ -59,7 +59,7 @@ impl Stamp {
     const STEPS: u32 = 1021;
 
     /// `None` if there is no room, or the file system does not keep the two times apart.
-    fn new(disk: &dyn Disk, file: String) -> Option<Self> {
+    fn new(disk: &dyn Disk, file: String) -> io::Result<Option<Self>> {
         let stamp = Self { file };
         let make = || {
             let file = disk.create(&stamp.file)?;
@@ -70,10 +70,10 @@ impl Stamp {
             file.sync().and_then(|()| disk.times(&stamp.file))
         };
         if make().is_ok_and(|times| !times.are_from_a_write()) {
-            return Some(stamp);
+            return Ok(Some(stamp));
         }
-        disk.remove(&stamp.file).ok();
-        None
+        // One that is half made would pass for a copy.
+        unless_gone(disk.remove(&stamp.file)).map(|()| None)
     }
 
     pub fn set(&self, disk: &dyn Disk, (segment, position): End) -> io::Result<()> {
@@ -107,10 +107,11 @@ impl Log {
         if has_gone_back { void_witnesses(&*self.disk) } else { Ok(()) }
     }
 
-    /// Whether a witness is still as it was made.
-    pub fn has_witness(&self, Witness { file, changed }: &Witness) -> bool {
-        self.disk.times(file).is_ok_and(|times| times.changed == *changed)
-            && !self.disk.times(&stamp_of(file)).is_ok_and(FileTimes::are_from_a_write)
+    /// Whether a witness is still as it was made. A disk that fails to say is no sign.
+    pub fn has_witness(&self, Witness { file, changed }: &Witness) -> io::Result<bool> {
+        let times = |file: &str| unless_gone(self.disk.times(file).map(Some));
+        Ok(times(file)?.is_some_and(|times| times.changed == *changed)
+            && !times(&stamp_of(file))?.is_some_and(FileTimes::are_from_a_write))
     }
 
     /// When a witness's stamp was made. A backup from an earlier boot has another birth than its log has noted. Of the signs of a
@@ -151,7 +152,7 @@ impl Log {
             // A full disk goes without.
             witness.write_at(0, &above).ok();
         }
-        writer.stamp = Stamp::new(disk, stamp_of(&file));
+        writer.stamp = Stamp::new(disk, stamp_of(&file))?;
         witness.sync().and_then(|()| disk.sync_names())?;
         let changed = disk.times(&file)?.changed;
         writer.old_witnesses = kept;
@@ -167,7 +168,7 @@ impl Log {
         let (disk, writer) = (&*self.disk, self.writer.as_mut().expect("the log is writable, and idle"));
         let file = writer.stamp.take()?.file;
         // One that is gone already was removed as a sign.
-        writer.stamp = disk.remove(&file).ok().and_then(|()| Stamp::new(disk, file));
+        writer.stamp = disk.remove(&file).and_then(|()| Stamp::new(disk, file)).ok()?;
         disk.sync_names().ok()?;
         disk.times(&writer.stamp.as_ref()?.file).ok()?.born
     }
@@ -209,9 +210,10 @@ fn remove_stamps(disk: &dyn Disk) -> io::Result<()> {
     disk.sync_names()
 }
 
-/// Another process may just have done the same.
-fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+/// A missing file is no error: another process may just have voided it.
+fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
 
 /// Voids the witnesses if the directory or the newest of its `files` was last changed by something else than a write, or
@@ -325,7 +327,7 @@ mod tests {
     fn a_stamp_is_ahead_only_of_a_log_that_ends_before_its_commit() {
         let home = tempfile::tempdir().unwrap();
         let disk = FsDisk::open(home.path()).unwrap();
-        let stamp = Stamp::new(&disk, "stamp".into()).unwrap();
+        let stamp = Stamp::new(&disk, "stamp".into()).unwrap().unwrap();
         let is_ahead = |end| Stamp::is_ahead(disk.times("stamp").unwrap(), end);
         assert!(!is_ahead((0, 16)) && !is_ahead((Stamp::SEGMENTS - 1, 16)));
         for segment in [1, Stamp::SEGMENTS - 1, Stamp::SEGMENTS, 5 * Stamp::SEGMENTS + 7] {

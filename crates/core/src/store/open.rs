@@ -38,7 +38,7 @@ impl Store {
         log.wait_for_reads(true);
         let blank = stored_format.is_none();
         save_identity(&mut log, &schema.team, me, Some(schema.team.roles));
-        let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log));
+        let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log)?);
         let size = schema.team.nodes.len();
         super::runs::unfinished::discard(&mut log);
         let ceiling = Ceiling::load(&log, &schema);

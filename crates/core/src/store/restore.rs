@@ -20,12 +20,12 @@ enum RestoreNote {
 }
 
 /// Whether the log may be a backup.
-pub(super) fn is_restored(log: &Log) -> bool {
-    match table::load(log, &[table::WITNESS]) {
-        Some(RestoreNote::Witness(witness)) => !log.has_witness(&witness),
+pub(super) fn is_restored(log: &Log) -> io::Result<bool> {
+    Ok(match table::load(log, &[table::WITNESS]) {
+        Some(RestoreNote::Witness(witness)) => !log.has_witness(&witness)?,
         Some(RestoreNote::Restored) => true,
         None => log.has_void_witness(),
-    }
+    })
 }
 
 impl Store {
@@ -49,7 +49,7 @@ impl Store {
 
     /// Stages this boot's witness. That forgets a restore, so the same commit must begin the boot's hold.
     pub fn renew_witness(&mut self) -> io::Result<()> {
-        if is_restored(&self.log) {
+        if is_restored(&self.log)? {
             tracing::warn!(
                 "the log may be a backup: it was restored, copied or moved, or its owner or mode was set"
             );

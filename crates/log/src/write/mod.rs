@@ -164,9 +164,9 @@ impl Writer {
         if let Err(error) = written.and_then(|()| tail.file.sync()) {
             // Opening reads the medium and not the cache, so it would be right even if this failed too.
             let may_claim_filler = plan.position > FIRST_FRAME
-                && start_proof_file(&*self.disk, Some((plan.segment.salt, plan.position))).is_err();
-            let cut = TailFile::cut(tail.file.clone(), plan.position.into(), may_claim_filler);
-            cut.and_then(|tail| tail.file.sync()).ok();
+                && !start_proof_file(&*self.disk, Some((plan.segment.salt, plan.position)));
+            let clear = if may_claim_filler { TailFile::erase } else { TailFile::cut };
+            clear(tail.file.clone(), plan.position.into()).and_then(|tail| tail.file.sync()).ok();
             return Err(error);
         }
         let (disk, goes_on) = (&*self.disk, plan.seal.is_none());

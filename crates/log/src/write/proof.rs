@@ -4,7 +4,7 @@
 //! takes the proof along. A power cut may leave older ones, so the second also says how far the tail is filled.
 //!
 //! Invariant: when a commit is reported, the proof's file durably says either that it is synced, or that it was written over
-//! durable filler. So zeros in it are never what a tear has left.
+//! durable filler. So zeros in it are never what a tear has left. The tail is never shorter than the file says, whichever calls fail.
 //!
 //! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices.
 
@@ -81,13 +81,17 @@ fn is_replaced(file: &dyn DiskFile, position: u32, proof: [u8; 16]) -> bool {
 }
 
 /// Makes the proof's file, if there is none and there is room, and durably notes in it the `end` of a segment.
-pub fn start_proof_file(disk: &dyn Disk, end: Option<(Salt, u32)>) -> io::Result<()> {
+/// Returns false if it may still have an earlier note, which claims filler.
+pub fn start_proof_file(disk: &dyn Disk, end: Option<(Salt, u32)>) -> bool {
     let proof = end.map(|(salt, end)| proof_of_sync(salt, end));
     match disk.open(SYNCED) {
-        Ok(file) => proof.map_or(Ok(()), |proof| file.write_at(0, &proof).and_then(|()| file.sync())),
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        Ok(file) => proof.is_none_or(|proof| file.write_at(0, &proof).and_then(|()| file.sync()).is_ok()),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => false,
         Err(_) => {
-            super::write_file(disk, SYNCED, &proof.unwrap_or([FILLER; 16])).and_then(|_| disk.sync_names())
+            super::write_file(disk, SYNCED, &proof.unwrap_or([FILLER; 16]))
+                .and_then(|_| disk.sync_names())
+                .ok();
+            true
         }
     }
 }

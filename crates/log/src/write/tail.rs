@@ -27,15 +27,17 @@ impl TailFile {
         Self { file, size, proven_size: 0, capacity }
     }
 
-    /// Removes all behind `end`. If the file `keeps_length`, that is overwritten instead.
-    pub fn cut(file: Arc<dyn DiskFile>, end: u64, keeps_length: bool) -> io::Result<Self> {
-        let (size, capacity) = (file.size()?, file.capacity()?);
-        let erase = || file.write_at(end, &vec![FILLER; (size - end) as usize]);
-        if keeps_length && end <= size && erase().is_ok() {
-            return Ok(Self::new(file, end, capacity));
-        }
+    /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
+    pub fn cut(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
         file.truncate(end)?;
         Ok(Self::new(file, end, 0))
+    }
+
+    /// Overwrites all behind `end` with filler.
+    pub fn erase(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
+        let (size, capacity) = (file.size()?, file.capacity()?);
+        file.write_at(end, &vec![FILLER; size.saturating_sub(end) as usize])?;
+        Ok(Self::new(file, end, capacity))
     }
 
     /// The room that it has beyond its length.

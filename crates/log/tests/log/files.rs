@@ -78,7 +78,7 @@ fn a_commit_fails_once_a_backup_was_copied_over_the_files() {
         match open() {
             Ok(log) => {
                 assert_eq!(log.get(b"key"), Some(&b"first"[..]));
-                assert!(log.opened_damaged() || !log.has_witness(&witness), "{ending:?}");
+                assert!(log.opened_damaged() || !log.has_witness(&witness).unwrap(), "{ending:?}");
             }
             Err(error) => assert!(budget.is_some() && matches!(error, OpenError::Mixed(..))),
         }

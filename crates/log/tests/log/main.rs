@@ -6,5 +6,6 @@ mod damage;
 mod files;
 mod mixtures;
 mod model;
+mod outages;
 mod read_errors;
 mod room;
