@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rille_types::Version;
 use tonic::{Response, Streaming};
 
 use crate::connection::{Repeat, check_size, receive};
@@ -56,9 +57,11 @@ impl Client {
     /// Nothing can show that a key does not exist, so give this a timeout.
     pub async fn fetch(&self, kind: &str, key: &str, newer_than: u64) -> Result<Record> {
         let mut want = self.want_all(kind, vec![key.into()], Vec::new()).await?;
+        // The copy of a coarse value has a higher number, and is no newer.
+        let is_newer = |version| Version::from(version).refined() > Version::from(newer_than).refined();
         loop {
             match want.next().await? {
-                Change::Value(record) if record.version > newer_than => return Ok(record),
+                Change::Value(record) if is_newer(record.version) => return Ok(record),
                 _ => {}
             }
         }

@@ -45,4 +45,4 @@ pub use time::Time;
 pub use toml_text::{FileError, Mistake, parse_toml};
 pub use transport::Transport;
 pub use type_table::{MAX_TYPES, TypeTable, check_types};
-pub use version::{FIRST_VERSION, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, epoch_of, version_at};
+pub use version::{FIRST_VERSION, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, epoch_of, version_at};

@@ -15,7 +15,7 @@ from . import rille_pb2 as proto
 from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
 from ._errors import Invalid, OutcomeUnknown, Overtaken, Retired
-from ._progress import Floors, token_from_bytes
+from ._progress import Floors, refined, token_from_bytes
 from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
@@ -127,7 +127,7 @@ class AsyncClient:
         async with AsyncWant(self._connection, self._floors, kind, key, ()) as want:
             self._streams.add(want)
             while (value := await want.next(deadline.left())) is not None:
-                if isinstance(value, Record) and value.version > newer_than:
+                if isinstance(value, Record) and refined(value.version) > refined(newer_than):
                     return value
         raise Invalid("this client is closed")
 

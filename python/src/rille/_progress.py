@@ -69,6 +69,12 @@ class Token:
         return _TOKEN_TAG + self.message().SerializeToString()
 
 
+def refined(version: int) -> int:
+    """Today's number for a version's time. Releases up to 0.5.0 gave lower ones."""
+    first = 1 << 52
+    return first + (version << 10) if 0 < version < first else version
+
+
 class Floors:
     """The highest version seen of `latest` values, for each type, key and origin.
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
 
 use super::Node;
 use super::write::check_name;
@@ -129,7 +129,9 @@ impl Node {
         {
             let found =
                 page.binary_search_by(|keyed| keyed.key.cmp(&floor.key)).ok().map(|index| &page[index]);
-            let reaches = |value: &Current| rank(value) >= (floor.version, floor.origin);
+            let seen = Version::from(floor.version);
+            let reaches =
+                |value: &Current| value.version.reaches(seen) && rank(value) >= (seen, floor.origin);
             let meets =
                 |value: &Current| reaches(value) && (!read.each_origin || rank(value).1 == floor.origin);
             if !found
@@ -147,7 +149,11 @@ impl Node {
             if let Some(Current { run, end, version, .. }) =
                 keyed.tombstone.filter(|_| read.each_origin || keyed.values.is_empty())
             {
-                deletions.push(Deletion { id: self.store[run].id_at(end), key: keyed.key, version });
+                deletions.push(Deletion {
+                    id: self.store[run].id_at(end),
+                    key: keyed.key,
+                    version: version.number(),
+                });
             }
             match read.each_origin {
                 true => values.extend(keyed.values),

@@ -142,7 +142,12 @@ impl Node {
             let RunName { kind, origin, .. } = self.store[value.run].name;
             let may_go_back = |reader: &&mut Subscription| reader.may_have_had(&self.store, value);
             for reader in self.subscriptions.values_mut().filter(may_go_back) {
-                reader.bar(Floor { kind, key: plain_key(&key).to_owned(), origin, version: value.version });
+                reader.bar(Floor {
+                    kind,
+                    key: plain_key(&key).to_owned(),
+                    origin,
+                    version: value.version.number(),
+                });
             }
         }
         self.bulk.level.fall_behind(&mut self.store);

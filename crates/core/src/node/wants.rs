@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, Time, TypeId, Version};
 
 use super::Node;
 use super::write::check_name;
@@ -47,7 +47,7 @@ struct WantStream {
 }
 
 /// A version and its origin. A deletion has none, since it hides no value of its own version.
-type WantRank = (u64, Option<NodeId>);
+type WantRank = (Version, Option<NodeId>);
 
 impl OpenWants {
     pub fn new(now: Time) -> Self {
@@ -95,7 +95,7 @@ impl Node {
         self.take_floors(now, &floors)?;
         let mut seen = BTreeMap::new();
         for floor in floors.into_iter().filter(|floor| floor.kind == kind) {
-            let rank = ((floor.version, Some(floor.origin)), false);
+            let rank = ((floor.version.into(), Some(floor.origin)), false);
             seen.entry(floor.key).and_modify(|seen| *seen = rank.max(*seen)).or_insert(rank);
         }
         let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
@@ -160,10 +160,10 @@ impl Node {
                 // A floor does not say whether it is a deletion's.
                 let survived = winner.and(keyed.tombstone).map(|it| (it.version, Some(store.rank(it).1)));
                 let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != survived);
-                if seen.is_some_and(|seen| *seen > (rank, false)) {
+                if seen.is_some_and(|seen| *seen > (rank, false) || !value.version.reaches(seen.0.0)) {
                     continue;
                 } else if winner.is_none() {
-                    deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version });
+                    deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version.number() });
                 } else if let Some(content) = store.fetch(value) {
                     let record = deferred.record(id, content);
                     bytes += record.payload.len();

@@ -14,9 +14,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use rille_log::RunNo;
-use rille_types::{NodeId, TypeId};
+use rille_types::{NodeId, TypeId, Version};
 
-use super::values::coarse::is_misranked;
 use super::values::current::{Keyed, Page};
 use super::values::tombstone::{deleted_key, plain_key};
 use super::{Current, PAGE_KEYS, Place, Store, StoreEvent, table};
@@ -70,7 +69,7 @@ impl Early {
     }
 
     /// The value that reads give in place of a lower `version` of its key and origin.
-    pub fn above(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> Option<Current> {
+    pub fn above(&self, kind: TypeId, key: &str, origin: NodeId, version: Version) -> Option<Current> {
         let name = (!self.shown.is_empty()).then(|| (kind, key.to_owned(), origin))?;
         self.shown.get(&name).copied().filter(|early| early.version > version)
     }
@@ -84,6 +83,12 @@ impl Early {
     fn shown_from(&self, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, NodeId, Current)> {
         let later = self.shown.range((kind, first.to_owned(), NodeId(0))..);
         later.map_while(move |((of, key, origin), value)| (*of == kind).then_some((&**key, *origin, *value)))
+    }
+
+    /// Those of one key.
+    pub(super) fn of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
+        let later = (!self.shown.is_empty()).then(|| self.shown_from(kind, key)).into_iter().flatten();
+        later.map_while(move |(of, _, value)| (of == key).then_some(value))
     }
 
     pub fn count(&self) -> usize {
@@ -149,18 +154,14 @@ impl Store {
         // Bytes that are only staged become durable with the entry. Bases must be so already.
         let Some(content) = self.fetch_before_turn(place) else { return false };
         if deleted_key(&content.key).is_some() {
-            if is_asked && !self.has_entered(kind, &content.key, origin, content.version) {
+            if is_asked && !self.has_entered(kind, &content.key, origin, content.version.into()) {
                 self.append_to_proxy(run, &content);
                 self.early.is_awaited = true;
             }
             return is_asked;
         }
-        let value = Current { version: content.version, run, start, end };
-        // Only entering them puts a value of release 0.5.0 and a rival of today's in order.
-        if self
-            .all_of_key(kind, plain_key(&content.key))
-            .any(|it| is_misranked(it, value) || is_misranked(value, it))
-        {
+        let value = Current { version: content.version.into(), run, start, end };
+        if self.is_misranked(&content.key, value) {
             return false;
         }
         let entry = self.early_key(kind, place);
@@ -168,6 +169,12 @@ impl Store {
         self.list_early(content.key, value);
         self.early.staged.push(place);
         true
+    }
+
+    /// Whether a value and a rival are in another order than their numbers. Only entering them [mends that](super::values::coarse).
+    fn is_misranked(&self, key: &str, Current { version, run, .. }: Current) -> bool {
+        let mut rivals = self.all_of_key(self[run].name.kind, key).map(|rival| rival.version);
+        rivals.any(|rival| rival.is_misranked(version) || version.is_misranked(rival))
     }
 
     fn list_early(&mut self, key: String, value: Current) {
@@ -179,6 +186,10 @@ impl Store {
     pub(super) fn show_committed_early(&mut self) {
         for place in std::mem::take(&mut self.early.committing) {
             let Some((key, value)) = self.early.by_place.get(&place).cloned() else { continue };
+            // A rival may have come during the commit.
+            if self.is_misranked(&key, value) {
+                continue;
+            }
             let (RunName { kind, origin, .. }, early) = (self[place.run].name, &mut self.early);
             early.note_change(kind, &key);
             let name = (kind, key, origin);
@@ -203,7 +214,7 @@ impl Store {
                 continue;
             }
             self.early.shown.remove(&name);
-            if !self.is_superseded(kind, &name.1, origin, value.version.saturating_sub(1)) {
+            if !self.has_entered(kind, &name.1, origin, value.version) {
                 self.events.insert(StoreEvent::ValuesLost);
             }
         }
@@ -228,9 +239,7 @@ impl Store {
 
     /// The values and tombstones of an application's key, entered or early.
     pub(super) fn all_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
-        let is_of_key = move |(of, ..): &(&str, _, _)| plain_key(of) == key;
-        let early = self.early.shown_from(kind, key).take_while(is_of_key);
-        self.entries(kind, key).take_while(is_of_key).chain(early).map(|(.., value)| value)
+        self.entries_of_key(kind, key).map(|(_, value)| value).chain(self.early.of_key(kind, key))
     }
 
     /// A [page](Self::page) of the table, as it will be once the early values have been entered.
@@ -267,7 +276,10 @@ impl Store {
                 "an early value of {name:?} has outlasted its turn"
             );
             assert!(deleted_key(key).is_none(), "a tombstone of {name:?} is early");
-            assert!(value.version <= self.versions.top(origin), "an early version is above its origin's top");
+            assert!(
+                value.version.refined() <= self.versions.top(origin),
+                "an early version is above its origin's top"
+            );
         }
         for value in self.early.shown.values().take(MOST_CHECKED) {
             let place = value.place();

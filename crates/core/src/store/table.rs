@@ -1,7 +1,7 @@
 //! The keys and values that the core keeps in the log's table, as `docs/internals/disk-format.md` lists them.
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, Policy};
+use rille_types::{BootId, NodeId, Policy, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +150,7 @@ pub struct StoredRun {
 /// Where the newest record of one key and origin is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Current {
-    pub version: u64,
+    pub version: Version,
     pub run: RunNo,
     pub start: u64,
     pub end: u64,

@@ -104,7 +104,8 @@ impl Store {
             if let Some(place) = places.find(|place| self.get(place.run).is_some() && !self.is_void(*place)) {
                 table::save(&mut self.log, &key, &place);
             }
-            self.versions.learn(Standing { epoch: value.version / OLD_EPOCH_SPAN, met: NodeSet::EMPTY });
+            self.versions
+                .learn(Standing { epoch: value.version.number() / OLD_EPOCH_SPAN, met: NodeSet::EMPTY });
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
         self.versions.learn(Standing { epoch: 0, met });
@@ -126,7 +127,7 @@ impl Store {
         for head in heads.collect::<Vec<_>>() {
             let values = self.values_of(self[head].name.kind, self.me).map(|(_, value)| value);
             let is_due = |value: &Current| {
-                value.version > version && self.precedes((value.run, value.end), (head, u64::MAX))
+                value.version > version.into() && self.precedes((value.run, value.end), (head, u64::MAX))
             };
             let mut writes: Vec<_> =
                 values.filter(is_due).map(|value| (value.run, value.start, value.end)).collect();

@@ -21,7 +21,7 @@ use self::keys::KeyMarks;
 use self::posts::PostCursor;
 pub use self::runs::RunCursor;
 use crate::store::Current;
-use crate::store::{Store, refined};
+use crate::store::Store;
 use crate::urgent::Board;
 use crate::{Deferred, Event, Floor, Token};
 
@@ -69,7 +69,7 @@ impl Subscription {
 
     /// Whether it may have given a current value, or one that this has replaced.
     pub fn may_have_had(&self, store: &Store, value: Current) -> bool {
-        self.first_tops[store[value.run].name.origin.index()] < refined(value.version)
+        self.first_tops[store[value.run].name.origin.index()] < value.version.refined()
             || self.runs.passed(store, value.run) >= value.end
     }
 

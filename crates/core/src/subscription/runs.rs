@@ -262,11 +262,11 @@ impl RunCursor {
                 }
                 // Reads have shown that one, so it comes at this place, and not again at its own.
                 Some(Record { id: RecordId { kind, origin, .. }, key, version, .. })
-                    if let Some(early) = store.early.above(kind, &key, origin, version) =>
+                    if let Some(early) = store.early.above(kind, &key, origin, version.into()) =>
                 {
                     let is_due = floors.admit(kind, origin, &key, early.version);
                     is_due.then(|| store.fetch(early)).flatten().map(|content| {
-                        floors.present(Floor { kind, key, origin, version: early.version });
+                        floors.present(Floor { kind, key, origin, version: early.version.number() });
                         (place, Some(deferred.record(store[early.run].id_at(early.end), content)))
                     })
                 }
@@ -361,7 +361,8 @@ impl RunCursor {
         // the earlier place always counts.
         current.is_some_and(|current| {
             (current.run, current.end) == (no, end)
-                || current.version == content.version && store.precedes((no, end), (current.run, current.end))
+                || current.version == content.version.into()
+                    && store.precedes((no, end), (current.run, current.end))
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, TypeId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::fields::{put_range, take_offset, take_range};
@@ -46,7 +46,7 @@ pub enum Subject {
     /// An `all` record, by its identity.
     Record { boot: BootId, seq: u64 },
     /// A version of the origin's value of a key or of anybody's tombstone, or whatever supersedes that.
-    Value { key: ShortKey, is_tombstone: bool, version: u64 },
+    Value { key: ShortKey, is_tombstone: bool, version: Version },
     /// A time-sensitive record in the feed of a boot, which the node is to fsync. `number` is its first part, or for a
     /// `latest` type the least version of the key.
     Living { boot: BootId, key: ShortKey, number: u64 },
@@ -126,7 +126,7 @@ impl Probe {
             }
             Subject::Value { key, version, .. } => {
                 key.encode(out);
-                out.put_varint(*version);
+                out.put_varint(version.number());
             }
             Subject::Living { boot, key, number } => {
                 out.extend(boot.0);
@@ -153,7 +153,7 @@ impl Probe {
             true => Subject::Value {
                 key: ShortKey::decode(input, has(HASHED))?,
                 is_tombstone: has(TOMBSTONE),
-                version: input.wide_varint()?,
+                version: input.wide_varint()?.into(),
             },
         };
         let following = if has(FOLLOWING) { Some((input.boot()?, take_range(input, 0)?)) } else { None };
@@ -181,7 +181,7 @@ mod tests {
         let value = |key: &str, is_tombstone| Subject::Value {
             key: ShortKey::of(key),
             is_tombstone,
-            version: 1 << 62,
+            version: (1 << 62).into(),
         };
         let record = Subject::Record { boot: BootId::from_u64(7), seq: 300 };
         let living =

@@ -1,6 +1,6 @@
 //! The items by which nodes agree on `latest` values.
 
-use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, TypeId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::nodes::{put_nodes, take_node, take_nodes};
@@ -28,7 +28,7 @@ pub enum ValueItem {
     /// The answer to that.
     Listing { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, contents: Contents },
     /// The sender lacks a version that `node` has listed.
-    AskCopy { node: NodeId, kind: TypeId, id: u64, version: u64 },
+    AskCopy { node: NodeId, kind: TypeId, id: u64, version: Version },
 }
 
 /// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
@@ -92,7 +92,7 @@ pub enum Contents {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listed {
     pub id: u64,
-    pub version: u64,
+    pub version: Version,
     /// Of its payload.
     pub checksum: [u8; 2],
     /// Whether the asker has said that it needs no more of its bytes.
@@ -138,7 +138,7 @@ impl ValueItem {
             Self::AskCopy { node, kind, id, version } => {
                 out.extend([ItemKind::AskCopy.tag(&[]), node.0, kind.0]);
                 out.extend(id.to_le_bytes());
-                out.put_varint(*version);
+                out.put_varint(version.number());
             }
         }
     }
@@ -169,7 +169,7 @@ impl ValueItem {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
                 id: u64::from_le_bytes(input.array()?),
-                version: input.wide_varint()?,
+                version: input.wide_varint()?.into(),
             },
             ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
@@ -231,7 +231,7 @@ impl Contents {
                 for Listed { id, version, checksum, .. } in entries {
                     out.extend(id.to_le_bytes());
                     out.extend(checksum);
-                    out.put_varint(*version);
+                    out.put_varint(version.number());
                 }
             }
         }
@@ -247,7 +247,7 @@ impl Contents {
             Some(Listed {
                 id: u64::from_le_bytes(input.array()?),
                 checksum: input.array()?,
-                version: input.wide_varint()?,
+                version: input.wide_varint()?.into(),
                 is_passed: passed >> index & 1 == 1,
             })
         };
@@ -278,11 +278,12 @@ mod tests {
                 bucket: TreeBucket::ROOT,
                 contents: Contents::Sums([9; FAN_OUT]),
             },
-            ValueItem::AskCopy { node, kind, id: u64::MAX, version: 1 << 62 },
+            ValueItem::AskCopy { node, kind, id: u64::MAX, version: (1 << 62).into() },
         ];
         for flag in [false, true] {
             let answer = Answer { top: 1 << 62, clock: 1 << 52, knows_boot: flag, is_behind: !flag };
-            let entry = |id| Listed { id, version: 1 << 62, checksum: [3, 4], is_passed: id % 3 == 0 };
+            let entry =
+                |id| Listed { id, version: (1 << 62).into(), checksum: [3, 4], is_passed: id % 3 == 0 };
             let entries = (0..LIST_ENTRIES as u64 * u64::from(flag)).map(entry).collect();
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });

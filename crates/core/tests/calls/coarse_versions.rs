@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_core::{Floor, Keys, Notice, Read, Receipt, Start, Subscribe, Token};
+use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Subscribe, Token, Want};
 use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, Policy, TypeId, version_at};
 
@@ -246,4 +246,40 @@ fn an_earlier_write_does_not_win_while_the_backlog_behind_it_is_entered() {
         assert_eq!(team.get(1, LATEST, "key").unwrap(), b"later");
     }
     assert_eq!(team.read_each(1, LATEST, Keys::One("key".into())).records.len(), 2);
+}
+
+#[test]
+fn a_floor_of_the_old_release_admits_no_earlier_value() {
+    let mut team = scattered(2);
+    team.write(0, LATEST, "key", b"earlier");
+    let Receipt { key, version, .. } = write_coarse(&mut team, 1, LATEST, "key", b"later");
+    let floors = vec![Floor { kind: LATEST, key: key.clone(), origin: NodeId(1), version }];
+    let read =
+        Read { kind: LATEST, keys: Keys::One(key.clone()), each_origin: false, floors: floors.clone() };
+    assert!(matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_))));
+    let want = Want { kind: LATEST, keys: vec![key], prefixes: Vec::new(), floors };
+    let want = team.nodes[0].want(team.now, want).unwrap();
+    assert!(team.nodes[0].next_wanted(team.now, want, &mut Default::default()).is_none());
+    assert_settle_on(&mut team, &[0, 1], Some(b"later"));
+    assert_eq!(team.nodes[0].read(team.now, &read).unwrap().records[0].payload, "later");
+}
+
+#[test]
+fn a_wanted_value_of_the_old_release_stays_when_an_earlier_write_comes() {
+    for deletes in [false, true] {
+        let mut team = scattered(3);
+        if deletes {
+            delete(&mut team, 0)
+        } else {
+            drop(team.write(0, LATEST, "key", b"earlier"))
+        }
+        team.write(1, LATEST, "backlog", &vec![7; 3_000_000]);
+        write_coarse(&mut team, 1, LATEST, "key", b"later");
+        let want = Want { kind: LATEST, keys: vec!["key".into()], prefixes: Vec::new(), floors: Vec::new() };
+        team.nodes[2].want(team.now, want).unwrap();
+        team.group(&[1, 2]);
+        team.run(4);
+        assert_eq!(team.nodes[2].early_values(), 1);
+        assert_settle_on(&mut team, &[0, 2], Some(b"later"));
+    }
 }

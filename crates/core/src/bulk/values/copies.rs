@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
 
 use crate::bulk::{Bulk, Context};
 use crate::store::values::tree::is_tombstone;
@@ -45,7 +45,7 @@ impl Bulk {
         node: NodeId,
         kind: TypeId,
         id: u64,
-        version: u64,
+        version: Version,
     ) {
         let Some(value) = cx.store.tree(kind, Scope::All).get(id) else { return };
         let is_needed = value.version > version || is_tombstone(id) || self.has_passed(cx.store, node, value);

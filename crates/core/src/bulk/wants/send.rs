@@ -251,8 +251,11 @@ impl Bulk {
                 let (turn, place) = (found.turn, found.value.place());
                 let to = self.best_taker(cx, self.takers(cx, node, asker.way, place), place);
                 if let Some(to) = to.filter(|_| asker.sought.iter().all(|sought| sought.place != place)) {
-                    let version =
-                        if turn == LAST_TURN { (found.value.version, place.end) } else { asker.newest };
+                    let version = if turn == LAST_TURN {
+                        (found.value.version.refined(), place.end)
+                    } else {
+                        asker.newest
+                    };
                     let is_older = version < asker.newest;
                     asker.newest = asker.newest.max(version);
                     let (key, begun) = (found.into_key(), self.begin_sending(cx, errand, place, to));

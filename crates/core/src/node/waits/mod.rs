@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time, Version};
 
 use self::probing::{Question, value_subject};
 use super::Node;
-use crate::store::{Current, Presence, Store, epoch_of, refined};
+use crate::store::{Current, Presence, Store, epoch_of};
 use crate::wire::{Ack, RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
@@ -284,7 +284,7 @@ impl Node {
     /// The same for a `latest` value. The place is the receipt's, or that of a successor or a copy.
     fn judge_value(&mut self, no: RunNo, end: u64, call: CallId) -> Verdict {
         let Receipt { id, key, version } = &self.waits.receipts[&(no, end, call)].clone();
-        let is_named = self.waits.named.contains_key(&call);
+        let (version, is_named) = (&Version::from(*version), self.waits.named.contains_key(&call));
         let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
         let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
@@ -292,7 +292,7 @@ impl Node {
         let written = store.locate(*id).unwrap_or((no, end));
         let own = store.current(kind, key, origin).filter(|value| value.version >= *version);
         let deletes = |tombstone: &Current| {
-            refined(tombstone.version) >= refined(*version).saturating_add(u64::from(own.is_some()))
+            tombstone.version.refined() >= version.refined().saturating_add(u64::from(own.is_some()))
         };
         let tombstone = store.tombstone(kind, key).filter(deletes);
         // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
@@ -311,7 +311,7 @@ impl Node {
         // A receipt does not say whether it is a deletion's, for which a later value cannot stand in.
         let is_lost = store.given_up(written.0).cuts(written.1) == Some(true);
         if is_lost
-            && own.is_some_and(|value| refined(value.version) > refined(*version))
+            && own.is_some_and(|value| value.version.refined() > version.refined())
             && store.tombstone(kind, key).is_none_or(|tombstone| tombstone.version < *version)
         {
             return Verdict::Lost;

@@ -81,7 +81,8 @@ impl Store {
         }
         // Reading it now finds any damage, which must not take a write that is saved later.
         let Range { start, end } = places[depth];
-        let Content { version, payload, .. } = self.fetch(Current { version: 0, run: no, start, end })?;
+        let Content { version, payload, .. } =
+            self.fetch(Current { version: 0.into(), run: no, start, end })?;
         Some(Base { start, version, payload, percent: rule.percent })
     }
 

@@ -4,12 +4,15 @@
 //! of two. A record never changes, and clients compare the numbers. So whichever node finds the two side by side copies the old one,
 //! under today's version of its epoch and time. All nodes make the same copy.
 //!
-//! Invariant: a write's version is above the [refined] one of everything that its writer has seen, so no copy beats a reply.
+//! Invariants:
+//! - A write's version is above the [refined] one of everything that its writer has seen, so no copy beats a reply.
+//! - Neither of the two is entered beside the other before the copy is durable. So what readers get has one order, whether
+//!   by [`Version`] or by number.
 
 use std::collections::BTreeMap;
 
 use rille_log::RunNo;
-use rille_types::{FIRST_VERSION, VERSIONS_PER_MS};
+use rille_types::Version;
 
 use super::tombstone::{deleted_key, plain_key};
 use super::versions::LAST_EPOCH;
@@ -20,12 +23,7 @@ use crate::wire::Ancestry;
 
 /// Today's version of a coarse one's epoch and time. Any other stays as it is.
 pub fn refined(version: u64) -> u64 {
-    if (1..FIRST_VERSION).contains(&version) { FIRST_VERSION + version * VERSIONS_PER_MS } else { version }
-}
-
-/// Whether a value is below another only because its version is coarse.
-pub(in crate::store) fn is_misranked(value: Current, other: Current) -> bool {
-    value.version < FIRST_VERSION && (FIRST_VERSION..=refined(value.version)).contains(&other.version)
+    Version::from(version).refined()
 }
 
 /// The copies that have yet to be entered, by the places of their originals.
@@ -34,7 +32,7 @@ pub(super) struct RefinedCopies(BTreeMap<(RunNo, u64), Current>);
 
 impl Store {
     /// Copies the coarse entries of a key that would lose to an earlier one once `new` is entered. Returns whether `new` must wait,
-    /// so that no reader sees it win meanwhile.
+    /// so that no reader sees the two meanwhile.
     pub(super) fn waits_for_refining(&mut self, key: &str, new: Current) -> bool {
         let mut must_wait = false;
         for value in self.wrongly_beaten(key, new) {
@@ -43,7 +41,7 @@ impl Store {
                 must_wait |= value != new;
             } else if let Some(copy) = self.refined_copy(value) {
                 // A start enters all that an earlier boot may have shown.
-                if value != new && self[copy.run].durable() < copy.end && self.first_stage.is_none() {
+                if self[copy.run].durable() < copy.end && self.first_stage.is_none() {
                     self.values.put_off.insert(new.run);
                     must_wait = true;
                 }
@@ -55,7 +53,7 @@ impl Store {
         must_wait
     }
 
-    /// Of a key's entries and `new`, those that are later than one with a higher version, and that nothing later supersedes.
+    /// Of a key's entries, its early values and `new`, those that are later than one with a higher number, and that no entry supersedes.
     fn wrongly_beaten(&self, key: &str, new: Current) -> Vec<Current> {
         // The coarse versions of further epochs look like today's.
         if self.versions.standing().epoch >= LAST_EPOCH {
@@ -63,20 +61,22 @@ impl Store {
         }
         let kind = self[new.run].name.kind;
         let entries: Vec<_> = self.entries_of_key(kind, plain_key(key)).chain([(key, new)]).collect();
-        let is_due = |value: &Current| {
-            let (version, origin) = (refined(value.version), self[value.run].name.origin);
+        let rivals: Vec<_> = self.all_of_key(kind, plain_key(key)).chain([new]).collect();
+        let is_due = |value: &&Current| {
+            let (copy, origin) = (Version::from(value.version.refined()), self[value.run].name.origin);
             let supersedes = |&(key, other): &(&str, Current)| match self[other.run].name.origin == origin {
-                true => other.version == version || refined(other.version) > version,
-                false => deleted_key(key).is_some() && refined(other.version) > version,
+                true => other.version >= copy,
+                false => deleted_key(key).is_some() && other.version > copy,
             };
-            entries.iter().any(|(_, other)| is_misranked(*value, *other)) && !entries.iter().any(supersedes)
+            rivals.iter().any(|other| value.version.is_misranked(other.version))
+                && !entries.iter().any(supersedes)
         };
-        entries.iter().map(|(_, value)| *value).filter(is_due).collect()
+        rivals.iter().filter(is_due).copied().collect()
     }
 
     /// Notes the place of an own value that gives way to its copy, and forgets that when the copy gives way in turn.
     pub(super) fn note_original(&mut self, key: &str, loser: Current, winner: Current) {
-        if is_misranked(loser, winner) {
+        if loser.version.is_misranked(winner.version) {
             let entry = self.original_entry(key, loser);
             table::save(&mut self.log, &entry, &loser);
         } else if self.original(key, loser) != loser {
@@ -92,7 +92,7 @@ impl Store {
 
     fn original_entry(&self, key: &str, value: Current) -> Vec<u8> {
         let prefix = self.type_key(table::ORIGINAL, self[value.run].name.kind);
-        [&prefix[..], &refined(value.version).to_be_bytes(), plain_key(key).as_bytes()].concat()
+        [&prefix[..], &value.version.refined().to_be_bytes(), plain_key(key).as_bytes()].concat()
     }
 
     /// A copy of a value under its refined version, unless that takes room or bytes that are not here yet.
@@ -103,7 +103,7 @@ impl Store {
         if let Some(copy) = self.values.refined.0.get(&(value.run, value.start)) {
             return Some(*copy);
         }
-        let content = Content { version: refined(value.version), ..self.fetch(value)? };
+        let content = Content { version: value.version.refined(), ..self.fetch(value)? };
         if self.disk_room() <= self.room_kept_from_copies() + content.payload.bytes.len() as u64 {
             return None;
         }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: only durable records [enter](super::enter) it, so a crash never takes back what a read has shown.
 
-use rille_types::{NodeId, TypeId};
+use rille_types::{NodeId, TypeId, Version};
 
 use super::tombstone::{deleted_key, plain_key};
 use crate::store::record::{Content, Decoded};
@@ -68,7 +68,11 @@ impl Store {
     }
 
     /// Each origin's value of an application's key, and its tombstone, with their records' keys.
-    pub(super) fn entries_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (&str, Current)> {
+    pub(in crate::store) fn entries_of_key(
+        &self,
+        kind: TypeId,
+        key: &str,
+    ) -> impl Iterator<Item = (&str, Current)> {
         self.entries(kind, key)
             .take_while(move |(of, ..)| plain_key(of) == key)
             .map(|(of, _, value)| (of, value))
@@ -76,7 +80,13 @@ impl Store {
 
     /// Whether this node can read `origin`'s value of a key at `version`, or else a tombstone at `version`, or has
     /// anything that supersedes that.
-    pub fn has_version(&self, kind: TypeId, key: &ShortKey, origin: Option<NodeId>, version: u64) -> bool {
+    pub fn has_version(
+        &self,
+        kind: TypeId,
+        key: &ShortKey,
+        origin: Option<NodeId>,
+        version: Version,
+    ) -> bool {
         let Some(key) = self.key_named(key) else { return false };
         self.entries_of_key(kind, key).any(|(other, value)| {
             let suffices = match deleted_key(other) {
@@ -93,14 +103,14 @@ impl Store {
         kind: TypeId,
         key: &str,
         origin: NodeId,
-        version: u64,
+        version: Version,
     ) -> bool {
         let rivals = self.current(kind, key, origin).into_iter().chain(self.tombstone(kind, plain_key(key)));
         rivals.map(|rival| rival.version).max() > Some(version)
     }
 
     /// Whether the table has a version of a record's key, or what supersedes it.
-    pub fn has_entered(&self, kind: TypeId, key: &str, origin: NodeId, version: u64) -> bool {
+    pub fn has_entered(&self, kind: TypeId, key: &str, origin: NodeId, version: Version) -> bool {
         self.is_superseded(kind, key, origin, version)
             || self.current(kind, key, origin).is_some_and(|value| value.version == version)
     }

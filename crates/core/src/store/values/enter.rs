@@ -6,10 +6,9 @@
 use std::cmp::Ordering;
 
 use rille_log::RunNo;
-use rille_types::{BootId, FIRST_VERSION};
+use rille_types::{BootId, Version};
 
 use super::EntryBudget;
-use super::coarse::is_misranked;
 use super::tombstone::{deleted_key, plain_key};
 use crate::intervals::Class;
 use crate::store::Store;
@@ -37,9 +36,9 @@ impl Store {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
-                Step::Record { content, .. } if self.defers_lost_past(no, content.version) => break,
+                Step::Record { content, .. } if self.defers_lost_past(no, content.version.into()) => break,
                 Step::Record { content, end } => {
-                    let new = Current { version: content.version, run: no, start, end };
+                    let new = Current { version: content.version.into(), run: no, start, end };
                     if !self.try_enter(&content, new, &mut again) {
                         break;
                     }
@@ -77,23 +76,23 @@ impl Store {
         let own = || {
             let entered =
                 [plain_key(key), key].map(|key| self.current(kind, key, self.me).map(|value| value.version));
-            self.versions.pending(kind, key).or(entered.into_iter().max().flatten())
+            self.versions.pending(kind, key).map(Version::from).or(entered.into_iter().max().flatten())
         };
-        self.would_delete_held(no, key) && own() <= Some(*version)
+        self.would_delete_held(no, key) && own() <= Some((*version).into())
     }
 
     /// Returns false if the record must wait.
     fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         // One search of the table finds all three.
-        let (mut old, mut tombstone, mut lowest) = (None, None, new.version);
+        let (mut old, mut tombstone, mut has_coarse) = (None, None, new.version.is_coarse());
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
-            lowest = lowest.min(value.version);
+            has_coarse |= value.version.is_coarse();
         }
-        let must_wait =
-            lowest < FIRST_VERSION && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
+        has_coarse |= self.early.of_key(kind, plain_key(key)).any(|value| value.version.is_coarse());
+        let must_wait = has_coarse && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
         if !must_wait {
             self.enter(content, new, (old, tombstone), again);
         }
@@ -111,7 +110,7 @@ impl Store {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if self.is_of_this_boot(new.run, new.end) {
-            self.versions.entered(kind, key, new.version);
+            self.versions.entered(kind, key, content.version);
         } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
@@ -159,8 +158,9 @@ impl Store {
 
     /// How a record ranks against a value of its key and origin. `None` if damage hides that.
     fn compare(&mut self, content: &Content, value: Current) -> Option<Ordering> {
-        if content.version != value.version {
-            return Some(content.version.cmp(&value.version));
+        let order = Version::from(content.version).cmp(&value.version);
+        if order.is_ne() {
+            return Some(order);
         } else if let Some(old) = self.fetch(value) {
             return Some(content.payload.cmp(&old.payload));
         }
@@ -177,7 +177,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[loser.run].name;
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
-            || is_misranked(loser, winner)
+            || loser.version.is_misranked(winner.version)
             || !self.has_overtaken(self.original(key, winner), (loser.run, loser.end))
             || self.versions.is_pending(kind, key)
         {
@@ -194,7 +194,7 @@ impl Store {
             );
             self.values.overtaken += 1;
         }
-        again.map(|content| Content { version: winner.version + 1, ..content })
+        again.map(|content| Content { version: winner.version.refined() + 1, ..content })
     }
 
     /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.
@@ -238,6 +238,6 @@ impl Store {
         let no = self.meet(RunName { boot: self.proxy_boot(), ..self[of].name }, Ancestry::Proxy);
         let start = self[no].end;
         self.append(no, content);
-        Current { version: content.version, run: no, start, end: self[no].end }
+        Current { version: content.version.into(), run: no, start, end: self[no].end }
     }
 }

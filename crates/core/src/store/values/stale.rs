@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Policy};
+use rille_types::{NodeSet, Policy, Version};
 
 use super::tombstone::plain_key;
 use crate::store::Store;
@@ -35,7 +35,7 @@ const STEP_RECORDS: usize = 2048;
 pub(in crate::store) struct Spared {
     range: Range<u64>,
     key: String,
-    version: u64,
+    version: Version,
 }
 
 impl Store {
@@ -187,9 +187,10 @@ impl Store {
             .filter_map(|(key, value)| {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
-                let (end, copied): (u64, Option<(String, u64)>) = table::decode_extended(value);
+                let (end, copied): (u64, Option<(String, Version)>) = table::decode_extended(value);
                 let name = self.get(no)?.name;
-                let is_original = || table::decode_extended::<(u64, Option<(String, u64)>), bool>(value).1;
+                let is_original =
+                    || table::decode_extended::<(u64, Option<(String, Version)>), bool>(value).1;
                 let may_go = match copied {
                     None => self.acked_by_all(no) >= end,
                     Some((key, version)) if is_original() => {
@@ -262,9 +263,10 @@ impl Store {
 
     /// The record in `range`, if a neighbour is in the middle of it and has a use for it.
     fn worth_sparing(&mut self, no: RunNo, range: &Range<u64>) -> Option<Spared> {
-        let place = Current { version: 0, run: no, start: range.start, end: range.end };
+        let place = Current { version: Version::default(), run: no, start: range.start, end: range.end };
         let Content { key, version, .. } = self.awaited_rest(no, range).and_then(|_| self.fetch(place))?;
-        Some(Spared { range: range.clone(), key, version }).filter(|spared| !self.is_deleted(no, spared))
+        Some(Spared { range: range.clone(), key, version: version.into() })
+            .filter(|spared| !self.is_deleted(no, spared))
     }
 
     pub(in crate::store) fn drop_superseded(&mut self, no: RunNo, range: Range<u64>) {

@@ -6,7 +6,7 @@
 //!
 //! Invariant: the table has one tombstone of a key at most, and no value with a lower version than that.
 
-use rille_types::{NodeId, TypeId};
+use rille_types::{NodeId, TypeId, Version};
 
 pub use crate::key::{deleted_key, plain_key, tombstone_key};
 use crate::store::Store;
@@ -14,7 +14,7 @@ use crate::store::table::Current;
 
 impl Store {
     /// Orders the values and tombstones of one key.
-    pub fn rank(&self, value: Current) -> (u64, NodeId) {
+    pub fn rank(&self, value: Current) -> (Version, NodeId) {
         (value.version, self[value.run].name.origin)
     }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rille_log::RunNo;
-use rille_types::{MAX_NODES, NodeId};
+use rille_types::{MAX_NODES, NodeId, Version};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::tombstone::{deleted_key, plain_key};
@@ -47,7 +47,7 @@ struct Shelf {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Leaf {
     id: u64,
-    version: u64,
+    version: Version,
     end: u64,
     len: u32,
     run: RunNo,
@@ -68,7 +68,7 @@ impl Leaf {
     /// It covers the payload too, since a node that was silently restored may give two values one version.
     fn fingerprint(&self) -> u32 {
         let seed = self.id ^ u64::from(u16::from_le_bytes(self.checksum)) << u8::BITS;
-        xxh3_64_with_seed(&self.version.to_le_bytes(), seed) as u32
+        xxh3_64_with_seed(&self.version.number().to_le_bytes(), seed) as u32
     }
 
     fn value(&self) -> Current {
@@ -218,7 +218,7 @@ mod tests {
     use crate::store::values::tombstone::tombstone_key;
 
     fn entry(version: u64, checksum: u8) -> Option<(Current, Checksum)> {
-        Some((Current { version, run: 0, start: 0, end: 1 }, [checksum, 0]))
+        Some((Current { version: version.into(), run: 0, start: 0, end: 1 }, [checksum, 0]))
     }
 
     /// What `ours` lacks of `theirs`, and how many questions it takes to find out.
@@ -229,7 +229,7 @@ mod tests {
             open.extend(ours.next_buckets(bucket, &contents));
             if let Contents::List { entries, .. } = contents {
                 let lacked = entries.iter().filter(|entry| ours.coverage(entry) == Coverage::Lacking);
-                lacking.extend(lacked.map(|entry| (entry.id, entry.version)));
+                lacking.extend(lacked.map(|entry| (entry.id, entry.version.number())));
             }
             questions += 1;
         }
@@ -260,7 +260,10 @@ mod tests {
             let mut lacked = tables[1].clone();
             lacked.retain(|place, version| tables[0].get(place) < Some(version));
             let lacked = tree(&lacked);
-            assert_eq!(found, lacked.leaves(0..=u64::MAX).map(|leaf| (leaf.id, leaf.version)).collect());
+            assert_eq!(
+                found,
+                lacked.leaves(0..=u64::MAX).map(|leaf| (leaf.id, leaf.version.number())).collect()
+            );
         }
     }
 

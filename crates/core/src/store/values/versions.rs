@@ -9,7 +9,7 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, version_at};
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
@@ -102,8 +102,8 @@ impl Versions {
     }
 
     /// Returns whether the version is above the origin's top.
-    pub(in crate::store) fn hear(&mut self, origin: NodeId, version: u64) -> bool {
-        let (top, version) = (&mut self.tops[origin.index()], refined(version));
+    pub(in crate::store) fn hear(&mut self, origin: NodeId, version: Version) -> bool {
+        let (top, version) = (&mut self.tops[origin.index()], version.refined());
         let has_risen = std::mem::replace(top, version.max(*top)) < version;
         if has_risen {
             self.risen.insert(origin);
@@ -114,7 +114,7 @@ impl Versions {
     /// Starts an epoch above all that have been heard of.
     pub(super) fn start_epoch(&mut self, me: NodeId) {
         self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
-        self.hear(me, self.at(0));
+        self.hear(me, self.at(0).into());
     }
 
     /// Whether a write or a deletion of the key is on its way to the table.
@@ -151,13 +151,13 @@ impl Versions {
     }
 }
 
-pub fn epoch_of(version: u64) -> u64 {
-    rille_types::epoch_of(refined(version))
+pub fn epoch_of(version: impl Into<Version>) -> u64 {
+    rille_types::epoch_of(version.into().refined())
 }
 
 /// The same time of the epoch that begins at `start`.
-pub fn moved_to_epoch(version: u64, start: u64) -> u64 {
-    start + refined(version).saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
+pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
+    start + version.refined().saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
 }
 
 /// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
@@ -171,8 +171,8 @@ impl Store {
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
-        let known = self.all_of_key(kind, key).map(|value| value.version).chain(pending);
-        let seen = known.map(refined).fold(floor_of(after), u64::max);
+        let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
+        let seen = known.fold(floor_of(after), u64::max);
         let version = self.versions.at(wall_ms).max(seen + 1);
         self.begin_write(kind, key, version);
         version
@@ -222,7 +222,7 @@ impl Store {
             *pending = version.max(*pending);
         }
         if self.schema.is_bulk(kind) {
-            self.versions.hear(self.me, version);
+            self.versions.hear(self.me, version.into());
             let no = self.own_run(kind);
             self.hold_from(no, self[no].end);
             self.note_fresh_write(no, self[no].end);

@@ -51,8 +51,9 @@ impl Store {
                 break;
             } else if origin == self.me && self.is_due(value, start) {
                 // A value that is not held gets no copy, so its tombstone must not wait for one.
-                let is_final =
-                    |later: Current| later.version >= start || later.start < self.held_from(later.run);
+                let is_final = |later: Current| {
+                    later.version.refined() >= start || later.start < self.held_from(later.run)
+                };
                 let is_outlived = self.written_after(kind, key).is_some_and(is_final);
                 has_found |= !is_outlived;
                 ready.extend(self.batch_of(kind, key, value, start));
@@ -69,7 +70,7 @@ impl Store {
 
     /// Whether an own value has yet to be copied to the epoch that begins at `start`.
     fn is_due(&self, value: Current, start: u64) -> bool {
-        value.version < start && value.start >= self.held_from(value.run) && self.is_intact(value)
+        value.version.refined() < start && value.start >= self.held_from(value.run) && self.is_intact(value)
     }
 
     /// If a record's key is a tombstone's, the own value that has followed it.
@@ -82,8 +83,9 @@ impl Store {
         let version = moved_to_epoch(value.version, start);
         if let Some(later) = self.written_after(kind, key) {
             // Alone, a copy of a tombstone would delete a later write that has yet to be copied.
-            let is_ready = later.version >= start && !self.versions.is_deletion_pending(kind, plain_key(key));
-            return is_ready.then(|| vec![(value, version.min(later.version))]);
+            let is_ready =
+                later.version.refined() >= start && !self.versions.is_deletion_pending(kind, plain_key(key));
+            return is_ready.then(|| vec![(value, version.min(later.version.refined()))]);
         }
         let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(|it| self.is_due(*it, start));
         let deletion = tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));

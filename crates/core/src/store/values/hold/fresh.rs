@@ -8,11 +8,11 @@
 //! and the first member that greets it says whether all of those were retired. That comes before any of the member's records.
 
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, TypeId, version_at};
+use rille_types::{NodeId, NodeSet, TypeId, Version, version_at};
 use serde::{Deserialize, Serialize};
 
 use crate::store::table::{self, Current};
-use crate::store::{Store, epoch_of, refined};
+use crate::store::{Store, epoch_of};
 use crate::wire::{Ancestry, Greeting, RunName};
 
 /// Whose word this disk has had since its fault.
@@ -95,10 +95,10 @@ impl Store {
 
     /// Begins a hold if a run's next value shows a lost past that fresh writes may have to beat. Returns whether the value
     /// must wait for its end. A write that is made again before that would get a new epoch, and beat the replies to it.
-    pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: u64) -> bool {
+    pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: Version) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
         let shows_past =
-            origin == self.me && refined(version) > self.versions.top(origin) && !self.is_current(no);
+            origin == self.me && version.refined() > self.versions.top(origin) && !self.is_current(no);
         if shows_past && self.first_fresh_byte(kind).is_some() {
             self.versions.hear(origin, version);
             self.fall_behind();
