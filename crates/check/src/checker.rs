@@ -153,6 +153,10 @@ impl Checker {
                 self.joiners.gap(&self.facts, &mut self.violations, at, node, place);
             }
             Observation::FloorsLost(node) => self.latest.lose_floors(at, node),
+            Observation::FalseAlarm(node) => {
+                self.facts.history.alarmed.insert(node);
+                self.observe(at, Observation::Misled(node));
+            }
             Observation::Misled(node) => {
                 self.refusals.misled(node);
                 self.latest.mislead(node);
@@ -171,7 +175,8 @@ impl Checker {
                 self.holdings.replace(node, versions);
             }
             Observation::CaughtUp(node) => {
-                self.order.demand_bulk(&self.facts, &mut self.violations, at, node)
+                self.order.demand_caught_up(&self.facts, &mut self.violations, at, node);
+                self.latest.demand_caught_up(&self.facts, &mut self.violations, at, node);
             }
             Observation::CatchingUp { node, kind, for_floors } => {
                 self.refusals.catching_up(&self.facts, &mut self.violations, at, (node, kind), for_floors);
@@ -185,9 +190,14 @@ impl Checker {
                 self.claims.called(at, call, node, request);
             }
             Observation::ClaimAnswered { call, outcome } => {
-                for node in self.claims.added_by(&self.facts, call).iter() {
-                    let added = &mut self.facts.world.added[node.index()];
-                    *added = at.min(*added);
+                if let Some(change) = self.claims.change_of(call) {
+                    let Facts { setup, world, .. } = &mut self.facts;
+                    for node in change.add.iter().filter_map(|node| setup.team.node_id(&node.name)) {
+                        world.added[node.index()] = at.min(world.added[node.index()]);
+                    }
+                    if outcome == crate::Outcome::Done {
+                        world.keepers.changed(change);
+                    }
                 }
                 if let Some(dead) = self.claims.answered(&self.facts, &mut self.violations, at, call, outcome)
                 {

@@ -55,15 +55,29 @@ impl Facts {
         self.def(kind).limits.map(|limits| limits.expiry)
     }
 
+    /// Whether a record that is written at `called` may meet a node that has lowered its type's expiry.
+    pub fn is_shortened(&self, kind: TypeId, called: Time) -> bool {
+        self.setup.shortened.iter().any(|&(shortened, until)| shortened == kind && called <= until)
+    }
+
     /// The nodes whose applications are owed a stream, its origin included.
     pub fn audience(&self, origin: NodeId, kind: TypeId) -> NodeSet {
+        self.audience_among(self.setup.cast.readers, origin, kind)
+    }
+
+    /// The same, with those that have been relays and are now voters or members.
+    pub fn present_audience(&self, origin: NodeId, kind: TypeId) -> NodeSet {
+        self.audience_among(self.setup.cast.readers | self.world.keepers.promoted(), origin, kind)
+    }
+
+    fn audience_among(&self, readers: NodeSet, origin: NodeId, kind: TypeId) -> NodeSet {
         let def = self.def(kind);
         let to = if def.policy == Policy::None {
             NodeSet::EMPTY
         } else {
             def.to.unwrap_or(self.setup.team.everyone())
         };
-        ((to & self.setup.cast.readers) | NodeSet::of(origin)) - self.world.retired
+        ((to & readers) | NodeSet::of(origin)) - self.world.retired
     }
 
     /// Those of them that nothing is pruned or given up without.

@@ -10,18 +10,60 @@ pub struct Keepers {
     views: Vec<(Time, NodeId, NodeSet)>,
     /// When somebody asked to make a node one.
     promotions: Vec<(Time, NodeId)>,
+    /// Those whose last change has made them one, and has been answered.
+    promoted: NodeSet,
+    /// The nodes that somebody has asked to make observers or relays.
+    demoted: NodeSet,
 }
 
 impl Keepers {
     pub fn new(team: &Team) -> Self {
         let first = team.everyone() & team.roles.keepers();
-        Self { first, views: Vec::new(), promotions: Vec::new() }
+        Self {
+            first,
+            views: Vec::new(),
+            promotions: Vec::new(),
+            promoted: NodeSet::EMPTY,
+            demoted: NodeSet::EMPTY,
+        }
     }
 
     /// A change can take effect without its caller ever hearing of that.
     pub fn asked(&mut self, at: Time, change: &Change) {
-        let promoted = change.roles.iter().filter(|(_, role)| matches!(role, Role::Voter | Role::Member));
-        self.promotions.extend(promoted.map(|(node, _)| (at, *node)));
+        for &(node, role) in &change.roles {
+            match role {
+                Role::Voter | Role::Member => self.promotions.push((at, node)),
+                Role::Observer | Role::Relay => {
+                    self.demoted.insert(node);
+                    self.promoted.remove(node);
+                }
+            }
+        }
+    }
+
+    pub fn changed(&mut self, change: &Change) {
+        for &(node, role) in &change.roles {
+            match role {
+                Role::Voter | Role::Member => self.promoted.insert(node),
+                Role::Observer | Role::Relay => self.promoted.remove(node),
+            }
+        }
+    }
+
+    pub fn promoted(&self) -> NodeSet {
+        self.promoted
+    }
+
+    /// Whether a record must be kept for `node`: it has always been a keeper, or its writer had heard that it is one.
+    pub fn is_owed(&self, node: NodeId, origin: NodeId, written: Time) -> bool {
+        let had_heard = |&(asked, _): &(Time, NodeId)| {
+            self.views.iter().any(|(at, who, keepers)| {
+                *who == origin && (asked..=written).contains(at) && keepers.contains(node)
+            })
+        };
+        (self.first - self.demoted).contains(node)
+            || self.promoted.contains(node)
+                && self.promotions.iter().rfind(|(_, who)| *who == node).is_some_and(had_heard)
     }
 
     pub fn heard(&mut self, at: Time, node: NodeId, keepers: NodeSet) {

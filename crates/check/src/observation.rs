@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::TypeBytes;
 use rille_claims::{Outcome, Request};
-use rille_scenario::{Access, FaultKind, Load, PlannedWant, Scenario, Trouble};
+use rille_scenario::{Access, Fault, FaultKind, Load, PlannedWant, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, Time, TypeId};
 
 /// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
@@ -32,6 +32,12 @@ pub struct Setup {
     pub further_radios: Vec<String>,
     /// The places of the radios whose latency makes no neighbours for the 500 ms.
     pub distant_radios: Vec<usize>,
+    /// The nodes whose frames take a detour, which does the same.
+    pub distant_nodes: NodeSet,
+    /// The types whose expiry some node lowers, and when the last has put it back.
+    pub shortened: Vec<(TypeId, Time)>,
+    /// The most by which frames that are held up can make a node overestimate an age.
+    pub age_doubt: Duration,
     /// Whether a disk or its budget can run short. Gaps for pruned records are allowed only then.
     pub may_prune: bool,
     /// Traffic and faults happen from [`Time::ZERO`] until this much later, when the shares are taken.
@@ -79,6 +85,13 @@ impl Setup {
                     scenario.radios.len() > 1 && scenario.radios[*radio].settings.latency >= NEIGHBOUR_LATENCY
                 })
                 .collect(),
+            distant_nodes: scenario
+                .troubles()
+                .filter(|(_, trouble)| matches!(trouble, Trouble::Detour(_)))
+                .map(|(fault, _)| fault.node)
+                .collect(),
+            shortened: shortened(scenario),
+            age_doubt: age_doubt(scenario),
             duration: scenario.duration,
             settle: scenario.settle,
             slowest_sync: scenario.slowest_sync(),
@@ -97,6 +110,32 @@ impl Setup {
             payload_rate: scenario.payload_rate(),
         }
     }
+}
+
+fn shortened(scenario: &Scenario) -> Vec<(TypeId, Time)> {
+    let end = |(lowering, trouble): (&Fault, Trouble)| {
+        let Trouble::Expiry(kind, expiry) = trouble else { return None };
+        let whole = scenario.team.types[kind.index()].limits.filter(|limits| expiry < limits.expiry)?.expiry;
+        let returns = scenario.troubles().filter(|&(fault, trouble)| {
+            (fault.node, trouble) == (lowering.node, Trouble::Expiry(kind, whole)) && fault.at > lowering.at
+        });
+        Some((kind, returns.map(|(fault, _)| fault.at).min().unwrap_or(Time::NEVER)))
+    };
+    scenario.troubles().filter_map(end).collect()
+}
+
+/// A stamp and its echo can each be held up, on the air or in a frozen node's socket.
+fn age_doubt(scenario: &Scenario) -> Duration {
+    let on_air = scenario.radios.iter().map(|radio| radio.settings).map(|radio| {
+        let is_held = radio.mischief.delay + radio.mischief.duplicate > 0.0;
+        radio.latency + radio.jitter + radio.send_jitter + radio.mischief.delay_by * u32::from(is_held)
+    });
+    let of_faults = scenario.faults.iter().map(|fault| match fault.kind {
+        FaultKind::Pause => fault.length,
+        FaultKind::Trouble(Trouble::Detour(by)) => by,
+        _ => Duration::ZERO,
+    });
+    2 * on_air.chain(of_faults).fold(scenario.slowest_sync(), Ord::max)
 }
 
 fn clocks_are_right(scenario: &Scenario) -> bool {
@@ -252,6 +291,9 @@ pub enum Observation {
     FloorsLost(NodeId),
     /// Some client has shown the node a past of its own that it never had, so it may think that it is behind.
     Misled(NodeId),
+    /// A node's files look as if they had been put back, though no byte has changed. It cannot know that, so it may catch
+    /// up and write its held values again. It may lose nothing.
+    FalseAlarm(NodeId),
     /// A read of one key was answered.
     Read {
         /// The reader.

@@ -299,6 +299,14 @@ impl World {
         growth.map_or(Time::NEVER, |(at, ..)| *at)
     }
 
+    /// When the first teammate heard that `newcomer` had been added.
+    pub fn first_listed(&self, newcomer: NodeId) -> Time {
+        let mut growths = self.growths.iter();
+        growths
+            .find(|(_, who, size)| *who < newcomer && newcomer.index() < *size)
+            .map_or(Time::NEVER, |(at, ..)| *at)
+    }
+
     /// The nodes that `node` has heard of by `at`, and that have heard of it. It has no link with any other.
     pub fn acquaintances(&self, team: &Team, node: NodeId, at: Time) -> NodeSet {
         let is_listed = |other: &NodeId| self.listed_since(team, node.min(*other), node.max(*other)) <= at;

@@ -102,6 +102,8 @@ pub struct Channel<Tag> {
     stragglers_made: u64,
     /// For each listener, when the last frame that it heard arrives. Jitter lets no later one pass it.
     last_arrival: Vec<Time>,
+    /// The nodes whose frames take longer, in both directions, and by how much.
+    detours: BTreeMap<NodeId, Duration>,
 }
 
 impl<Tag: Send + Sync + 'static> Channel<Tag> {
@@ -121,6 +123,7 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
             stragglers: BTreeMap::new(),
             stragglers_made: 0,
             last_arrival: vec![Time::ZERO; nodes],
+            detours: BTreeMap::new(),
         }
     }
 
@@ -149,6 +152,13 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
         let directions =
             |&([one, other], speed): &([NodeId; 2], Speed)| [((one, other), speed), ((other, one), speed)];
         self.medium.speeds = links.iter().flat_map(directions).collect();
+    }
+
+    /// Makes the frames to and from `node` take longer than the others, or ends that.
+    pub fn set_detour(&mut self, now: Time, node: NodeId, detour: Option<Duration>) {
+        self.advance(now);
+        self.detours.remove(&node);
+        self.detours.extend(detour.map(|detour| (node, detour)));
     }
 
     /// Switches a node's radio on or off. Off empties its queue.
@@ -229,7 +239,7 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
 
     fn delivers_at_once(&self) -> bool {
         let Settings { latency, jitter, mischief, .. } = self.medium.settings;
-        (latency + jitter).is_zero() && mischief == Mischief::default()
+        (latency + jitter).is_zero() && mischief == Mischief::default() && self.detours.is_empty()
     }
 
     fn advance(&mut self, now: Time) {
@@ -247,13 +257,15 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
         let Settings { latency, jitter, mischief, .. } = self.medium.settings;
         let due = (now + latency + self.up_to(jitter)).max(self.last_arrival[to.index()]);
         self.last_arrival[to.index()] = due;
+        let detour: Duration = [frame.from, to].iter().filter_map(|end| self.detours.get(end)).sum();
+        let due = due + detour;
         let mut by_chance = |chance: f64, limit: Duration| {
             (self.medium.rng.random::<f64>() < chance).then(|| due + limit.mul_f64(self.medium.rng.random()))
         };
         let copy = by_chance(mischief.duplicate, mischief.delay_by);
         let held = by_chance(mischief.delay, mischief.delay_by)
             .or_else(|| by_chance(mischief.reorder, mischief.reorder_by))
-            .or((!(latency + jitter).is_zero()).then_some(due));
+            .or((!(latency + jitter + detour).is_zero()).then_some(due));
         for due in copy.into_iter().chain(held) {
             self.stragglers.insert((due, self.stragglers_made), Straggler { to, frame: frame.clone() });
             self.stragglers_made += 1;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rille_radio::{Channel, Dropped, Event, Frame};
 use rille_types::{NodeId, NodeSet, Time};
 
-use crate::{Change, RadioSpec, Scenario};
+use crate::{Change, RadioSpec, Scenario, Trouble};
 
 /// For each radio and node, the nodes that its frames can reach.
 #[derive(Clone, PartialEq)]
@@ -70,6 +70,12 @@ impl<Tag: Clone + Send + Sync + 'static> Radios<Tag> {
                 topology.rate_bps.into_iter().for_each(|rate_bps| radio.channel.set_rate(now, rate_bps));
                 radio.channel.set_speeds(now, &topology.speeds);
                 radio.entry = Some(entry);
+            }
+            Change::Trouble(node, Trouble::Detour(by)) => {
+                self.radios[0].channel.set_detour(now, node, Some(by))
+            }
+            Change::TroubleOver(node, Trouble::Detour(_)) => {
+                self.radios[0].channel.set_detour(now, node, None)
             }
             Change::End => self.radios.iter_mut().for_each(|radio| radio.entry = None),
             _ => {}

@@ -93,7 +93,7 @@ impl Scenario {
             .fold(self.team.everyone() & those(self.team.roles), |all, these| all & these)
     }
 
-    /// The nodes that run an application: all that are never relays.
+    /// The nodes that run a whole application: all that are never relays.
     pub fn readers(&self) -> NodeSet {
         self.always(Roles::readers)
     }
@@ -111,6 +111,14 @@ impl Scenario {
     /// Whether some node has this trouble.
     pub fn has(&self, trouble: Trouble) -> bool {
         self.faults.iter().any(|fault| fault.kind == FaultKind::Trouble(trouble))
+    }
+
+    /// Each trouble, with its fault.
+    pub fn troubles(&self) -> impl Iterator<Item = (&Fault, Trouble)> + Clone {
+        self.faults.iter().filter_map(|fault| match fault.kind {
+            FaultKind::Trouble(trouble) => Some((fault, trouble)),
+            _ => None,
+        })
     }
 
     /// The longest that an fsync takes in the simulator.
@@ -368,6 +376,14 @@ pub enum Trouble {
     FailedSync,
     /// Reads of its disk fail for this long.
     ReadErrors(Duration),
+    /// Writes to its disk fail.
+    WriteErrors,
+    /// Its files get an owner, and its process is killed and started again. No byte changes.
+    Chown,
+    /// The frames to and from it take this much longer on the first radio.
+    Detour(Duration),
+    /// Its process starts again with this expiry for a type, which is at most the scenario's.
+    Expiry(TypeId, Duration),
     /// Other files leave its disk this many free bytes.
     FullDisk(u64),
     /// A block of its disk goes bad.

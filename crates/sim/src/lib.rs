@@ -30,5 +30,5 @@ mod trace;
 pub use recorder::{Path, PathCounts};
 pub use setup::SetupError;
 pub use simulation::{Bug, Outcome, Simulation, simulate};
-pub use swarm::{Failure, Focus, Lateness, Reach, SwarmReport, swarm, swarm_case};
+pub use swarm::{Failure, Focus, Lateness, Reach, SwarmReport, play_case, swarm, swarm_case};
 pub use trace::traced;

@@ -547,6 +547,19 @@ impl Machine {
             Trouble::SlowSync(sync) => self.storage.slow_down(sync),
             Trouble::FailedSync => self.storage.fail_next_sync(),
             Trouble::ReadErrors(length) => self.storage.fail_reads(length),
+            Trouble::WriteErrors => self.storage.fail_writes(true),
+            Trouble::Chown => {
+                self.stop(now);
+                self.storage.chown();
+                self.recorder.observe(now, Observation::FalseAlarm(self.me));
+                self.start(now);
+            }
+            Trouble::Expiry(kind, expiry) => {
+                self.stop(now);
+                let limits = &mut Arc::make_mut(&mut self.team).types[kind.index()].limits;
+                limits.iter_mut().for_each(|limits| limits.expiry = expiry);
+                self.start(now);
+            }
             Trouble::Drained => self.storage.demand_room(self.team.disk_budget),
             Trouble::FullDisk(free) => self.storage.fill(free),
             Trouble::Damage => {
@@ -572,6 +585,7 @@ impl Machine {
                 }
             }
             Trouble::Compare
+            | Trouble::Detour(_)
             | Trouble::Retire
             | Trouble::Join
             | Trouble::Revoke
@@ -590,6 +604,7 @@ impl Machine {
             Trouble::Restart => self.start(now),
             Trouble::SlowSync(sync) => self.storage.speed_up(sync),
             Trouble::ReadErrors(_) => self.storage.mend_reads(now),
+            Trouble::WriteErrors => self.storage.fail_writes(false),
             Trouble::FullDisk(_) => self.storage.make_room(now),
             Trouble::Stall => self.application.stalls -= 1,
             _ => {}
@@ -608,9 +623,12 @@ impl Machine {
         }
     }
 
-    /// Nothing can reach an application in time while it or its disk does not read, so to the checker it is then paused.
+    /// Nothing can reach an application in time while it does not read or its disk fails, so to the checker it is then paused.
     fn update_excuse(&mut self, now: Time) {
-        let excused = self.paused || self.application.stalls > 0 || self.storage.may_fail_reads(now);
+        let excused = self.paused
+            || self.application.stalls > 0
+            || self.storage.may_fail_reads(now)
+            || self.storage.fails_writes();
         if self.powered && std::mem::replace(&mut self.excused, excused) != excused {
             self.tell(if excused { NodeChange::Pause } else { NodeChange::Resume }, now);
         }

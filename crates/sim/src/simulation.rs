@@ -239,7 +239,12 @@ impl Simulation {
         let deadline = self.now + self.scenario.settle;
         while self.now < deadline {
             let step = match self.is_settled() {
-                true if self.holdings_agree() && self.lagging_mirrors().is_empty() => break,
+                true if self.holdings_agree()
+                    && self.lagging_mirrors().is_empty()
+                    && self.debts().is_empty() =>
+                {
+                    break;
+                }
                 true => HOLDINGS_STEP,
                 false => SETTLE_STEP,
             };
@@ -256,6 +261,9 @@ impl Simulation {
                 let evidence = "has wanted values whose turn never came".to_owned();
                 self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
             }
+            for (node, evidence) in self.debts() {
+                self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
+            }
             for (node, difference) in self.lagging_mirrors() {
                 let evidence = format!("differs from its mirror in {difference}");
                 self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
@@ -270,6 +278,25 @@ impl Simulation {
         let lag =
             |node| Some((node, comparison::with_mirror(&mut self.crew, &self.scenario, node, self.now)?));
         alive.iter().filter_map(lag).collect()
+    }
+
+    /// The bulk that nodes take for owed to a voter or member, and so never prune.
+    fn debts(&self) -> Vec<(NodeId, String)> {
+        let debt = |node| {
+            let status = self.status(node)?;
+            let mut keepers = status
+                .peers
+                .iter()
+                .filter(|peer| (status.roles.keepers() & self.alive()).contains(peer.node));
+            keepers.find_map(|peer| {
+                let (name, bytes) = (
+                    &self.scenario.team.nodes[peer.node.index()],
+                    peer.owed_mission_critical + peer.owed_key,
+                );
+                (bytes > 0).then(|| (node, format!("still owes {name} {bytes} bytes")))
+            })
+        };
+        self.alive().iter().filter_map(debt).collect()
     }
 
     fn demand_waits(&mut self) {
@@ -335,7 +362,11 @@ impl Simulation {
             crew.with(node, |machine| machine.application.awake = change == Change::Awake(node));
         }
         match change {
-            Change::Link { .. } | Change::Topology { .. } | Change::End => air.radios.apply(now, change),
+            Change::Link { .. }
+            | Change::Topology { .. }
+            | Change::End
+            | Change::Trouble(_, Trouble::Detour(_))
+            | Change::TroubleOver(_, Trouble::Detour(_)) => air.radios.apply(now, change),
             Change::PowerOff(node) => crew.with(node, |machine| machine.power_off(now)),
             Change::PowerOn(node) => crew.with(node, |machine| machine.power_on(now)),
             Change::Pause(node) => crew.with(node, |machine| machine.pause(now)),

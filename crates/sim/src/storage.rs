@@ -30,6 +30,7 @@ pub struct Storage {
     most_bytes: u64,
     reads_fail_until: Time,
     full_spells: u32,
+    unwritable_spells: u32,
     seems_full_until: Time,
     /// Whether an fsync is set to fail, and no failure has been put down to that yet.
     sync_will_fail: bool,
@@ -49,6 +50,7 @@ impl Storage {
             most_bytes: scenario.nodes[me.index()].disk_budget.unwrap_or(u64::MAX),
             reads_fail_until: Time::ZERO,
             full_spells: 0,
+            unwritable_spells: 0,
             seems_full_until: Time::ZERO,
             sync_will_fail: false,
             counted_bytes: 0,
@@ -124,6 +126,20 @@ impl Storage {
     pub fn fail_next_sync(&mut self) {
         self.disk.fail_next_sync();
         self.sync_will_fail = true;
+    }
+
+    /// Starts or ends a spell in which all writes fail.
+    pub fn fail_writes(&mut self, starts: bool) {
+        self.unwritable_spells = if starts { self.unwritable_spells + 1 } else { self.unwritable_spells - 1 };
+        self.disk.set_failing_writes(self.fails_writes());
+    }
+
+    pub fn fails_writes(&self) -> bool {
+        self.unwritable_spells > 0
+    }
+
+    pub fn chown(&mut self) {
+        self.disk.touch();
     }
 
     /// Makes reads fail: of all its files, or of some stretches of them. A start that waits for them uses up `length`.
@@ -205,6 +221,7 @@ impl Storage {
     /// Whether the scenario is to blame for the disk error that has just happened.
     pub fn explains_failure(&mut self) -> bool {
         self.full_spells > 0
+            || self.fails_writes()
             || self.reads_fail_until == Time::NEVER
             || std::mem::take(&mut self.sync_will_fail)
     }

@@ -55,6 +55,8 @@ pub struct Match {
 
 /// Every write of a run.
 pub struct History {
+    /// The nodes that have had a false alarm of a restore.
+    pub alarmed: NodeSet,
     policies: Vec<Policy>,
     /// For each type.
     is_urgent: Vec<bool>,
@@ -92,6 +94,7 @@ impl History {
             calls_made: 0,
             open: BTreeMap::new(),
             cut_off: Vec::new(),
+            alarmed: NodeSet::EMPTY,
             lives: vec![0; team.nodes.len()],
             lives_at_start: vec![0; team.nodes.len()],
             founders: team.founders().len(),
@@ -323,9 +326,11 @@ impl History {
             && (copied == written || copied > written && (is_lifted || self.may_change_epoch(id.origin)))
     }
 
-    /// Whether a node has lost a disk, or is a newcomer to a team that has.
+    /// Whether a node has lost a disk or must think so, or is a newcomer to a team that has.
     fn may_change_epoch(&self, node: NodeId) -> bool {
-        self.life(node) > 0 || node.index() >= self.founders && self.conditions.has_had_fault()
+        self.life(node) > 0
+            || self.alarmed.contains(node)
+            || node.index() >= self.founders && self.conditions.has_had_fault()
     }
 
     /// How many disks `node` has lost.

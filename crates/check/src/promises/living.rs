@@ -15,14 +15,24 @@ use crate::facts::Facts;
 use crate::history::Entry;
 use crate::world::Moment;
 
-/// More than a node can overestimate an age by: twice the longest that the swarm delays a frame.
-const DOUBT: Duration = Duration::from_secs(240);
+/// More than a node can overestimate an age by, once a power cut has left only teammates' clocks to tell it.
+const DOUBT_AFTER_REBOOT: Duration = Duration::from_secs(240);
+/// The same while its origin's clock runs on, beside what held frames add.
+const LEAST_DOUBT: Duration = Duration::from_secs(2);
+/// Time enough for relays to pass a record on.
+const RELAYING: Duration = Duration::from_secs(20);
 /// Time enough for neighbours to read each other's clocks, if few frames are lost.
 const MEETING: Duration = Duration::from_secs(5);
 
 /// Whether a node can know at `at` that a record lives, if all that it knows is that it is from after `since`.
 fn surely_lives(facts: &Facts, entry: &Entry, since: Time, at: Time) -> bool {
-    facts.expiry(entry.kind).is_some_and(|expiry| (at - since) * 2 + DOUBT <= expiry)
+    let age = at - since;
+    let bound = match first_reboot(facts, entry) {
+        Some(_) => age * 2 + DOUBT_AFTER_REBOOT,
+        // A write that has waited in its client counts as an eighth older.
+        None => age + age / 8 + LEAST_DOUBT + facts.setup.age_doubt,
+    };
+    facts.expiry(entry.kind) >= Some(bound) && !facts.is_shortened(entry.kind, entry.write.called)
 }
 
 /// Whether the record lives, and its origin has said that it is saved and still has that disk.
@@ -82,15 +92,21 @@ fn witnesses(
     setup.team.everyone().iter().filter(|_| setup.loses_little).filter(is_witness).collect()
 }
 
-/// Whether a team that is together at `at` must get the record to `node`, unless that has passed it.
-pub fn is_owed(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool {
+/// Whether the nodes of `group`, which are connected at `at`, must get the record to `node`, unless that has passed it.
+pub fn is_owed(facts: &Facts, entry: &Entry, (node, group): (NodeId, NodeSet), at: Time) -> bool {
     let has_copy = |node| last_stop(facts, node, at) < Some(entry.write.called);
     let in_range = || hops::in_range(facts, (entry.origin, entry.kind), at, at);
     is_kept(facts, entry, at)
         && in_range().contains(node)
-        && (first_reboot(facts, entry).is_none()
-            || (entry.write.given & in_range()).iter().any(has_copy)
-            || !witnesses(facts, entry, at, last_break).is_empty())
+        && ((entry.write.given & group & in_range()).iter().any(has_copy)
+            || group.contains(entry.origin)
+                && (first_reboot(facts, entry).is_none()
+                    || !(witnesses(facts, entry, at, last_break) & group).is_empty()))
+}
+
+/// Whether a record has had the time to reach every node that is connected with a holder.
+pub fn has_had_time(entry: &Entry, at: Time) -> bool {
+    entry.write.called + RELAYING <= at
 }
 
 /// Whether the origin could send the record ahead of all that it has sent `node` since, so that no gap may stand for it.

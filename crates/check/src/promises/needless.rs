@@ -51,7 +51,9 @@ pub struct Refusals {
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry, acquaintances: NodeSet) {
     let Some(expiry) = facts.expiry(entry.kind) else { return };
     let (origin, called) = (entry.origin, entry.write.called);
-    if facts.world.last(origin, NodeChange::PowerOff) >= Some(called) {
+    if facts.world.last(origin, NodeChange::PowerOff) >= Some(called)
+        || facts.is_shortened(entry.kind, called)
+    {
         return;
     }
     let life = facts.world.during(called, called + expiry);
@@ -83,9 +85,12 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
     let spans: Vec<_> = facts.setup.team.everyone().iter().map(spans_of).collect();
     // One that is never answered breaks P7.
     for call in calls.iter().filter(|call| call.ended != Time::NEVER) {
-        let mut overlaps = spans[call.node.index()]
-            .iter()
-            .map(|&(from, until)| (from.max(call.called), until.min(call.ended)));
+        // A newcomer has no team until that has added it.
+        let is_founder = call.node.index() < facts.setup.team.founders().len();
+        let asked =
+            if is_founder { call.called } else { call.called.max(facts.world.first_listed(call.node)) };
+        let mut overlaps =
+            spans[call.node.index()].iter().map(|&(from, until)| (from.max(asked), until.min(call.ended)));
         if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + CLAIM_TIME) {
             violations.add(Promise::Service, until, call.node, || {
                 let (request, from) = (&call.request, seconds(from));

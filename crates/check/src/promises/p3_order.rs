@@ -4,7 +4,7 @@
 //! anywhere among the earlier records that its node has not handed over yet,
 //! and is held to the same from its first record on.
 
-use rille_types::{NodeId, Policy, Time};
+use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::pruning::{self, Progress};
 use super::{blame, living, may_be_lost};
@@ -256,20 +256,21 @@ impl Order {
         }
     }
 
-    /// What `node` has yet to get of a stream, if the team is together at `now`.
+    /// What `node` has yet to get of a stream, if it is connected with `group` at `now`.
     fn owed<'a>(
         &'a self,
         facts: &'a Facts,
         now: Time,
-        node: NodeId,
+        (node, group): (NodeId, NodeSet),
         index: usize,
     ) -> impl Iterator<Item = Entry> + 'a {
         let stream = &facts.history.streams[index];
         let (policy, is_urgent) = (facts.def(stream.kind).policy, facts.expiry(stream.kind).is_some());
         let is_ordered = policy == Policy::All || policy == Policy::None && !is_urgent;
         let (start, reader) = (self.starts[node.index()], &self.readers[index][node.index()]);
-        let is_owed =
-            is_ordered && start != Start::Never && facts.audience(stream.origin, stream.kind).contains(node);
+        let is_owed = is_ordered
+            && start != Start::Never
+            && facts.present_audience(stream.origin, stream.kind).contains(node);
         let unread = (0..stream.runs.len()).filter(move |_| is_owed).flat_map(move |run| {
             let Cursor { next, is_cut, is_covered, .. } =
                 reader.cursors.get(run).copied().unwrap_or_default();
@@ -278,16 +279,31 @@ impl Order {
             unread.map(move |write| stream.entry(run, write))
         });
         let must_come = move |entry: &Entry| {
-            if is_urgent { living::is_owed(facts, entry, node, now) } else { !may_be_lost(facts, entry) }
+            let holders = || {
+                (entry.write.given & facts.setup.cast.keepers) - facts.world.lost_disks(entry.write.called)
+            };
+            match is_urgent {
+                true => living::is_owed(facts, entry, (node, group), now),
+                false => {
+                    !may_be_lost(facts, entry)
+                        && (group.contains(entry.origin) || !(holders() & group).is_empty())
+                }
+            }
         };
-        unread.filter(move |entry| !reader.may_begin_after(stream, start, entry) && must_come(entry))
+        // A record waits for earlier ones that an absent teammate may have.
+        let is_whole = group.covers(facts.setup.team.everyone() - facts.world.retired);
+        unread
+            .filter(move |entry| !reader.may_begin_after(stream, start, entry))
+            .take_while(move |entry| is_whole || must_come(entry))
+            .filter(must_come)
     }
 
     pub fn is_settled(&mut self, facts: &Facts, now: Time) -> bool {
         let everyone = facts.setup.team.everyone();
         let mut streams = (self.unfinished..facts.history.streams.len()).chain(0..self.unfinished);
-        let found = streams
-            .find(|&index| everyone.iter().any(|node| self.owed(facts, now, node, index).next().is_some()));
+        let found = streams.find(|&index| {
+            everyone.iter().any(|node| self.owed(facts, now, (node, everyone), index).next().is_some())
+        });
         self.unfinished = found.unwrap_or(0);
         found.is_none()
     }
@@ -302,17 +318,20 @@ impl Order {
                     violations,
                     end,
                     (node, start),
-                    self.owed(facts, end, node, index),
+                    self.owed(facts, end, (node, NodeSet::ANYBODY), index),
                     "never got",
                 );
             }
         }
     }
 
-    /// The scenario has left `node` time for all bulk records.
-    pub fn demand_bulk(&self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
-        let owed = (0..facts.history.streams.len()).flat_map(|index| self.owed(facts, at, node, index));
-        let mut late = owed.filter(|entry| facts.expiry(entry.kind).is_none());
+    /// The scenario has left `node` time for all that it can get from the nodes that it is connected with.
+    pub fn demand_caught_up(&self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
+        let group = facts.world.now().places[node.index()].group;
+        let owed =
+            (0..facts.history.streams.len()).flat_map(|index| self.owed(facts, at, (node, group), index));
+        let mut late =
+            owed.filter(|entry| facts.expiry(entry.kind).is_none() || living::has_had_time(entry, at));
         if let Some(first) = late.next() {
             violations.add_many(Promise::Service, at, node, 1 + late.count() as u64, || {
                 format!("still lacks {}, though the air has had room for it", facts.describe(&first))
@@ -341,6 +360,7 @@ impl Step<'_> {
             moments.iter().any(|moment| !moment.awake.contains(node) || !moment.awake.contains(entry.origin));
         at - entry.write.called >= expiry / 2
             || restarted
+            || facts.is_shortened(entry.kind, entry.write.called)
             || entry.write.phase != Phase::Run
             || !facts.setup.deadline_is_possible
     }

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rustc_hash::FxHashMap;
 
 use super::p4_deletions::Deletions;
@@ -271,7 +271,6 @@ impl Latest {
         values: &[(Entry, u64)],
     ) {
         let Read { node, called, kind, key, each_origin, .. } = *read;
-        let lasting = facts.expiry(kind).is_none();
         for slot in facts.history.slots_of(kind, key) {
             let origin = facts.history.slots[slot].origin;
             let Some(before) = self.floor(facts, at, node, slot).filter(|floor| floor.at <= called) else {
@@ -287,7 +286,11 @@ impl Latest {
             let goes_back = match of_origin.max_by_key(|(_, version)| *version) {
                 _ if values.iter().any(|value| is_deletion(value) && !loses(value)) => false,
                 Some((entry, version)) => Sight::of(at, entry, *version).goes_back(facts, slot, &before),
-                None => lasting && (each_origin || values.iter().all(loses)),
+                None => match facts.expiry(kind) {
+                    None => each_origin || values.iter().all(loses),
+                    // A node that has lost a living winner gives no value.
+                    Some(expiry) => !each_origin && at < before.called + expiry && values.iter().any(loses),
+                },
             };
             let comes_back = was_deleted && values.iter().any(|value| !is_deletion(value) && loses(value));
             if goes_back || comes_back {
@@ -336,18 +339,22 @@ impl Latest {
                 // A client that has seen a higher version, which no disk has any more, must not be given this one.
                 highest <= version && highest_delivered < Some(version)
             };
-            facts.audience(entry.origin, entry.kind).iter().filter(lacks).map(move |node| (node, entry))
+            facts
+                .present_audience(entry.origin, entry.kind)
+                .iter()
+                .filter(lacks)
+                .map(move |node| (node, entry))
         })
     }
 
     /// The last value of a time-sensitive slot, while it must still come, for each node whose subscription has not given it.
-    fn owed_living(&self, facts: &Facts, slot: usize, now: Time) -> Vec<(NodeId, Entry)> {
+    fn owed_living(&self, facts: &Facts, slot: usize, group: NodeSet, now: Time) -> Vec<(NodeId, Entry)> {
         let Some(last) = self.slots[slot].last else { return Vec::new() };
         let entry = last.entry(facts, slot);
         let lacks = |node: &NodeId| {
             self.slots[slot].seen[node.index()].delivered.is_none_or(|sight| !sight.is_same_write(&last))
         };
-        let lacking: Vec<_> = facts.audience(entry.origin, entry.kind).iter().filter(lacks).collect();
+        let lacking: Vec<_> = facts.present_audience(entry.origin, entry.kind).iter().filter(lacks).collect();
         // A later write may have been saved without a receipt.
         let may_replace = |call: &Call| {
             (call.kind, call.write.slot) == (entry.kind, entry.write.slot) && call.write.called > last.called
@@ -355,7 +362,8 @@ impl Latest {
         let is_owed = !lacking.is_empty()
             && is_order_promised(facts, entry.origin)
             && !facts.history.unanswered().any(may_replace);
-        let owed = lacking.into_iter().filter(|node| is_owed && living::is_owed(facts, &entry, *node, now));
+        let owed =
+            lacking.into_iter().filter(|node| is_owed && living::is_owed(facts, &entry, (*node, group), now));
         owed.map(|node| (node, entry)).collect()
     }
 
@@ -382,11 +390,27 @@ impl Latest {
         let mut slots = (self.unfinished..self.slots.len()).chain(0..self.unfinished);
         let found = slots.find(|&slot| {
             self.owed(facts, slot).next().is_some()
-                || !self.owed_living(facts, slot, now).is_empty()
+                || !self.owed_living(facts, slot, NodeSet::ANYBODY, now).is_empty()
                 || awaits_order && self.wrong_winner(facts, slot).is_some()
         });
         self.unfinished = found.unwrap_or(0);
         found.is_none()
+    }
+
+    /// The scenario has left `node` time for the living values of the nodes that it is connected with.
+    pub fn demand_caught_up(&self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
+        let group = facts.world.now().places[node.index()].group;
+        let mut owed = (0..self.slots.len()).flat_map(|slot| self.owed_living(facts, slot, group, at));
+        if let Some((_, entry)) =
+            owed.find(|(lacking, entry)| *lacking == node && living::has_had_time(entry, at))
+        {
+            violations.add(Promise::Service, at, node, || {
+                format!(
+                    "still lacks the value {}, though the air has had room for it",
+                    facts.describe(&entry)
+                )
+            });
+        }
     }
 
     /// The time to settle is over.
@@ -399,7 +423,7 @@ impl Latest {
                     format!("did not end with {}", facts.describe(&entry))
                 });
             }
-            for (node, entry) in self.owed_living(facts, slot, end) {
+            for (node, entry) in self.owed_living(facts, slot, NodeSet::ANYBODY, end) {
                 violations.add(Promise::P4, end, node, || {
                     format!(
                         "did not end with the living {}{}",

@@ -153,6 +153,12 @@ fn judge(
             neighbours |= throughout(DEADLINE, &|moment| moment.neighbours_on(radio.index, origin));
         }
     }
+    let distant = facts.setup.distant_nodes;
+    let neighbours = if distant.contains(origin) || facts.is_shortened(kind, watch.called) {
+        NodeSet::EMPTY
+    } else {
+        neighbours - distant
+    };
     let beyond =
         |moment: &Moment| moment.places[origin.index()].group - moment.places[origin.index()].neighbours;
     let relayed = (throughout(RELAY_WINDOW, &beyond) & equipped) - neighbours;

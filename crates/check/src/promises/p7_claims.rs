@@ -161,13 +161,11 @@ impl Claims {
         names.into_iter().for_each(|name| self.cut_off(at, name));
     }
 
-    /// The nodes that the open call `name` asks to add.
-    pub fn added_by(&self, facts: &Facts, name: u64) -> NodeSet {
-        match self.names.get(&name).map(|&index| &self.calls[index].request) {
-            Some(Request::Change(change)) => {
-                change.add.iter().filter_map(|node| facts.setup.team.node_id(&node.name)).collect()
-            }
-            _ => NodeSet::EMPTY,
+    /// The change of the team that a call asks for, if any.
+    pub fn change_of(&self, name: u64) -> Option<&rille_claims::Change> {
+        match &self.calls[*self.names.get(&name)?].request {
+            Request::Change(change) => Some(change),
+            _ => None,
         }
     }
 

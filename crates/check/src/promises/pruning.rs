@@ -44,5 +44,5 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
         && (pruned_here
             || pruned_by_peers
             || added_later.contains(node)
-            || !setup.cast.keepers.contains(node))
+            || !world.keepers.is_owed(node, entry.origin, written))
 }

@@ -233,13 +233,26 @@ impl FaultTable {
         let lasts = goes_back
             || matches!(
                 self.kind,
-                Kill | Restart | Pause | Cut | Wipe | NewLog | SlowSync | ReadErrors | FullDisk | Stall
+                Kill | Restart
+                    | Pause
+                    | Cut
+                    | Wipe
+                    | NewLog
+                    | SlowSync
+                    | ReadErrors
+                    | WriteErrors
+                    | Detour
+                    | FullDisk
+                    | Stall
             );
         let keys = [
             ("for", self.length.is_some(), lasts),
             ("to", self.to.is_some(), goes_back),
             ("by", self.by.is_some(), self.kind == ClockStep),
             ("sync", self.sync.is_some(), self.kind == SlowSync),
+            ("latency", self.latency.is_some(), self.kind == Detour),
+            ("type", self.type_name.is_some(), self.kind == ChangeExpiry),
+            ("expiry", self.expiry.is_some(), self.kind == ChangeExpiry),
             ("free", self.free.is_some(), self.kind == FullDisk),
             ("disk_faults", self.disk_faults.is_some(), self.kind == ChangeDiskFaults),
             ("role", self.role.is_some(), self.kind == ChangeRole),
@@ -300,6 +313,24 @@ impl FaultTable {
             FailedSync => FaultKind::Trouble(Trouble::FailedSync),
             ReadErrors => {
                 FaultKind::Trouble(Trouble::ReadErrors(length("for", self.length.unwrap_or_default())?))
+            }
+            WriteErrors => FaultKind::Trouble(Trouble::WriteErrors),
+            Chown => FaultKind::Trouble(Trouble::Chown),
+            Detour => {
+                FaultKind::Trouble(Trouble::Detour(length("latency", self.latency.unwrap_or_default())?))
+            }
+            ChangeExpiry => {
+                let kind = type_id(team, "type", self.type_name.as_deref().unwrap_or_default())?;
+                let expiry = period("expiry", self.expiry.unwrap_or_default())?;
+                if team.types[kind.index()].limits.is_none_or(|limits| limits.expiry < expiry) {
+                    let cause = "a node's expiry cannot be above that of the scenario's type";
+                    return Err(Mistake::new(
+                        "expiry",
+                        cause,
+                        "give the type the longest expiry of any node",
+                    ));
+                }
+                FaultKind::Trouble(Trouble::Expiry(kind, expiry))
             }
             Drained => FaultKind::Trouble(Trouble::Drained),
             FullDisk => FaultKind::Trouble(Trouble::FullDisk(self.free.unwrap_or_default())),

@@ -20,7 +20,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
 use rille_core::{Batch, CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
-use rille_types::{NodeId, Policy, Team, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
 
 pub use self::calls::Calls;
 use self::joiner::Joiner;
@@ -81,6 +81,8 @@ type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
 pub struct Application {
     /// A relay has none, so this one makes no call.
     is_absent: bool,
+    /// On a node that is a relay for some of the time, it only subscribes.
+    only_subscribes: bool,
     writes: Plan<PlannedWrite>,
     claims: Plan<PlannedClaim>,
     /// For each type, whether the scenario limits its size.
@@ -126,7 +128,8 @@ impl Application {
         let claims: Box<dyn Iterator<Item = _> + Send> = Box::new(scenario.claims(me));
         let named_cursor = scenario.nodes[me.index()].cursor;
         Self {
-            is_absent: !scenario.readers().contains(me),
+            is_absent: scenario.always(|roles| NodeSet::ANYBODY - roles.readers()).contains(me),
+            only_subscribes: !scenario.readers().contains(me),
             writes: writes.peekable(),
             claims: claims.peekable(),
             limited: scenario.team.type_ids().map(|kind| scenario.sets_max_bytes(kind)).collect(),
@@ -254,6 +257,8 @@ impl Application {
     pub fn poll_at(&mut self) -> Time {
         if self.is_absent {
             return Time::NEVER;
+        } else if self.only_subscribes {
+            return self.subscriber.poll_at();
         }
         let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
         let claim = self.claims.peek().map_or(Time::NEVER, |claim| claim.at);
@@ -276,6 +281,7 @@ impl Application {
     fn show_quirks(&mut self, cx: &mut Context) {
         for quirk in std::mem::take(&mut self.quirks) {
             match quirk {
+                _ if self.only_subscribes => {}
                 Quirk::SubscribeNow => self.joiner.join(cx),
                 Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
                 Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),

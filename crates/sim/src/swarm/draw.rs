@@ -35,6 +35,10 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Everything | Focus::Disks | Focus::Radios => draw.anything(),
         Focus::Contacts | Focus::Room => draw.calm_team(),
         Focus::Restarts => draw.restarts(),
+        Focus::Living => draw.living(),
+        Focus::Guests => draw.guests(),
+        Focus::Full => draw.full(),
+        Focus::Detours => draw.detours(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
         Focus::Keys => {
@@ -198,6 +202,11 @@ impl Draw {
 
     /// The tables of a team whose size and rate have been drawn.
     pub fn calm_radio_and_nodes(&mut self) {
+        self.calm_radio();
+        (0..self.size).for_each(|node| self.calm_node(node));
+    }
+
+    pub fn calm_radio(&mut self) {
         (self.mtu, self.overhead, self.broadcast) = (1500, 100e-6, self.chance(0.7));
         self.table("[radio]");
         self.set("rate_bps", self.rate_bps);
@@ -205,14 +214,16 @@ impl Draw {
         self.set("broadcast", self.broadcast);
         let loss = self.one_of([0.0, 0.1]);
         self.set_share("loss", loss);
-        for node in 0..self.size {
-            self.table("[[node]]");
-            self.set("name", name(node));
-            let (has_cursor, is_ahead) = (self.chance(0.25), self.chance(0.1));
-            self.set("cursor", has_cursor);
-            if is_ahead {
-                self.set("clock", "{ offset = \"60s\" }");
-            }
+    }
+
+    /// Starts the table of a node.
+    pub fn calm_node(&mut self, node: usize) {
+        self.table("[[node]]");
+        self.set("name", name(node));
+        let (has_cursor, is_ahead) = (self.chance(0.25), self.chance(0.1));
+        self.set("cursor", has_cursor);
+        if is_ahead {
+            self.set("clock", "{ offset = \"60s\" }");
         }
     }
 
@@ -291,7 +302,7 @@ impl Draw {
             self.disk_faults
         );
         if self.theme == Theme::Budget {
-            let most = if matches!(self.focus, Focus::Contacts | Focus::Room) { 4 } else { 6 };
+            let most = if matches!(self.focus, Focus::Everything | Focus::Disks) { 6 } else { 4 };
             head += &format!("disk_budget = \"{} MiB\"\n", self.rng.random_range(4..=most));
         }
         head

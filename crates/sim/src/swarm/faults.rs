@@ -233,5 +233,7 @@ impl Draw {
 
 fn lasts(kind: &str) -> bool {
     let of_disks = ["wipe", "new-log", "rollback", "restore", "copy-back", "slow-sync", "full-disk"];
-    of_disks.contains(&kind) || ["kill", "restart", "pause", "cut", "stall", "read-errors"].contains(&kind)
+    of_disks.contains(&kind)
+        || ["kill", "restart", "pause", "cut", "stall", "read-errors", "write-errors", "detour"]
+            .contains(&kind)
 }

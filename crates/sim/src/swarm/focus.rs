@@ -29,6 +29,14 @@ pub enum Focus {
     Radios,
     /// A case of another focus, in which the team's key is changed.
     Keys,
+    /// Long-lived time-sensitive records of any size, over lossy relays that never give way to direct links.
+    Living,
+    /// Relays and observers with little room, and roles that change while their nodes are away.
+    Guests,
+    /// Budgets that values, expired records or what a newcomer is owed have filled.
+    Full,
+    /// Busy teams in which one node's frames suddenly take longer.
+    Detours,
 }
 
 impl Focus {

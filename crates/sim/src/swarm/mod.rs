@@ -3,11 +3,15 @@
 mod clients;
 mod contacts;
 mod deadline;
+mod detours;
 mod docks;
 mod draw;
 mod faults;
 mod focus;
+mod full;
+mod guests;
 mod keys;
+mod living;
 mod messages;
 mod radios;
 mod report;
@@ -49,7 +53,7 @@ pub fn swarm(
                 while let Some(seed) = next_seed() {
                     let scenario =
                         Scenario::parse(&swarm_case(focus, seed)).expect("a drawn scenario is valid");
-                    let outcome = play(&scenario);
+                    let outcome = play_case(&scenario);
                     let mut report = report.lock().expect("counting does not panic");
                     let played = report.seeds + 1;
                     progress(played, report.add(focus, &scenario, outcome));
@@ -60,7 +64,8 @@ pub fn swarm(
     report.into_inner().expect("counting does not panic")
 }
 
-fn play(scenario: &Scenario) -> Result<Outcome, String> {
+/// Plays one case without a log. The error says why it did not run to its end, as when a node panics.
+pub fn play_case(scenario: &Scenario) -> Result<Outcome, String> {
     let silently = || traced(&scenario.team, Targets::new(), || simulate(scenario));
     match catch_unwind(AssertUnwindSafe(silently)) {
         Ok(outcome) => outcome

@@ -107,7 +107,7 @@ impl Draw {
     }
 
     /// Ends up to `most` boots of `node`, some in quick succession.
-    fn boots(&mut self, node: usize, most: usize) {
+    pub fn boots(&mut self, node: usize, most: usize) {
         let (power_cuts, mut at) = (self.one_of([0.0, 0.5, 1.0]), 0.0);
         for _ in 0..self.rng.random_range(most / 2..=most) {
             let kind = match self.chance(power_cuts) {
@@ -146,7 +146,7 @@ impl Draw {
         }
     }
 
-    fn last_burst(&mut self) {
+    pub fn last_burst(&mut self) {
         let from = self.duration - BURST_TIME - 2.0;
         self.kind("pose", "latest", "time-sensitive");
         self.set("expiry", time(2.0));

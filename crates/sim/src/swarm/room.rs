@@ -7,7 +7,7 @@ use super::contacts::{LEAST_BUDGET, QUIET};
 use super::draw::{Draw, time};
 
 /// The seconds at the end in which every write must be taken.
-const PROBING: f64 = 10.0;
+pub(super) const PROBING: f64 = 10.0;
 /// Current values are never pruned. Those of so many keys and origins take a fifth of the least budget.
 const MOST_VALUES: f64 = 4000.0;
 /// The nodes forget a block that has failed once it has worked for so many seconds.
@@ -60,7 +60,7 @@ impl Draw {
         }
     }
 
-    fn probes(&mut self, kind: &str) {
+    pub fn probes(&mut self, kind: &str) {
         self.window(kind, self.size, (self.duration - PROBING, self.duration), 1.0);
         self.set("bytes", 100);
     }

@@ -1,7 +1,9 @@
 //! The swarm's first seeds, and the cases that have found bugs.
 
+use std::io::Write;
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
 use rille_check::Promise;
 use rille_scenario::Scenario;
@@ -35,20 +37,47 @@ in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean
 in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, true));
 in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, true));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
+in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 
 /// Each file once broke a promise other than P6, which the journal explains. A seed draws another case whenever the
 /// swarm changes, so keep what `rille sim --swarm --seed N --print` prints.
 fn assert_files_clean(part: usize) {
-    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions")).unwrap();
-    let mut paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
-    assert!(!paths.is_empty());
-    paths.sort();
-    assert_none_fails(part, paths, |path| {
+    assert_none_fails(part, files("regressions"), |path| {
         let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
         let report = rille_sim::simulate(&scenario).unwrap().report;
         let is_wrong = report.violations_by_promise.keys().any(|promise| *promise != Promise::P6);
         if is_wrong { format!("{}: {report}", path.display()) } else { String::new() }
     });
+}
+
+/// Each file starts with `# Shows: ` and words from its violation. One that does not show is reported, and fails nothing:
+/// any change of a frame may hide a fault without curing it. Once it is cured, move its file to `regressions`.
+fn expect_files_to_fail(part: usize) {
+    let known =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/known-issues.md")).unwrap();
+    for path in files("open").into_iter().skip(part).step_by(PARTS) {
+        let (name, text) = (path.file_stem().unwrap().display(), std::fs::read_to_string(&path).unwrap());
+        assert!(known.contains(&format!("`{name}`")), "the known issues do not list {name}");
+        let words = text.lines().next().and_then(|line| line.strip_prefix("# Shows: ")).unwrap();
+        let is_shown = match rille_sim::play_case(&Scenario::parse(&text).unwrap()) {
+            Ok(outcome) => outcome.report.violations.iter().any(|it| it.evidence.contains(words)),
+            Err(error) => error.contains(words),
+        };
+        if !is_shown {
+            #[expect(
+                clippy::explicit_write,
+                reason = "the harness hides what a passing test gives `eprintln!`"
+            )]
+            writeln!(std::io::stderr(), "warning: the open bug {name} did not show").unwrap();
+        }
+    }
+}
+
+fn files(folder: &str) -> Vec<PathBuf> {
+    let files = std::fs::read_dir(format!("{}/tests/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let mut paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    paths.sort();
+    paths
 }
 
 fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_late: bool) {

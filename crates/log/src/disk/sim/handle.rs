@@ -49,7 +49,7 @@ impl DiskFile for Handle {
         let mut state = self.operate()?;
         let end = state.reachable(&self.file, position + bytes.len() as u64);
         let fitting = end.saturating_sub(position) as usize;
-        let (written, outcome) = if std::mem::take(&mut state.faults.fail_write) {
+        let (written, outcome) = if std::mem::take(&mut state.faults.fail_write) || state.fails_writes {
             (state.random.random_range(0..=fitting), Err(io::Error::other("simulated write error")))
         } else if fitting < bytes.len() {
             (fitting, Err(ErrorKind::StorageFull.into()))

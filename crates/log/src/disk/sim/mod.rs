@@ -67,6 +67,9 @@ struct State {
     boot: u64,
     /// How often the files have been copied, which stands for all their times.
     copies: u64,
+    /// How often they have been given an owner.
+    touches: u64,
+    fails_writes: bool,
     capacity: Option<u64>,
     most_files: Option<usize>,
     faults: Faults,
@@ -155,6 +158,8 @@ impl SimDisk {
             unsynced: Vec::new(),
             boot: 0,
             copies: 0,
+            touches: 0,
+            fails_writes: false,
             capacity,
             most_files: None,
             faults: Faults::default(),
@@ -194,6 +199,7 @@ impl SimDisk {
         let names = state.durable_names.iter().map(|(name, file)| (name.clone(), copy(file))).collect();
         let image = Self::holding(names, state.capacity, state.random.clone(), &state.archive);
         lock(&image.state).copies = state.copies;
+        lock(&image.state).touches = state.touches;
         image
     }
 
@@ -202,6 +208,11 @@ impl SimDisk {
         let copy = self.snapshot();
         lock(&copy.state).copies += 1;
         copy
+    }
+
+    /// Changes nothing but the files' times of change, as `chown -R` does.
+    pub fn touch(&self) {
+        lock(&self.state).touches += 1;
     }
 
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
@@ -222,6 +233,11 @@ impl SimDisk {
     /// Makes the next write fail part of the way through.
     pub fn fail_next_write(&self) {
         lock(&self.state).faults.fail_write = true;
+    }
+
+    /// Makes every write fail part of the way through, also after a power cut, or ends that.
+    pub fn set_failing_writes(&self, failing: bool) {
+        lock(&self.state).fails_writes = failing;
     }
 
     /// Makes the next fsync of a file fail as on Linux: reads still show the data that did not reach the
@@ -376,7 +392,11 @@ impl Disk for SimDisk {
         if name != "." {
             state.file(name)?;
         }
-        Ok(FileTimes { modified: state.copies, changed: state.copies, born: Some(state.copies) })
+        Ok(FileTimes {
+            modified: state.copies,
+            changed: state.copies + state.touches,
+            born: Some(state.copies),
+        })
     }
 
     fn times_above(&self) -> io::Result<Vec<FileTimes>> {
