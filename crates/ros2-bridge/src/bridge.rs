@@ -38,7 +38,7 @@ pub struct Bridge {
     pub file: String,
     pub routes: Vec<Route>,
     pub state: State,
-    pub patience: Duration,
+    pub patience: Option<Duration>,
     /// Whoever holds it for writing knows that no `all` topic awaits an acknowledgement.
     pub turn: RwLock<()>,
     /// Tells the flows that the bridge is about to stop, or to join ROS anew.

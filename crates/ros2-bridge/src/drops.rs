@@ -22,9 +22,9 @@ impl Drops {
         }
     }
 
-    pub fn note_delay(&self, topic: &str, cause: impl Display) {
+    pub fn note_delay(&self, topic: &str, place: &str, cause: impl Display) {
         if is_due(&self.told_of_delay) {
-            tracing::warn!("the messages of {topic} wait in the bridge: {cause}");
+            tracing::warn!("the messages of {topic} wait in the {place}: {cause}");
         }
     }
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A backlog stays until reliable subscribers acknowledge it, so programs may start in any order. Best-effort subscribers will do
-only after --patience, 10 minutes (ros2.md).
+only after --patience (ros2.md).
 
 The lander's node holds 50 of the rover's notes. A best-effort viewer looks at the topic for 8 s, and ends. The reliable recorder then
 starts for the first time, about 15 s after the bridge. It gets none of the 50: the bridge asks for a reliable subscriber only once the topic
