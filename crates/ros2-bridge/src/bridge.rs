@@ -78,10 +78,13 @@ impl Bridge {
             // Last, so that what DDS has acknowledged is in the outboxes.
             _turn = stopped => Ok(()),
         };
-        outbound.iter().for_each(|it| it.hand_over(false));
-        join_all(self.delivered.values().map(Delivered::store)).await;
+        let leaving = async {
+            join_all(self.delivered.values().map(Delivered::store)).await;
+            let _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))).await;
+            join_all(outbound.iter().map(Outbound::spooled)).await;
+        };
         tokio::select! {
-            _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))) => {}
+            () = leaving => {}
             failure = saving => drop(failure?),
         }
         outbound.iter().for_each(Outbound::abandon);

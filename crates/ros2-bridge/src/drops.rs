@@ -12,6 +12,7 @@ pub struct Drops {
     count: Cell<u64>,
     told: Cell<Option<Instant>>,
     told_of_delay: Cell<Option<Instant>>,
+    told_of_refusal: Cell<Option<Instant>>,
 }
 
 impl Drops {
@@ -19,6 +20,12 @@ impl Drops {
         self.count.update(|count| count + 1);
         if is_due(&self.told) {
             tracing::warn!("dropped a message of {topic} ({} so far): {cause}", self.count.get());
+        }
+    }
+
+    pub fn note_refusal(&self, topic: &str, cause: impl Display) {
+        if is_due(&self.told_of_refusal) {
+            tracing::warn!("the bridge takes the messages of {topic} only as fast as the node does: {cause}");
         }
     }
 

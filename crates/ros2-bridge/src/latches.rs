@@ -147,7 +147,9 @@ mod tests {
     use super::*;
 
     fn put(latches: &mut Latches, publisher: u8, message: &'static str) -> Change {
-        latches.put(Position { publisher: [publisher; 16], number: 1, place: None }, message.into()).unwrap()
+        let position =
+            Position { publisher: [publisher; 16], number: 1, place: None, life: Default::default() };
+        latches.put(position, message.into()).unwrap()
     }
 
     fn text(change: Change) -> String {
@@ -214,7 +216,7 @@ mod tests {
     fn the_newest_message_follows_one_that_comes_back() {
         let [mut latches, _] = three();
         assert_eq!(retain(&mut latches, b"ac"), ["1="]);
-        let position = Position { publisher: [b'b'; 16], number: 1, place: None };
+        let position = Position { publisher: [b'b'; 16], number: 1, place: None, life: Default::default() };
         let changes = latches.restore(position, "lidar".into()).unwrap();
         assert_eq!(changes.into_iter().map(text).collect::<Vec<_>>(), ["1=lidar", "0=camera"]);
         assert_eq!(retain(&mut latches, b""), ["1=", "2="]);

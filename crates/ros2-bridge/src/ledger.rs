@@ -1,8 +1,10 @@
 //! Which of a topic's messages the node has saved, so that none is written twice.
 //!
 //! When the node or the bridge stops during a write, the node's own stream says whether the batch is there.
-//! Transient-local publishers offer their history to the next run of the bridge, so their positions are kept in a file.
+//! Transient-local publishers offer their history to the next run of the bridge, and the [spool](crate::spool) offers its
+//! messages. So how far each has been saved is kept in a file.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use rille_client::{Client, Error, Event, Receipt, Start, Token};
@@ -11,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::latches;
 use crate::outbox::Waiting;
-use crate::positions::{Position, Positions};
+use crate::positions::{Life, Position, Positions, PublisherId};
 use crate::routes::Route;
 use crate::state::{State, StateFile};
 
@@ -29,7 +31,31 @@ pub struct Ledger<'a> {
 #[derive(Default, Serialize, Deserialize)]
 struct Entries {
     saved: Positions,
+    /// The turn of the last message that is saved.
+    turn: u64,
     open: Option<Attempt>,
+}
+
+impl Entries {
+    /// Reads the file of version 0.6.0. That has no marks, so its own time stands in for them.
+    fn upgraded(file: &StateFile) -> Self {
+        type Old = Vec<(PublisherId, i64, Option<usize>)>;
+        let Ok(metadata) = file.path().metadata() else { return Self::default() };
+        let life = Life::at(0, (metadata.mtime() + 1).saturating_mul(1_000_000_000));
+        let upgrade = |old: Old| {
+            old.into_iter().map(|(publisher, number, place)| Position { publisher, number, place, life })
+        };
+        let (saved, open): (Old, Option<(Vec<u8>, u32, Old)>) = file.load();
+        let open = open.map(|(after, first_checksum, old)| Attempt {
+            after,
+            first_checksum,
+            positions: upgrade(old).collect(),
+            turn: 0,
+        });
+        let mut entries = Self { open, ..Self::default() };
+        entries.saved.extend(upgrade(saved));
+        entries
+    }
 }
 
 /// A write to an `all` or `none` type whose outcome is not known yet.
@@ -39,18 +65,23 @@ struct Attempt {
     after: Vec<u8>,
     first_checksum: u32,
     positions: Vec<Position>,
+    turn: u64,
 }
 
 impl<'a> Ledger<'a> {
     pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
-        let file = route.has_history().then(|| state.file_of_type(&route.topic, &route.kind, "saved"));
-        let entries = file.as_ref().map(StateFile::load).unwrap_or_default();
+        let [file, old] = ["ledger", "saved"].map(|it| state.file_of_type(&route.topic, &route.kind, it));
+        let mut entries = if file.path().exists() { file.load() } else { Entries::upgraded(&old) };
+        if !route.has_history() {
+            entries.saved = Positions::default();
+        }
+        let file = (route.has_history() || route.has_backlog()).then_some(file);
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;
         if ledger.entries.saved.iter().next().is_some()
             && matches!(timeout(SEARCH, ledger.is_foreign()).await, Ok(Ok(true)))
         {
-            ledger.entries = Entries::default();
+            ledger.entries.saved = Positions::default();
             ledger.store().await;
         }
         ledger
@@ -81,6 +112,10 @@ impl<'a> Ledger<'a> {
         &self.entries.saved
     }
 
+    pub fn turn(&self) -> u64 {
+        self.entries.turn
+    }
+
     /// Runs the write of `batch`. After an error the batch is not saved, or is safe to write again.
     pub async fn enter(
         &mut self,
@@ -99,7 +134,9 @@ impl<'a> Ledger<'a> {
         }
         let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
         let first_checksum = crc32fast::hash(&batch[0].change.payload);
-        self.entries.open = Some(Attempt { after, first_checksum, positions: positions.collect() });
+        let positions = positions.filter(|_| self.route.has_history()).collect();
+        self.entries.open =
+            Some(Attempt { after, first_checksum, positions, turn: batch[batch.len() - 1].turn });
         self.store().await;
         let outcome = write.await.map(drop);
         if let Err(Error::OutcomeUnknown(_)) = outcome {
@@ -138,6 +175,7 @@ impl<'a> Ledger<'a> {
     async fn close(&mut self, is_saved: bool) {
         if let Some(attempt) = self.entries.open.take().filter(|_| is_saved) {
             self.entries.saved.extend(attempt.positions);
+            self.entries.turn = attempt.turn;
         }
         self.store().await;
     }

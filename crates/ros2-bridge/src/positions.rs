@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Far more than a topic has at one time.
 const MAX_REMEMBERED: usize = 1024;
 
-/// What the middleware [calls a publisher](crate::senders). No later publisher has the same.
+/// What the middleware [calls a publisher](crate::senders). A later publisher can have the same: see [`Life`].
 pub type PublisherId = [u8; 16];
 
 /// A message's publisher, and its sequence number there.
@@ -17,6 +17,27 @@ pub struct Position {
     pub number: i64,
     /// Where a [latched](crate::latches) message is kept, unless it has been withdrawn.
     pub place: Option<usize>,
+    pub life: Life,
+}
+
+/// A message's number and its time stamp in nanoseconds. Only the same message has both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub number: i64,
+    pub stamp: i64,
+}
+
+/// The first and the last message that the bridge has had of a publisher. They [tell it](crate::lives) from others with its id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    pub first: Mark,
+    pub last: Mark,
+}
+
+impl Life {
+    pub fn at(number: i64, stamp: i64) -> Self {
+        Self { first: Mark { number, stamp }, last: Mark { number, stamp } }
+    }
 }
 
 /// The position of each publisher, with the most recent first.
@@ -25,7 +46,11 @@ pub struct Positions(VecDeque<Position>);
 
 impl Positions {
     pub fn of(&self, publisher: PublisherId) -> Option<i64> {
-        self.0.iter().find(|known| known.publisher == publisher).map(|known| known.number)
+        self.get(publisher).map(|known| known.number)
+    }
+
+    pub fn get(&self, publisher: PublisherId) -> Option<Position> {
+        self.0.iter().find(|known| known.publisher == publisher).copied()
     }
 
     /// From the least recent on.
@@ -35,8 +60,11 @@ impl Positions {
 
     pub fn advance(&mut self, mut position: Position) {
         let known = self.0.iter().position(|known| known.publisher == position.publisher);
-        if let Some(known) = known.and_then(|index| self.0.remove(index)) {
-            position.number = position.number.max(known.number);
+        if let Some(known) = known.and_then(|index| self.0.remove(index))
+            && known.life.first == position.life.first
+            && known.number > position.number
+        {
+            (position.number, position.life) = (known.number, known.life);
         }
         self.0.push_front(position);
         self.0.truncate(MAX_REMEMBERED);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::positions::{Position, Positions, PublisherId};
+use crate::positions::{Life, Position, Positions, PublisherId};
 use crate::rcl::{Gid, Sample};
 
 pub struct Message {
@@ -30,6 +30,10 @@ pub struct Senders {
 }
 
 impl Senders {
+    pub fn new(has_history: bool) -> Self {
+        Self { heard: has_history.then(BTreeSet::new), ..Self::default() }
+    }
+
     /// Takes what transient-local publishers have sent to a new subscription. The bridge has `seen` some of it before.
     pub fn histories(&mut self, samples: Vec<Sample>, seen: &Positions) -> Vec<Message> {
         self.heard = Some(BTreeSet::new());
@@ -74,12 +78,13 @@ impl Senders {
             let publisher = *self.names.get(&publisher).unwrap_or(&publisher);
             self.are_anonymous |= number.is_none();
             self.heard.iter_mut().for_each(|heard| _ = heard.insert(publisher));
+            let life = number.map(|number| Life::at(number, time)).unwrap_or_default();
             // A step of the clock must not reorder one publisher's messages, nor make a new one pass for old.
             let before =
                 last.get(&publisher).copied().or_else(|| floor(publisher).filter(|_| number.is_none()));
             let time = before.map_or(time, |before: i64| time.max(before + 1));
             last.insert(publisher, time);
-            let position = Position { publisher, number: number.unwrap_or(time), place: None };
+            let position = Position { publisher, number: number.unwrap_or(time), place: None, life };
             messages.push(Message { position, is_counted: number.is_some(), time, payload });
         }
         messages.sort_by_key(|message| message.time);
@@ -115,7 +120,7 @@ mod tests {
     #[test]
     fn an_anonymous_publisher_keeps_its_name_and_order_across_runs_and_steps_of_the_clock() {
         let (mut senders, mut seen) = (Senders::default(), Positions::default());
-        seen.advance(Position { publisher: [1; 16], number: 200, place: None });
+        seen.advance(Position { publisher: [1; 16], number: 200, place: None, life: Life::default() });
         let histories = senders.histories(anonymous(&[(7, 100), (7, 200), (8, 150)]), &seen);
         assert_eq!(positions(histories), [(1, 100), (8, 150), (1, 200)]);
         assert!(senders.may_be_back(&anonymous(&[(6, 100)]), &seen));

@@ -1,5 +1,6 @@
 //! The little that the bridge remembers across its restarts, in files outside the node's directory.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -7,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rille_client::Status;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -16,18 +18,24 @@ use tokio::sync::Mutex;
 pub struct State(PathBuf);
 
 impl State {
-    /// The bridges of several nodes may share `root`.
-    pub fn new(root: Option<PathBuf>, node: &Path) -> Result<Self> {
+    /// The bridges of several nodes may share `root`, even if each has its node at the same path in a container.
+    pub fn new(root: Option<PathBuf>, node: &Path, status: &Status) -> Result<Self> {
         let root = root.or_else(|| Some(dirs::state_dir()?.join("rille-ros2")));
         let root = root.context("this user has no home directory, so name a directory with --state")?;
-        let node = crc32fast::hash(node.canonicalize()?.as_os_str().as_bytes());
-        Ok(Self(root.join(format!("{node:08x}"))))
+        let path = crc32fast::hash(node.canonicalize()?.as_os_str().as_bytes());
+        let name = crc32fast::hash(format!("{}\n{}", status.team, status.node).as_bytes());
+        // Version 0.6.0 named it after the path alone.
+        let (own, former) = (root.join(format!("{path:08x}-{name:08x}")), root.join(format!("{path:08x}")));
+        if !own.exists() && former.exists() {
+            fs::rename(&former, &own).with_context(|| format!("cannot rename {}", former.display()))?;
+        }
+        Ok(Self(own))
     }
 
     /// `topic` is a ROS name, so it has no dots.
     pub fn file(&self, topic: &str, extension: &str) -> StateFile {
         let path = self.0.join(format!("{}.{extension}", topic[1..].replace('/', ".")));
-        StateFile { path, writing: Arc::default() }
+        StateFile { path, writing: Arc::default(), is_failing: Cell::default() }
     }
 
     /// A file that means nothing once the topic has another type than `kind`.
@@ -41,9 +49,14 @@ pub struct StateFile {
     path: PathBuf,
     /// A store that its caller has given up runs on, and must end before the next begins.
     writing: Arc<Mutex<()>>,
+    is_failing: Cell<bool>,
 }
 
 impl StateFile {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn load<T: DeserializeOwned + Default>(&self) -> T {
         let load = || match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
@@ -64,15 +77,29 @@ impl StateFile {
             })
             .await?
         };
-        if let Err(cause) = store.await {
+        let outcome = store.await;
+        if !self.is_failing.replace(outcome.is_err())
+            && let Err(cause) = outcome
+        {
             tracing::warn!("cannot write {}, which --state can put elsewhere: {cause}", self.path.display());
         }
     }
 }
 
+/// Makes it and its parents so that they outlast a power cut.
+pub fn make_directory(directory: &Path) -> Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing = directory.ancestors().take_while(|it| !it.exists()).count();
+    fs::create_dir_all(&directory)?;
+    for parent in directory.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    Ok(())
+}
+
 fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     let directory = path.parent().context("it is in no directory")?;
-    fs::create_dir_all(directory)?;
+    make_directory(directory)?;
     let mut file = NamedTempFile::new_in(directory)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;

@@ -3,20 +3,20 @@
 //! A pause of the bridge can cost it what waits in shared memory. Each publisher then sends that again at its own next heartbeat,
 //! so an older message can come seconds after a newer one.
 //!
-//! Only the stamps of one host are compared. Between hosts, a late message looks just like a new one from a clock that is behind.
+//! Only stamps of the bridge's own host are compared. It cannot see whether another host's clock is behind, or has stepped.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use crate::positions::PublisherId;
-
-/// The vendor id with which Fast DDS begins a GID. The next two bytes stand for the host.
-const FAST_DDS: [u8; 2] = [0x01, 0x0f];
+use crate::ros::Host;
 
 #[derive(Default)]
 pub struct Stragglers {
-    /// The publisher and the stamp of each host's newest message among the arrears.
-    newest: BTreeMap<[u8; 2], (PublisherId, i64)>,
+    /// The bridge's own, if it is known.
+    pub host: Option<Host>,
+    /// The publisher and the stamp of the newest message among the arrears.
+    newest: Option<(PublisherId, i64)>,
     /// Each publisher's last stamp among them.
     last: BTreeMap<PublisherId, i64>,
 }
@@ -29,23 +29,23 @@ impl Stragglers {
         time: i64,
         arrears: Option<&RangeInclusive<i64>>,
     ) -> bool {
-        let host = [publisher[2], publisher[3]];
-        let Some(arrears) = arrears.filter(|it| it.contains(&time) && publisher.starts_with(&FAST_DDS))
-        else {
-            self.newest.remove(&host);
-            self.last.retain(|other, _| other[2..4] != host);
+        if self.host.is_none_or(|host| !publisher.starts_with(&host)) {
+            return false;
+        }
+        let Some(arrears) = arrears.filter(|it| it.contains(&time)) else {
+            self.newest = None;
+            self.last.clear();
             return false;
         };
-        // One publisher's messages keep their order, so its host's clock has stepped back.
+        // One publisher's messages keep their order, so its clock has stepped back.
         if self.last.insert(publisher, time).is_some_and(|last| time < last) {
-            self.newest.remove(&host);
+            self.newest = None;
         }
-        let is_newer = |(other, newest): &(PublisherId, i64)| {
-            *other != publisher && *newest > time && arrears.contains(newest)
-        };
-        let is_overtaken = self.newest.get(&host).is_some_and(is_newer);
+        let is_overtaken = self
+            .newest
+            .is_some_and(|(other, newest)| other != publisher && newest > time && arrears.contains(&newest));
         if !is_overtaken {
-            self.newest.insert(host, (publisher, time));
+            self.newest = Some((publisher, time));
         }
         is_overtaken
     }
@@ -56,10 +56,10 @@ mod tests {
     use super::*;
 
     fn overtaken(messages: [(u8, i64); 3]) -> [bool; 3] {
-        let mut stragglers = Stragglers::default();
+        let mut stragglers = Stragglers { host: Some([7; 4]), ..Stragglers::default() };
         messages.map(|(number, time)| {
-            let mut publisher = PublisherId::default();
-            publisher[..5].copy_from_slice(&[FAST_DDS[0], FAST_DDS[1], 7, 7, number]);
+            let mut publisher = [7; 16];
+            publisher[4] = number;
             stragglers.is_overtaken(publisher, time, Some(&(0..=100)))
         })
     }

@@ -28,7 +28,8 @@ pub struct Opaque(MaybeUninit<[u64; 128]>);
 /// A struct of ROS that must not move. Zeros are one that is not in use yet.
 pub struct Handle(Box<UnsafeCell<Opaque>>);
 
-// SAFETY: Threads share a handle only to publish, to wait and to ask the graph, which ROS allows.
+// SAFETY: Other threads only publish and wait, which ROS allows. Asking the graph is not thread-safe, and is left to the
+// runtime's one thread.
 unsafe impl Sync for Handle {}
 
 impl Handle {
