@@ -3,7 +3,7 @@
 //! The middleware keeps messages for a volatile subscriber only from the moment the bridge has found it. No time is sure to be
 //! enough for that, as the program may be busy. So the bridge knows that it has found them all only by knowing who they are.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use rille_client::Policy;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::rcl::{Endpoint, Profile};
-use crate::ros::{EXPIRING, Partners, Ros};
+use crate::ros::{EXPIRING, Partners, Ros, Subscribers};
 use crate::routes::Route;
 use crate::state::{State, StateFile};
 
@@ -27,6 +27,8 @@ pub struct Audience<'a> {
     /// The teammate.
     pub origin: &'a str,
     pub topic: &'a str,
+    /// Those that were there when the newest value was published.
+    pub served: RefCell<Subscribers>,
     file: StateFile,
     /// The [count of pauses](Ros::pauses) at which nobody was missing.
     back_at: Cell<Option<u64>>,
@@ -34,7 +36,15 @@ pub struct Audience<'a> {
 
 impl<'a> Audience<'a> {
     pub fn new(ros: &'a Ros, route: &'a Route, origin: &'a str, topic: &'a str, state: &State) -> Self {
-        Self { ros, route, origin, topic, file: state.file(topic, "audience"), back_at: Cell::default() }
+        Self {
+            ros,
+            route,
+            origin,
+            topic,
+            served: RefCell::default(),
+            file: state.file(topic, "audience"),
+            back_at: Cell::default(),
+        }
     }
 
     /// Whether the subscribers from before the start or the last pause have all been found, or given up. That counts as a change of the graph.

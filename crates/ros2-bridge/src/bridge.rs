@@ -18,6 +18,7 @@ use crate::clock::Arrivals;
 use crate::delivered::Delivered;
 use crate::inbound;
 use crate::outbound::Outbound;
+use crate::owner::Owner;
 use crate::ros::{DISCOVERY, Ros};
 use crate::routes::Route;
 use crate::shared_memory;
@@ -38,6 +39,7 @@ pub struct Bridge {
     pub file: String,
     pub routes: Vec<Route>,
     pub state: State,
+    pub owner: Owner,
     pub patience: Option<Duration>,
     /// Whoever holds it for writing knows that no `all` topic awaits an acknowledgement.
     pub turn: RwLock<()>,
@@ -52,7 +54,7 @@ pub struct Bridge {
 impl Bridge {
     pub async fn run(&self, ros: Ros, stop: impl Future<Output = ()>) -> Result<()> {
         let mut stop = pin!(stop);
-        let rates = self.routes.iter().filter_map(|route| Some((&route.kind, route.max_rate?)));
+        let rates = self.routes.iter().filter_map(|route| Some((&route.kind, route.max_rate.get()?)));
         let shares: HashMap<_, _> =
             rates.map(|(kind, rate)| (kind, RefCell::new(Shares::new(rate)))).collect();
         let routes = self.routes.iter().filter(|route| ros.can_carry(route));
@@ -75,6 +77,7 @@ impl Bridge {
             failure = self.carry(ros, &outbound, &arrivals) => failure,
             failure = &mut saving, if !outbound.is_empty() => return failure.map(drop),
             failure = self.note_deliveries() => failure,
+            () = self.owner.keep_noted() => Ok(()),
             // Last, so that what DDS has acknowledged is in the outboxes.
             _turn = stopped => Ok(()),
         };
@@ -82,6 +85,7 @@ impl Bridge {
             join_all(self.delivered.values().map(Delivered::store)).await;
             let _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))).await;
             join_all(outbound.iter().map(Outbound::spooled)).await;
+            self.owner.note().await;
         };
         tokio::select! {
             () = leaving => {}
@@ -117,6 +121,11 @@ impl Bridge {
                 // A pause must be known before anything is published after it.
                 biased;
                 () = ros.given_up() => {}
+                failure = ros.intruder(&self.routes) => {
+                    drop(listening);
+                    ros.linger(&self.routes).await;
+                    return Err(failure);
+                }
                 _turn = ros.half_blind().then(|()| self.part()) => {}
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
             }

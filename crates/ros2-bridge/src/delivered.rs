@@ -23,7 +23,15 @@ pub struct Delivered {
 
 impl Delivered {
     pub fn open(state: &State, topic: &str, route: &Route) -> Self {
-        let file = state.file_of_type(topic, &route.kind, "delivered");
+        Self::load(state.file_of_type(topic, &route.kind, "delivered"))
+    }
+
+    /// What a backlog's best-effort subscribers have had.
+    pub fn shown(state: &State, topic: &str, route: &Route) -> Self {
+        Self::load(state.file_of_type(topic, &route.kind, "shown"))
+    }
+
+    fn load(file: StateFile) -> Self {
         Self { boots: RefCell::new(file.load()), file, changed: Notify::new() }
     }
 

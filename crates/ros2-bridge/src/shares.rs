@@ -31,6 +31,13 @@ impl Shares {
         Self { rate, debts: BTreeMap::new(), paid_until: Duration::ZERO, publishers: BTreeMap::new() }
     }
 
+    /// A node with another rate has restarted, and so has a full bucket.
+    pub fn set_rate(&mut self, rate: f64) {
+        if std::mem::replace(&mut self.rate, rate).to_bits() != rate.to_bits() {
+            self.debts.clear();
+        }
+    }
+
     pub fn count_publishers(&mut self, topic: &str, count: usize) {
         self.publishers.insert(topic.into(), count);
     }

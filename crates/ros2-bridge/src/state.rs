@@ -23,13 +23,26 @@ impl State {
         let root = root.or_else(|| Some(dirs::state_dir()?.join("rille-ros2")));
         let root = root.context("this user has no home directory, so name a directory with --state")?;
         let path = crc32fast::hash(node.canonicalize()?.as_os_str().as_bytes());
-        let name = crc32fast::hash(format!("{}\n{}", status.team, status.node).as_bytes());
+        let [team, name] = [&status.team, &status.node].map(|it| crc32fast::hash(it.as_bytes()));
         // Version 0.6.0 named it after the path alone.
-        let (own, former) = (root.join(format!("{path:08x}-{name:08x}")), root.join(format!("{path:08x}")));
-        if !own.exists() && former.exists() {
-            fs::rename(&former, &own).with_context(|| format!("cannot rename {}", former.display()))?;
+        let [own, former] =
+            [format!("{path:08x}{team:08x}-{name:08x}"), format!("{path:08x}")].map(|it| Self(root.join(it)));
+        if !own.0.exists() && former.0.exists() {
+            own.take_over(&former)?;
         }
-        Ok(Self(own))
+        Ok(own)
+    }
+
+    /// The directories of nodes with the same name at other paths or in other teams, unless this one exists.
+    pub fn namesakes(&self) -> Vec<Self> {
+        let name = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.1.to_owned());
+        let root = self.0.parent().filter(|_| !self.0.exists());
+        let paths = root.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| name(path) == name(&self.0)).map(Self).collect()
+    }
+
+    pub fn take_over(&self, other: &Self) -> Result<()> {
+        fs::rename(&other.0, &self.0).with_context(|| format!("cannot rename {}", other.0.display()))
     }
 
     /// `topic` is a ROS name, so it has no dots.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O4; ros2.md: with `subscribers`, a backlog is "published as soon as each has found the bridge".
 
-The patience has ended. Five messages wait in the node, and then a best-effort subscriber starts. That is done five times. Expected: each gets some of its five.
+Five messages wait in the node, and then a best-effort subscriber starts. That is done five times. Expected: each gets some of its five.
 With --control the file gives no `subscribers`. Shown on Fast DDS.
 """
 
@@ -10,8 +10,7 @@ import time
 from connectors_lab import CONTROL, DDS, need, robots, until, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding", **({} if CONTROL else {"subscribers": 1})}])
-lander.start_bridge("--patience", "1s")
-need(lambda: "lacks subscribers" in lander.warnings(), "the patience ends")
+lander.start_bridge()
 counts = []
 for turn in range(5):
     for number in range(5):

@@ -1,0 +1,70 @@
+//! Whose a state directory is, so that it follows a node whose own directory moves.
+//!
+//! Names prove nothing, as another team on the host may have the same. Boots are random, so one that both know does.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use rille_client::{Client, Error, Start, proto};
+use tokio::time::{sleep, timeout};
+
+use crate::routes::Route;
+use crate::state::{State, StateFile};
+
+/// How often the note is brought up to date.
+const PERIOD: Duration = Duration::from_secs(5);
+/// How long that waits for the node.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Owner {
+    client: Client,
+    kinds: BTreeSet<String>,
+    file: StateFile,
+    noted: RefCell<BTreeSet<u64>>,
+}
+
+impl Owner {
+    /// If `state` has no directory yet, it gets that which the node had at another path.
+    pub async fn claim(client: &Client, routes: &[Route], state: &State) -> Result<Self> {
+        let kinds = routes.iter().map(|route| route.kind.clone()).collect();
+        let owner = Self { client: client.clone(), kinds, file: file(state), noted: RefCell::default() };
+        for other in state.namesakes() {
+            if !owner.boots().await?.is_disjoint(&file(&other).load()) {
+                state.take_over(&other)?;
+                break;
+            }
+        }
+        Ok(owner)
+    }
+
+    /// Never returns.
+    pub async fn keep_noted(&self) {
+        loop {
+            self.note().await;
+            sleep(PERIOD).await;
+        }
+    }
+
+    pub async fn note(&self) {
+        if let Ok(Ok(boots)) = timeout(PATIENCE, self.boots()).await
+            && !boots.is_subset(&self.noted.borrow())
+        {
+            self.file.store(&boots).await;
+            self.noted.replace(boots);
+        }
+    }
+
+    /// Those in which the records of the bridged types were written.
+    async fn boots(&self) -> Result<BTreeSet<u64>, Error> {
+        let events = self.client.replay(&self.kinds, Start::Now).await?;
+        let marks = proto::Token::from(events.token()).marks;
+        // The others are the node's own notes.
+        Ok(marks.iter().filter(|mark| mark.boot > 0 && mark.seq > 0).map(|mark| mark.boot).collect())
+    }
+}
+
+fn file(state: &State) -> StateFile {
+    state.file("/node", "boots")
+}
