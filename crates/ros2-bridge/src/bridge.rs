@@ -123,9 +123,11 @@ impl Bridge {
                 () = ros.given_up() => {}
                 failure = ros.intruder(&self.routes) => {
                     drop(listening);
+                    tracing::error!("the bridge stops, as {failure}");
                     ros.linger(&self.routes).await;
                     return Err(failure);
                 }
+                () = ros.name_the_mute(&self.routes) => {}
                 _turn = ros.half_blind().then(|()| self.part()) => {}
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
             }

@@ -1,6 +1,6 @@
 //! Tells of dropped and delayed messages without a line for each.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,8 @@ const QUIET: Duration = Duration::from_secs(60);
 pub struct Drops {
     count: Cell<u64>,
     told: Cell<Option<Instant>>,
+    /// The line of the last drop, if the log lacks it.
+    untold: RefCell<Option<String>>,
     told_of_delay: Cell<Option<Instant>>,
     told_of_refusal: Cell<Option<Instant>>,
 }
@@ -18,8 +20,16 @@ pub struct Drops {
 impl Drops {
     pub fn note(&self, topic: &str, cause: impl Display) {
         self.count.update(|count| count + 1);
+        self.untold
+            .replace(Some(format!("dropped a message of {topic} ({} so far): {cause}", self.count.get())));
         if is_due(&self.told) {
-            tracing::warn!("dropped a message of {topic} ({} so far): {cause}", self.count.get());
+            self.tell();
+        }
+    }
+
+    fn tell(&self) {
+        if let Some(line) = self.untold.take() {
+            tracing::warn!("{line}");
         }
     }
 
@@ -33,6 +43,12 @@ impl Drops {
         if is_due(&self.told_of_delay) {
             tracing::warn!("the messages of {topic} wait in the {place}: {cause}");
         }
+    }
+}
+
+impl Drop for Drops {
+    fn drop(&mut self) {
+        self.tell();
     }
 }
 

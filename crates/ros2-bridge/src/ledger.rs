@@ -51,6 +51,7 @@ impl Entries {
             first_checksum,
             positions: upgrade(old).collect(),
             turn: 0,
+            boot: None,
         });
         let mut entries = Self { open, ..Self::default() };
         entries.saved.extend(upgrade(saved));
@@ -63,6 +64,8 @@ impl Entries {
 struct Attempt {
     /// The token of all that the node held before it.
     after: Vec<u8>,
+    /// The node's boot at that time.
+    boot: Option<u64>,
     first_checksum: u32,
     positions: Vec<Position>,
     turn: u64,
@@ -133,10 +136,11 @@ impl<'a> Ledger<'a> {
             return Ok(());
         }
         let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
+        let boot = Some(self.client.status().await?.boot);
         let first_checksum = crc32fast::hash(&batch[0].change.payload);
         let positions = positions.filter(|_| self.route.has_history()).collect();
         self.entries.open =
-            Some(Attempt { after, first_checksum, positions, turn: batch[batch.len() - 1].turn });
+            Some(Attempt { after, boot, first_checksum, positions, turn: batch[batch.len() - 1].turn });
         self.store().await;
         let outcome = write.await.map(drop);
         if let Err(Error::OutcomeUnknown(_)) = outcome {
@@ -158,11 +162,14 @@ impl<'a> Ledger<'a> {
 
     /// A batch is saved whole or not at all, so its first message stands for it.
     async fn is_saved(&self, attempt: &Attempt) -> Result<bool, Error> {
+        // A node that is being refilled gets its earlier boots' messages, which may have the same payload.
+        let current = self.client.status().await?.boot;
         let start = Start::Token(Token::from_bytes(&attempt.after)?);
         let mut events = self.client.replay([&self.route.kind], start).await?;
         while let Some(event) = events.next().await? {
             if let Event::Record(record) = event
                 && record.id.origin == self.me
+                && attempt.boot.is_none_or(|boot| [boot, current].contains(&record.id.boot))
                 && record.key == self.route.topic
                 && crc32fast::hash(&record.payload) == attempt.first_checksum
             {

@@ -6,9 +6,11 @@
 
 **Cause.** A topic needed a reliable subscriber only once it had had one. And after ten minutes the default `--patience` gave any backlog up.
 
-**Fix.** A backlog always needs a reliable subscriber, so the note of whether it had one is gone. `--patience` has no default.
-Showing the backlog to viewers without moving the cursor was not built: ROS cannot address one subscriber, so they would get it all again with the recorder.
+**Fix.** The cursor moves only for a reliable subscriber, and `--patience` has no default. Until a first reliable one comes, viewers get the messages from a best-effort publisher,
+which no reliable subscriber hears. A note of what they have had keeps a restart from repeating it.
 
-**Cost.** Best-effort subscribers alone get nothing without `--patience`, and a topic that nobody reads takes room in the node. The log tells of both.
+The first fix gave viewers nothing. That silenced a plain program with the sensor-data QoS, as `bridge-large-messages-miss-best-effort` showed.
 
-**Test.** `tests/bugs/fixed/bridge-viewer-uses-up-backlog.py`. `bridge-best-effort-misses-backlog` relied on the old behaviour, and now first lets a patience end.
+**Cost.** A topic without a reliable subscriber takes room in the node, which the log tells after ten minutes. A viewer gets the backlog again with the first recorder, since ROS cannot address one subscriber.
+
+**Tests.** `bridge-viewer-uses-up-backlog` and `bridge-viewer-sees-backlog-once` in `tests/bugs/fixed`.
