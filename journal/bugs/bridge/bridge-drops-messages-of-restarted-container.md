@@ -19,4 +19,5 @@ and memory has the topic's last 16,384. A history that starts between the two wa
 
 **Cost.** About 22 bytes more for each publisher in the ledger. A history that is cut off before a known message comes twice.
 
-**Tests.** `bridge-drops-messages-of-restarted-container` and `bridge-takes-reused-id-for-repeat` in `tests/bugs/fixed`, and those in `outbox.rs`.
+**Tests.** `tests/bugs/fixed/bridge-takes-reused-id-for-repeat.py`, which gives each run the same GID, and those in `outbox.rs`. The tester's script, `tests/ros/containers.py`, now loses
+0 of 3,600 messages. It is run by hand, since it leaves the GIDs to chance, and its set-up took 210 of its 240 s at a load of 25.

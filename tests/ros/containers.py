@@ -3,8 +3,8 @@
 
 A program publishes three notes, waits until they are acknowledged, and ends. It is run 1,200 times, each time with the process
 id 1, as in a container. Nothing fails. Fast DDS makes a GID of the host, the process id and 16 random bits, so now and then a run
-has the GID of one that ended long ago. The bridge remembers the last 1,024 GIDs with their sequence numbers, takes the new
-messages for repeats, and drops them without a word. A plain subscriber beside it gets them.
+has the GID of one that ended long ago. Expected: the node has all that a plain subscriber gets.
+Run it like a script of `tests/bugs`.
 --control: each run has a process id of its own.
 """
 
