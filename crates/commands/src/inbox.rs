@@ -96,8 +96,8 @@ impl Inbox {
                 None => None,
                 Some((command, age)) if !self.is_in_order(node, now, command.id, age) => None,
                 Some((command, age)) => match node.remembers(now, wall_ms, age) {
-                    // The neighbour that brought it is about to answer. An own command would wait for one in vain.
-                    None if command.id.origin != self.me => {
+                    // The neighbour that brought it is about to answer. One from the own disk would wait for that in vain.
+                    None if command.id.origin != self.me || node.has_taken_back(self.kind) => {
                         self.held = Some(event);
                         break;
                     }

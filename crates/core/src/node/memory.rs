@@ -30,6 +30,11 @@ impl Node {
         }
     }
 
+    /// Whether teammates have given this node own records of a time-sensitive type, which its disk may not know.
+    pub fn has_taken_back(&self, kind: TypeId) -> bool {
+        self.urgent.has_taken_back(kind)
+    }
+
     /// Lets later boots [know](Self::remembers) that the last disk fault is at least `span` ago, once it is.
     pub fn note_uptime(&mut self, now: Time, span: Duration) {
         let noted = self.uptime_since_fault().or(self.first_start().map(|_| Duration::ZERO));

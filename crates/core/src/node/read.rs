@@ -272,6 +272,7 @@ impl Node {
         let (marks, floors) = self.refine_urgent(token.clone(), floors);
         let posts = (&self.urgent.board, &mut self.dead_marks);
         let mut subscription = Subscription::new(now, &self.store, posts, &kinds, &marks, floors);
+        subscription.settle_debts(&mut self.store, &mut token);
         if starts_now {
             subscription.skip_posts();
         }

@@ -3,6 +3,8 @@
 //! A note covers the records up to the next note, and gives the earliest of their births. It means something only on the
 //! clock that it names, so after a power cut the ages are unknown until `urgent/dating` finds them. Notes go oldest first, or one would cover too much.
 
+mod raised;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -144,6 +146,12 @@ impl Store {
                 .is_some_and(|run| note.start < run.top() && run.span_at(note.start).name.boot == note.boot);
             match self.kind_of(u16::from_be_bytes([key[0], key[1]])) {
                 Some(kind) if is_sound && is_written => {
+                    // A lowered lifetime counts for good. What guards against a repeat or an older value lasts no longer.
+                    let expiry = self.schema[kind].limits.map_or(Duration::ZERO, |limits| limits.expiry);
+                    if Time(note.born) + expiry < Time(note.expires) {
+                        note.expires = (Time(note.born) + expiry).0;
+                        self.save_note(kind, &note);
+                    }
                     note.useless_at = match () {
                         () if is_present => Time(note.expires),
                         () if is_hopeful && self.schema.is_lasting(kind) => {
@@ -165,6 +173,7 @@ impl Store {
             notes.iter().for_each(|note| self.note_surviving(note.run, note.start, note.useless_at));
             self.births.notes.insert(kind, notes);
         }
+        self.drop_dead_raises();
     }
 
     /// The boots that have notes, of the type with this [prefix](Self::type_prefix).
@@ -186,15 +195,15 @@ impl Store {
         &mut self,
         now: Time,
         kind: TypeId,
-        date: impl Fn(u64, u64) -> Option<(i64, bool)>,
+        date: impl Fn(u64, i64) -> Option<(i64, bool)>,
     ) -> VecDeque<UnreadSurvivors> {
         let clock = self.births.clock;
         let date = |note: &BirthNote, time| {
-            if Some(note.clock) == clock { Some((time as i64, true)) } else { date(note.clock, time) }
+            if Some(note.clock) == clock { Some((time, true)) } else { date(note.clock, time) }
         };
         let mut notes = self.births.notes.remove(&kind).unwrap_or_default();
         for note in &mut notes {
-            if let Some((expires, true)) = date(note, note.expires) {
+            if let Some((expires, true)) = date(note, note.expires as i64) {
                 note.useless_at = note.useless_at.min(Time(expires.max(0) as u64));
             }
         }
@@ -203,12 +212,12 @@ impl Store {
         let expiry = self.schema[kind].limits.map_or(0, |limits| limits.expiry.as_micros() as u64);
         let unread = |(index, note): (usize, &BirthNote)| {
             let next = notes.get(index + 1).filter(|next| next.run == note.run);
-            let born = note.expires.checked_sub(expiry).filter(|_| note.useless_at > now);
+            let born = (note.useless_at > now).then(|| note.expires.wrapping_sub(expiry) as i64);
             UnreadSurvivors {
                 next: RecordId { kind, origin: self.me, boot: note.boot, seq: note.seq },
                 run: note.run,
                 bytes: note.start..next.map_or(self[note.run].top(), |next| next.start),
-                age: match born.map(|born| date(note, born.min(note.born))) {
+                age: match born.map(|born| date(note, born.min(note.born as i64))) {
                     Some(Some((born, _))) => SurvivorAge::Born(born),
                     Some(None) => SurvivorAge::Unknown,
                     None => SurvivorAge::Expired,
@@ -234,6 +243,7 @@ impl Store {
             let is_latest = self.schema[next.kind].policy == Policy::Latest;
             match reader.next(self, *run, bytes.start) {
                 Step::Record { mut content, end } => {
+                    content.version = self.last_version(*next, &content);
                     if is_latest {
                         content.version = super::refined(content.version);
                     }

@@ -21,8 +21,6 @@ const FIRST_LOSS: u8 = b'D';
 const MOST_SPARES: usize = 8;
 /// The entries by which format 1 guessed the order of a node's boots. No later format may use their tags.
 const RETIRED_TAGS: [u8; 9] = [FIRST_LOSS, b'd', b'J', b'K', b'O', b'Q', b'W', b'w', SPARE];
-/// Type number, and a boot or a key: in format 3, the last own time-sensitive record that was sent under a higher version.
-const RAISED: u8 = b'^';
 /// Type number and origin: in format 3, the keys of time-sensitive values that were shown without a floor.
 const TRACE: u8 = b'~';
 /// Until format 3, by how many milliseconds the answers to a busy key's writes had to wait for the clock.
@@ -44,23 +42,16 @@ impl Store {
             self.log.put(&[table::SUBSCRIBED], &[]);
         }
         if stored_format < 4 {
-            self.drop_raises_and_traces();
+            self.drop_traces();
         }
     }
 
-    /// Teammates know a raised record under a version that the log does not have, so it is not sent again.
-    fn drop_raises_and_traces(&mut self) {
-        let types = |tag| -> Vec<[u8; 2]> {
-            table::tagged(&self.log, tag).filter_map(|(key, _)| key.first_chunk().copied()).collect()
-        };
-        let (raised, traced) = (types(RAISED), types(TRACE));
-        let births = table::tagged(&self.log, table::BIRTHS).map(|(key, _)| key);
-        let births = births.filter(|key| raised.iter().any(|prefix| key.starts_with(prefix)));
-        let births: Vec<_> = births.map(|key| table::key(table::BIRTHS, key)).collect();
-        births.iter().for_each(|key| self.log.delete(key));
+    fn drop_traces(&mut self) {
+        let traced: Vec<[u8; 2]> =
+            table::tagged(&self.log, TRACE).filter_map(|(key, _)| key.first_chunk().copied()).collect();
         // The flag's first variant says that the floors were incomplete to the boot's end.
         traced.iter().for_each(|prefix| self.log.put(&table::key(table::INCOMPLETE, prefix), &[0]));
-        [RAISED, TRACE, LEAD].into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
+        [TRACE, LEAD].into_iter().for_each(|tag| table::delete_tagged(&mut self.log, tag));
         self.log.delete(&[table::LAST]);
     }
 

@@ -170,7 +170,7 @@ pub fn drop_dead(
     let count = stored.marks.len();
     for head @ (kind, origin, _) in board.streams.heads().filter(|head| token.0.contains_key(head)) {
         let (stream, mut boots) =
-            ((store.type_numbers[kind.index()], origin), dead.others(now, &token, head));
+            ((store.type_numbers[kind.index()], origin), dead.others(now, board, &token, head));
         boots.retain(|boot| !acknowledged.0.contains_key(&(kind, origin, *boot)));
         stored
             .marks

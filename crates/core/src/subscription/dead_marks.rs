@@ -2,6 +2,7 @@
 //!
 //! A mark is *dead* one lifetime after this boot first saw that exact place. All that it covers existed then, and so has expired.
 //! That takes no clock in the token, holds on any node, and lets no client's made-up mark speak for another's.
+//! The lifetime is the longest that the type has had, since a teammate may still hold its records under that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use rille_types::{BootId, NodeId, Time, TypeId};
 
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::schema::Schema;
-use crate::urgent::MOST_LIVING_BOOTS;
+use crate::urgent::{Board, MOST_LIVING_BOOTS};
 use crate::{RecordId, Token};
 
 /// At least this many places are remembered, those that were last asked about. It is a guess, and takes 2 MB at most.
@@ -37,9 +38,16 @@ impl DeadMarks {
     }
 
     /// The other boots of a stream whose marks a token can do without, if it keeps that of `kept`.
-    pub fn others(&mut self, now: Time, token: &Token, kept: (TypeId, NodeId, BootId)) -> Vec<BootId> {
+    pub fn others(
+        &mut self,
+        now: Time,
+        board: &Board,
+        token: &Token,
+        kept: (TypeId, NodeId, BootId),
+    ) -> Vec<BootId> {
         let (kind, origin, _) = kept;
         let expiry = self.schema[kind].limits.expect("a time-sensitive type").expiry;
+        let expiry = board.longest_expiries.get(&kind).map_or(expiry, |longest| expiry.max(*longest));
         let lifetime = expiry + expiry / DRIFT_DIVISOR as u32;
         let seen = |(boot, mark): (_, &crate::Mark)| {
             (self.first_seen(now, RecordId { kind, origin, boot, seq: mark.seq }), mark.version, boot)

@@ -73,6 +73,11 @@ impl Subscription {
             || self.runs.passed(store, value.run) >= value.end
     }
 
+    /// Takes out of its first token the debts of values that are no longer owed.
+    pub fn settle_debts(&mut self, store: &mut Store, token: &mut Token) {
+        self.runs.settle_debts(store, &mut self.floors, token);
+    }
+
     /// Withholds the values of a key that are below a version.
     pub fn bar(&mut self, floor: Floor) {
         self.floors.bar(floor);

@@ -48,6 +48,8 @@ pub struct RunCursor {
     reader: Reader,
     /// The starts of the deletions that have been given, each with the next origin whose value is to [follow](repeats).
     repeating: BTreeMap<RecordId, NodeId>,
+    /// That value for each. It is given even if it has been replaced since, as only an event takes the debt out of a token.
+    promised: BTreeMap<RecordId, (RecordId, Content)>,
     /// The runs that wait for bytes which this node has had, and cannot read just now.
     stalled: BTreeSet<RunNo>,
 }
@@ -297,15 +299,14 @@ impl RunCursor {
     ) -> Option<(RecordId, Option<Record>)> {
         let (end, key) = (tombstone.id, deleted_key(&tombstone.key)?);
         let begin = RecordId { seq: store[no].span_at(start).offset_at(start), ..end };
-        let first = self.repeating.remove(&begin);
-        floors.note_deletion(end.kind, key);
-        let is_passed = |value: &Current| self.passed(store, value.run) >= value.end;
-        let mut owed =
-            repeats::owed(store, floors, (end.kind, key), first.unwrap_or(NodeId(0)), is_passed).into_iter();
+        let (first, promised) = (self.repeating.remove(&begin), self.promised.remove(&begin));
+        let mut owed = self.owed(store, floors, (end.kind, key), first.unwrap_or(NodeId(0))).into_iter();
         let record = match first {
             None => tombstone,
             Some(_) => {
-                let (origin, value) = owed.next()?;
+                let Some((origin, value)) = owed.next() else {
+                    return promised.map(|(id, content)| (end, Some(deferred.record(id, content))));
+                };
                 let Some(content) = store.fetch(value) else {
                     self.repeating.insert(begin, origin);
                     self.passed.insert(no, start);
@@ -316,11 +317,51 @@ impl RunCursor {
                 deferred.record(store[value.run].id_at(value.end), content)
             }
         };
-        let Some((next, _)) = owed.next() else { return Some((end, Some(record))) };
+        let Some((next, value)) = owed.next() else { return Some((end, Some(record))) };
+        self.promise(store, begin, value);
         self.repeating.insert(begin, next);
         self.passed.insert(no, start);
         self.turn = (no, TURN_STEPS);
         Some((meaning::owing(begin, next), Some(record)))
+    }
+
+    /// The values that are due again after a deletion of their key, from origin `first` on.
+    fn owed(
+        &self,
+        store: &Store,
+        floors: &mut Floors,
+        (kind, key): (TypeId, &str),
+        first: NodeId,
+    ) -> Vec<(NodeId, Current)> {
+        floors.note_deletion(kind, key);
+        repeats::owed(store, floors, (kind, key), first, |value| self.passed(store, value.run) >= value.end)
+    }
+
+    fn promise(&mut self, store: &mut Store, begin: RecordId, value: Current) {
+        let id = store[value.run].id_at(value.end);
+        self.promised.extend(store.fetch(value).map(|content| (begin, (id, content))));
+    }
+
+    /// Moves a new subscription and its `token` past the deletions whose owed values have been replaced since. The debt would
+    /// otherwise stay in the token, and later pass for one of their successors.
+    pub fn settle_debts(&mut self, store: &mut Store, floors: &mut Floors, token: &mut Token) {
+        for (begin, first) in self.repeating.clone() {
+            let place = store.locate(RecordId { seq: begin.seq + 1, ..begin });
+            if let Some((no, start)) = place.map(|(no, after)| (no, after - 1))
+                && start < store[no].applied
+                && let Step::Record { content, end } = self.reader.next(store, no, start)
+                && let Some(key) = deleted_key(&content.key)
+            {
+                match self.owed(store, floors, (begin.kind, key), first).first() {
+                    Some(&(_, value)) => self.promise(store, begin, value),
+                    None => {
+                        self.repeating.remove(&begin);
+                        self.resume_at(store, no, end);
+                        token.0.entry(begin.boot_key()).or_default().seq = store[no].id_at(end).seq;
+                    }
+                }
+            }
+        }
     }
 
     /// Whether a pending mark may imply that the byte at `offset` was read. This boot's records came after any token.

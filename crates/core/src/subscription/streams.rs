@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rille_types::{BootId, NodeId, Time, TypeId};
 
 use super::DeadMarks;
+use crate::store::refined;
 use crate::urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
 use crate::{Event, RecordId, Token};
 
@@ -48,7 +49,9 @@ impl StreamCursor {
                 return None;
             }
             Some(place) => Event::new(place, Vec::new(), None),
-            None => Event::new(id, dead.others(now, &self.marks, id.boot_key()), Some(post.record.clone())),
+            None => {
+                Event::new(id, dead.others(now, board, &self.marks, id.boot_key()), Some(post.record.clone()))
+            }
         };
         for place in event.replaces.iter().map(|&boot| RecordId { boot, ..id }) {
             self.dropped.extend(self.seq(place).map(|seq| RecordId { seq, ..place }));
@@ -90,7 +93,7 @@ impl StreamCursor {
             let at = |seq| RecordId { boot, seq, ..end };
             match board.posts_of(at(1)..=at(u64::MAX)).next() {
                 Some(post) => named(post).any(|it| it.boot == end.boot),
-                None => 0 < version && version < mark.version,
+                None => 0 < version && refined(version) < refined(mark.version),
             }
         })
     }
@@ -101,7 +104,10 @@ impl StreamCursor {
         // Version 0.5.0 ordered boots by their versions, and its tokens have a mark of only the last.
         let is_old = |post: &Post| {
             post.earlier.is_none()
-                && self.marks.others(last.boot_key()).any(|(_, mark)| mark.version >= post.record.version)
+                && self
+                    .marks
+                    .others(last.boot_key())
+                    .any(|(_, mark)| refined(mark.version) >= refined(post.record.version))
         };
         board.posts_of(RecordId { seq: first, ..last }..=last).find(|post| post.lives(now) && !is_old(post))
     }

@@ -22,6 +22,8 @@ const POST_BYTES: usize = 340;
 pub struct Board {
     /// When this boot began.
     pub born: Time,
+    /// The longest lifetime that each stream's type has had on this disk.
+    pub longest_expiries: BTreeMap<TypeId, Duration>,
     posts: BTreeMap<u64, Post>,
     next: u64,
     /// When each post is to be dropped, and how many there had been at the last sweep.
@@ -80,8 +82,8 @@ struct KeySlot {
 }
 
 impl Board {
-    pub fn new(born: Time) -> Self {
-        Self { born, ..Self::default() }
+    pub fn new(born: Time, longest_expiries: BTreeMap<TypeId, Duration>) -> Self {
+        Self { born, longest_expiries, ..Self::default() }
     }
 
     /// The number of the next post.

@@ -247,8 +247,8 @@ impl Dating {
     }
 
     /// The earliest that it can have been on the present clock when an earlier one read `time`, and whether that is final.
-    pub fn earliest(&self, name: u64, time: u64) -> Option<(i64, bool)> {
-        self.dates.get(&self.number(name)?).map(|date| (date.earliest(time as i64), date.is_tight))
+    pub fn earliest(&self, name: u64, time: i64) -> Option<(i64, bool)> {
+        self.dates.get(&self.number(name)?).map(|date| (date.earliest(time), date.is_tight))
     }
 
     fn number(&self, name: u64) -> Option<u32> {

@@ -43,9 +43,13 @@ pub struct Feed {
     /// Whether its boot itself has sent this node a part.
     pub has_spoken: bool,
     /// Whether its records live long enough to outlast a power cut, and whether a later boot's feed has them all as survivors.
+    /// It is then only acknowledged, since a neighbour may have more of it.
     pub is_lasting: bool,
     pub has_survived: bool,
-    /// Whether its origin [will fill none of its holes](super::inquiries).
+    /// Whether it is of a stream whose current feed has any survivors.
+    pub has_heir: bool,
+    /// The nodes that [can fill none of its holes](super::inquiries), and whether those are given up.
+    pub drained: NodeSet,
     pub has_ended: bool,
     /// The earlier boots whose survivors have come in it, or that its records name.
     pub follows: BTreeSet<BootId>,
@@ -172,6 +176,8 @@ impl Feed {
             has_spoken: false,
             is_lasting: schema.is_lasting(kind),
             has_survived: false,
+            has_heir: false,
+            drained: NodeSet::EMPTY,
             has_ended: false,
             follows: BTreeSet::new(),
             hops: def.limits.and_then(|limits| limits.hops),
@@ -217,7 +223,7 @@ impl Feed {
 
     /// Whether it is acknowledged and sent. A stream's earlier boot is only if its origin may have lost it in a power cut.
     pub fn is_active(&self) -> bool {
-        (self.is_current || self.is_latest || self.is_lasting && !self.has_survived) && !self.parts.is_empty()
+        (self.is_current || self.is_latest || self.is_lasting) && !self.parts.is_empty()
     }
 
     /// Whether it is a lasting stream with a hole that nobody is filling.
@@ -230,9 +236,12 @@ impl Feed {
         !self.is_current || links.heard.contains(self.origin) && links.session(self.origin).boot != self.boot
     }
 
-    /// Whether `node` takes its parts. An origin takes back the lasting values of its earlier boots, which it may have lost.
+    /// Whether `node` takes its parts. An origin takes back the lasting records of its earlier boots, which it may have lost: all
+    /// values, and a stream of which it sends no survivors.
     pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
-        (node != self.origin || self.is_latest && self.is_lasting && links.session(node).boot != self.boot)
+        !self.has_survived
+            && (node != self.origin
+                || self.is_lasting && !self.has_heir && links.session(node).boot != self.boot)
             && self.is_within_hops(links, node)
     }
 

@@ -6,6 +6,7 @@
 //! Invariant: no value is shown unless its floor or its type's flag is durable.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rille_types::{NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
@@ -117,12 +118,18 @@ impl Urgent {
         let saved = store.load(Section::UrgentFloors, &key);
         // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
         if saved.is_some() || self.flags.waiting.is_empty() && store.has_room(Class::MissionCritical) {
-            store.save(Section::UrgentFloors, &key, &version.max(saved.unwrap_or(0)));
+            self.stage_floor(now, store, (kind, &key), version.max(saved.unwrap_or(0)));
         } else {
             let floor = self.flags.waiting.entry((kind, key)).or_default();
             *floor = version.max(*floor);
             set_flag(store, kind, self.flag(now, kind));
         }
+    }
+
+    /// Stages a floor with the second of the running time by which it is of no more use, so that restarts do not keep it for ever.
+    fn stage_floor(&mut self, now: Time, store: &mut Store, (kind, key): (TypeId, &[u8]), version: u64) {
+        let deadline = self.boots.deadline(now, self.limits(kind).expiry * 2 + Duration::from_secs(1));
+        store.save(Section::UrgentFloors, key, &(version, deadline.as_secs()));
     }
 
     /// A type's flag, while its values leave floors.
@@ -142,15 +149,27 @@ impl Urgent {
 
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
+        let mut undated = Vec::new();
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
-                && let Some(floor) = store.load(Section::UrgentFloors, entry).map(refined)
+                && let Some((floor, deadline)) = store.load_extended(Section::UrgentFloors, entry)
                 && let Some(kind) = store.kind_of(u16::from_be_bytes([*high, *low]))
             {
-                let (key, keep_until) =
-                    (String::from_utf8_lossy(key).into(), now + self.limits(kind).expiry * 2);
+                let mut life = self.limits(kind).expiry * 2;
+                match deadline {
+                    // Up to format 4 there was none.
+                    0 => undated.push((kind, entry.to_vec(), floor)),
+                    _ => life = life.min(self.boots.time_left(now, Duration::from_secs(deadline))),
+                }
+                let (key, floor, keep_until) =
+                    (String::from_utf8_lossy(key).into(), refined(floor), now + life);
                 self.board.set_floor(kind, key, NodeId(*origin), floor, keep_until);
                 self.hold.hear(NodeId(*origin), None, floor);
+            }
+        }
+        for (kind, key, floor) in undated {
+            if store.has_room(Class::MissionCritical) {
+                self.stage_floor(now, store, (kind, &key), floor);
             }
         }
         // Teammates give a node its long-lived values back after a fault, and not its brief ones.
@@ -183,11 +202,11 @@ impl Urgent {
         }
     }
 
-    /// Has brief values leave floors too, from the next commit on. Returns whether there are any such types.
+    /// Has brief values leave floors too, from the next commit on. Returns whether that has anything to save.
     pub fn prepare_to_stop(&mut self) -> bool {
         self.flags.is_stopping = true;
         self.flags.owes_floors = self.schema.urgent_latest().any(|kind| !self.has_floors(kind));
-        self.flags.owes_floors
+        self.flags.owes_floors || self.boots.has_deadlines()
     }
 
     /// Stages the floors of the brief values, if the node is about to stop. No other commit is running.
@@ -224,8 +243,8 @@ impl Urgent {
         while let Some(entry) =
             self.flags.waiting.first_entry().filter(|_| store.has_room(Class::MissionCritical))
         {
-            let ((_, key), version) = entry.remove_entry();
-            store.save(Section::UrgentFloors, &key, &version);
+            let ((kind, key), version) = entry.remove_entry();
+            self.stage_floor(now, store, (kind, &key), version);
         }
         for kind in self.schema.ids().filter(|kind| self.has_floors(*kind)) {
             set_flag(store, kind, self.flag(now, kind));

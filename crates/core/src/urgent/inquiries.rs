@@ -1,9 +1,9 @@
 //! Asks neighbours about boots that have ended, and answers them.
 //!
 //! - A node that cannot [date](super::dating) an earlier clock asks for the dates of the boots that are tied to it.
-//! - A node whose living records wait behind a hole asks whether their boot has *ended*. Its origin says so once the asker has all
-//!   that it can still send, and so does any node that has been told. Only then do the records follow a gap. A timeout would lose
-//!   those before them whenever their origin is out of range.
+//! - A node whose living records wait behind a hole asks who is *drained*. A neighbour answers once the asker has all that it can
+//!   send, with itself and the nodes that it has been told of. The records follow a gap only when those include a later boot of their
+//!   origin, and every voter and member. A timeout would lose those before them whenever a holder is out of range.
 //!
 //! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
 
@@ -110,26 +110,40 @@ impl Urgent {
             PastItem::Hole(feed) => {
                 // A node that has just met its teammates may yet date what is missing.
                 let has_met = now > session.heard_since + PATIENCE;
-                if let Some(feed) = ours(feed).filter(|feed| has_met && self.has_ended_for(now, *feed, from))
+                if let Some(feed) = ours(feed).filter(|_| has_met)
+                    && let Some(nodes) = self.drained_for(now, links, feed, from)
                 {
-                    self.inquiries.unsent.insert(PastItem::Ended { feed, node: from }, NodeSet::of(from));
+                    self.inquiries
+                        .unsent
+                        .insert(PastItem::Drained { feed, node: from, nodes }, NodeSet::of(from));
                 }
             }
-            PastItem::Ended { feed, node } => {
+            PastItem::Drained { feed, node, nodes } => {
                 if let Some(FeedName { kind, origin, boot }) = ours(feed).filter(|_| node == self.me)
                     && let Ok(index) = self.find_feed(kind, origin, boot)
                 {
-                    self.feeds[index].has_ended = true;
+                    self.feeds[index].drained |= nodes;
                 }
             }
         }
     }
 
-    fn has_ended_for(&self, now: Time, FeedName { kind, origin, boot }: FeedName, node: NodeId) -> bool {
-        let is_told = self.find_feed(kind, origin, boot).is_ok_and(|index| self.feeds[index].has_ended);
-        let of_stream = self.active_feeds().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin));
-        (is_told || origin == self.me && boot != self.boot)
-            && of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now))
+    /// The nodes that are known to be drained of a feed, if `node` has all that this one would send it of that stream.
+    fn drained_for(
+        &self,
+        now: Time,
+        links: &Links,
+        FeedName { kind, origin, boot }: FeedName,
+        node: NodeId,
+    ) -> Option<NodeSet> {
+        let told =
+            self.find_feed(kind, origin, boot).map_or(NodeSet::EMPTY, |index| self.feeds[index].drained);
+        let of_stream = self
+            .active_feeds()
+            .filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin) && feed.is_for(links, node));
+        let has_all =
+            of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now));
+        (has_all && boot != self.boot && !self.revivals.has(kind)).then(|| told | NodeSet::of(self.me))
     }
 
     fn tell_date(&mut self, boot: BootId, node: NodeId) {

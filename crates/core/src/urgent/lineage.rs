@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_types::{BootId, Time, TypeId};
+use rille_types::{BootId, Policy, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
 use super::old_numbers;
@@ -27,9 +27,11 @@ use crate::store::{Section, Stage, Store};
 pub const MOST_BOOTS: usize = 32;
 /// The most boots of a stream that may have living records. A token needs a mark for each.
 pub const MOST_LIVING_BOOTS: usize = 256;
-/// The key of the running time. The other keys of its section are type numbers. Each has its boots, and whether a fault
+/// The key of the running time. The keys of two bytes in its section are type numbers. Each has its boots, and whether a fault
 /// has followed them.
 const RUNNING_TIME: &[u8] = &[];
+/// Follows a type number in the key of its longest lifetime.
+const LONGEST_EXPIRY: &[u8] = &[0];
 
 /// The boots that a record names, oldest first, each with its last sequence.
 pub type EarlierBoots = Arc<[(BootId, u64)]>;
@@ -42,6 +44,8 @@ pub struct OwnBoots {
     /// When this boot began, and the running time then.
     start: (Time, Duration),
     saved_running_time: Duration,
+    /// The last running time that anything on the disk waits for.
+    last_deadline: Duration,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,7 +62,7 @@ impl OwnBoots {
         if store.first_stage() == Some(Stage::Behind) {
             let entries = [Section::UrgentBoots, Section::UrgentLast].map(|section| store.section(section));
             let types = entries.into_iter().flatten().map(|(key, _)| key.to_vec());
-            for key in types.filter(|key| key != RUNNING_TIME).collect::<Vec<_>>() {
+            for key in types.filter(|key| key.len() == size_of::<u16>()).collect::<Vec<_>>() {
                 let writers: Vec<WritingBoot> = store.load(Section::UrgentBoots, &key).unwrap_or_default();
                 let surviving = store.boots_with_births(&key);
                 let first = writers.iter().position(|it| surviving.contains(&it.boot));
@@ -69,9 +73,11 @@ impl OwnBoots {
         }
         let load = |kind| Some((kind, store.load(Section::UrgentBoots, &store.type_prefix(kind))?));
         let running_time = store.load(Section::UrgentBoots, RUNNING_TIME).unwrap_or_default();
+        let writers: BTreeMap<_, Vec<WritingBoot>> = store.schema.ids().filter_map(load).collect();
         Self {
             boot: store.boot,
-            writers: store.schema.ids().filter_map(load).collect(),
+            last_deadline: writers.values().flatten().map(|it| it.expired_by).max().unwrap_or_default(),
+            writers,
             unsaved: BTreeSet::new(),
             start: (now, running_time),
             saved_running_time: running_time,
@@ -107,6 +113,24 @@ impl OwnBoots {
         self.start.1 + uptime - uptime / DRIFT_DIVISOR as u32
     }
 
+    /// The running time by which `span` will have passed. Later boots can tell what is [left](Self::time_left) of it.
+    pub fn deadline(&mut self, now: Time, span: Duration) -> Duration {
+        let deadline = self.running_time(now) + span;
+        self.last_deadline = self.last_deadline.max(deadline);
+        deadline
+    }
+
+    /// The most time that is left until a [`deadline`](Self::deadline).
+    pub fn time_left(&mut self, now: Time, deadline: Duration) -> Duration {
+        self.last_deadline = self.last_deadline.max(deadline);
+        deadline.saturating_sub(self.running_time(now))
+    }
+
+    /// Whether the saved running time has yet to pass a deadline.
+    pub fn has_deadlines(&self) -> bool {
+        self.last_deadline > self.saved_running_time
+    }
+
     /// The boots that an own record names. `None` for a survivor whose boot is not listed, as after an upgrade.
     pub fn before(&self, now: Time, id: RecordId) -> Option<EarlierBoots> {
         let writers = self.writers.get(&id.kind).map_or(&[][..], Vec::as_slice);
@@ -120,28 +144,55 @@ impl OwnBoots {
 
     /// Stages that a record, which lives for `expiry`, is this boot's last.
     pub fn note_written(&mut self, now: Time, store: &mut Store, id: RecordId, expiry: Duration) {
+        let expired_by = self.deadline(now, expiry);
         let (running_time, writers) = (self.running_time(now), self.writers.entry(id.kind).or_default());
         if writers.is_empty() {
             old_numbers::end(store, id.kind);
         }
         writers.pop_if(|it| it.boot == id.boot);
-        writers.push(WritingBoot { boot: id.boot, last: id.seq, expired_by: running_time + expiry });
+        writers.push(WritingBoot { boot: id.boot, last: id.seq, expired_by });
         // The first record of the oldest living boot names one more, if it is sent as a survivor.
         let needed = first_living(writers, running_time).saturating_sub(1);
         writers.drain(..needed);
         self.unsaved.insert(id.kind);
     }
 
-    /// Has a commit save what has been staged, and the running time until that has passed every boot's records.
+    /// Has a commit save what has been staged, and the running time until that has passed every deadline.
     pub fn begin_commit(&mut self, now: Time, store: &mut Store) {
         for kind in std::mem::take(&mut self.unsaved) {
             store.save(Section::UrgentBoots, &store.type_prefix(kind), &self.writers[&kind]);
         }
-        if self.writers.values().flatten().any(|it| it.expired_by > self.saved_running_time) {
-            self.saved_running_time = self.running_time(now);
-            store.save(Section::UrgentBoots, RUNNING_TIME, &self.saved_running_time);
+        if self.has_deadlines() {
+            self.save_running_time(now, store);
         }
     }
+
+    /// Stages that the last deadline has passed. A node that then stays idle until its power is cut would wait for it again.
+    pub fn sweep(&mut self, now: Time, store: &mut Store) {
+        if self.has_deadlines() && self.running_time(now) >= self.last_deadline {
+            self.save_running_time(now, store);
+        }
+    }
+
+    fn save_running_time(&mut self, now: Time, store: &mut Store) {
+        self.saved_running_time = self.running_time(now);
+        store.save(Section::UrgentBoots, RUNNING_TIME, &self.saved_running_time);
+    }
+}
+
+/// Stages and returns the longest lifetime that each `all` type has had.
+pub(super) fn note_expiries(store: &mut Store) -> BTreeMap<TypeId, Duration> {
+    let schema = store.schema.clone();
+    let longest = |kind: TypeId| {
+        let (expiry, key) =
+            (schema[kind].limits?.expiry, [&store.type_prefix(kind)[..], LONGEST_EXPIRY].concat());
+        let saved: Duration = store.load(Section::UrgentBoots, &key).unwrap_or_default();
+        if expiry > saved {
+            store.save(Section::UrgentBoots, &key, &expiry);
+        }
+        Some((kind, expiry.max(saved)))
+    };
+    schema.ids().filter(|kind| schema[*kind].policy == Policy::All).filter_map(longest).collect()
 }
 
 /// The place of the first boot whose records may still live, or else the end.

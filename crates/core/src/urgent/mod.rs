@@ -153,7 +153,7 @@ impl Urgent {
             boot: store.boot,
             born: now,
             feeds: Vec::new(),
-            board: Board::new(now),
+            board: Board::new(now, lineage::note_expiries(store)),
             flags: FloorFlags::default(),
             rivals: Rivals::load(store),
             hold: ValueHold::begin(store),
@@ -289,7 +289,8 @@ impl Urgent {
     /// Drops what has expired.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
         self.dating.note_reading(now, store, false);
-        self.post_held(now, store.retired);
+        self.boots.sweep(now, store);
+        self.post_held(now, store);
         self.sweep_board(now, store);
         self.load.sweep(now);
         self.confirmations.sweep(now);
@@ -306,7 +307,10 @@ impl Urgent {
 
     /// The bytes of living records that `node` has not acknowledged.
     pub fn owed(&self, now: Time, node: NodeId) -> u64 {
-        let feeds = self.active_feeds().map(|(_, feed)| feed).filter(|feed| feed.origin != node);
+        let feeds = self
+            .active_feeds()
+            .map(|(_, feed)| feed)
+            .filter(|feed| feed.origin != node && !feed.has_survived);
         let lacking = feeds.flat_map(|feed| feed.lacking(node)).map(|(_, part)| part);
         lacking.filter(|part| part.is_live(now)).map(|part| part.bytes.len() as u64).sum()
     }

@@ -5,15 +5,18 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, NodeSet, Time};
+use rille_types::{DEADLINE, NodeId, Time};
 
 use super::Urgent;
 use super::feed::{Feed, Held};
 use super::lineage::names;
 use crate::RecordId;
+use crate::store::Store;
 
 /// How long relays are given to begin, and to go on.
 pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
+/// The life that is left to a record when it stops waiting for absent teammates. Those in the hole before it have no more.
+const LAST_CHANCE: Duration = Duration::from_secs(3);
 
 impl Urgent {
     /// Whether a feed's first records wait, because this node lacks the end of the boot before them and a relay may bring it.
@@ -58,12 +61,21 @@ impl Urgent {
     }
 
     /// Posts the records that have waited for an earlier boot's long enough, or for a hole that will not be filled.
-    pub(super) fn post_held(&mut self, now: Time, retired: NodeSet) {
+    pub(super) fn post_held(&mut self, now: Time, store: &Store) {
         for feed in 0..self.feeds.len() {
             if self.feeds[feed].is_lasting {
-                self.feeds[feed].has_ended |= retired.contains(self.feeds[feed].origin);
+                self.feeds[feed].has_ended = has_ended(now, store, &self.feeds[feed]);
                 self.post_in_order(now, feed);
             }
         }
     }
+}
+
+/// Whether a feed's origin cannot fill its holes, and no voter or member either, or only too late for the records behind them.
+fn has_ended(now: Time, store: &Store, feed: &Feed) -> bool {
+    let awaited = store.teammates() - feed.drained;
+    let first = feed.waiting.keys().next().and_then(|first| feed.parts.get(feed.position(*first)));
+    !awaited.contains(feed.origin)
+        && ((awaited & store.keeping_teammates()).is_empty()
+            || first.is_some_and(|part| part.expires <= now + LAST_CHANCE))
 }

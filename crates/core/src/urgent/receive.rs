@@ -31,7 +31,7 @@ impl Urgent {
             part.relayed.map_or((envelope.sender, envelope.boot), |relayed| (relayed.origin, relayed.boot));
         let is_shared = |kind: &_| self.schema.is_urgent(*kind) && self.schema[*kind].policy != Policy::None;
         let Some(kind) = session.kinds.ours(&self.schema, part.kind).filter(is_shared) else { return false };
-        let is_taken = origin != self.me || boot != self.boot && self.has_floors(kind);
+        let is_taken = origin != self.me || boot != self.boot && self.schema.is_lasting(kind);
         if !is_taken || origin.index() >= self.schema.team.nodes.len() {
             return false;
         }

@@ -48,11 +48,17 @@ impl Urgent {
             let (heir, margin) =
                 (feeds.iter().position(|feed| feed.is_current), self.date_margin(feeds[0].kind));
             for past in 0..feeds.len() {
+                feeds[past].has_heir = heir.is_some_and(|heir| heir != past && feeds[heir].survivors_end > 0);
                 feeds[past].has_survived = heir
                     .is_some_and(|heir| heir != past && feeds[heir].has_inherited(now, &feeds[past], margin));
             }
         }
         self.feeds = feeds;
+    }
+
+    /// Whether a feed of one of this node's earlier boots is here.
+    pub fn has_taken_back(&self, kind: TypeId) -> bool {
+        self.feeds.iter().any(|feed| (feed.kind, feed.origin) == (kind, self.me) && !feed.is_own)
     }
 
     /// How much sooner than its first copies a survivor expires, unless its date is loose. That is for its birth note, and

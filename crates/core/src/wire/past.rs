@@ -1,8 +1,8 @@
 //! The items by which neighbours ask each other about boots that have ended.
 
-use rille_types::{BootId, NodeId, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
-use super::nodes::take_node;
+use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
 
@@ -16,10 +16,11 @@ pub enum PastItem {
         own_millis: i64,
         is_tight: bool,
     },
-    /// The origin of that feed has restarted, and `node` has all that the sender can give of its stream.
-    Ended {
+    /// `node` has all that the sender can give of that feed's stream, and the sender all that the other `nodes` could.
+    Drained {
         feed: FeedName,
         node: NodeId,
+        nodes: NodeSet,
     },
     /// The sender has parts of a feed behind a hole that nobody fills.
     Hole(FeedName),
@@ -54,9 +55,10 @@ impl PastItem {
                     out.put_varint(millis.unsigned_abs() * 2 + u64::from(millis < 0));
                 }
             }
-            Self::Ended { feed, node } => {
+            Self::Drained { feed, node, nodes } => {
                 out.extend([ItemKind::Hole.tag(&[true]), node.0]);
                 feed.encode(out);
+                put_nodes(out, nodes);
             }
             Self::Hole(feed) => {
                 out.push(ItemKind::Hole.tag(&[false]));
@@ -77,7 +79,11 @@ impl PastItem {
                 own_millis: take_signed_millis(input)?,
                 is_tight: flag,
             },
-            ItemKind::Hole if flag => Self::Ended { node: take_node(input)?, feed: FeedName::decode(input)? },
+            ItemKind::Hole if flag => Self::Drained {
+                node: take_node(input)?,
+                feed: FeedName::decode(input)?,
+                nodes: take_nodes(input)?,
+            },
             ItemKind::Hole => Self::Hole(FeedName::decode(input)?),
             _ => Self::AskDate(input.boot()?),
         })

@@ -363,3 +363,33 @@ fn a_version_goes_if_a_teammate_deletes_its_successor_at_once() {
     team.run(40);
     assert_eq!(team.export(0, LATEST).iter().flatten().count(), 0);
 }
+
+#[test]
+fn a_value_that_replaces_one_which_is_owed_after_a_deletion_comes_once() {
+    for stays_open in [false, true] {
+        let mut team = Script::new(2, None);
+        team.run(6);
+        team.group(&[]);
+        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "route", 0).unwrap();
+        team.wall_ms += 60_000;
+        team.write(1, LATEST, "route", b"first");
+        let (subscription, mut token) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+        let mut events = team.drain(1, subscription);
+        team.group(&[0, 1]);
+        team.run(5);
+        events.extend(team.nodes[1].next_event(team.now, subscription));
+        assert!(events[1].deletion.is_some());
+        team.write(1, LATEST, "route", b"second");
+        if stays_open {
+            events.extend(team.drain(1, subscription));
+        }
+        events.iter().for_each(|event| token.advance(event));
+        for _ in 0..3 {
+            let subscription;
+            (subscription, token) = team.subscribe(1, LATEST, Start::Token(token));
+            events.extend(team.drain(1, subscription).into_iter().inspect(|event| token.advance(event)));
+        }
+        let values = events.into_iter().filter_map(|event| event.record);
+        assert_eq!(values.filter(|value| value.payload == b"second"[..]).count(), 1, "{stays_open}");
+    }
+}

@@ -7,7 +7,12 @@ use super::*;
 use crate::team::records;
 
 /// Moves a token past all that a node has. Returns the payloads, and `None` for each gap.
-fn read_on(team: &mut Script, node: usize, kind: TypeId, token: &mut Token) -> Vec<Option<Vec<u8>>> {
+pub(super) fn read_on(
+    team: &mut Script,
+    node: usize,
+    kind: TypeId,
+    token: &mut Token,
+) -> Vec<Option<Vec<u8>>> {
     let (subscription, start) = team.subscribe(node, kind, Start::Token(token.clone()));
     *token = start;
     let events = team.drain(node, subscription);
@@ -252,4 +257,32 @@ fn a_record_waits_for_those_of_an_origin_that_is_out_of_range() {
     team.group(&[0, 1, 2]);
     team.run(60);
     (1..3).for_each(|node| assert_eq!(team.history(node, kind).iter().flatten().count(), 401));
+}
+
+#[test]
+fn a_hole_waits_for_an_absent_teammate_that_may_fill_it_until_the_records_behind_it_would_expire() {
+    for comes_back in [true, false] {
+        let (mut team, kind) = team(3, true, Policy::All, 120);
+        for seed in 0..400 {
+            team.call_write(0, kind, &[("", &noise(seed, 1000))]).unwrap();
+            play(&mut team, 100, everybody);
+        }
+        let pair = |from, to, _: &[u8]| from + to == 1;
+        team.restart(1);
+        let (subscription, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+        play(&mut team, 1000, pair);
+        team.call_write(0, kind, &[("", b"held")]).unwrap();
+        play(&mut team, 490, pair);
+        team.replace_disk(0, rille_log::SimDisk::new(9));
+        let mut given = Vec::new();
+        for second in 0..120 {
+            team.group(if comes_back && second >= 20 { &[0, 1, 2] } else { &[0, 1] });
+            team.run(1);
+            given.extend(
+                team.drain(1, subscription).into_iter().map(|event| event.record.map(|it| it.id.seq)),
+            );
+        }
+        assert_eq!(given.last(), Some(&Some(401)), "{comes_back}");
+        assert_eq!(given.into_iter().eq((1..=401).map(Some)), comes_back);
+    }
 }

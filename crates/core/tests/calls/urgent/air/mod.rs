@@ -5,6 +5,7 @@ mod boots;
 mod charges;
 mod dating;
 mod departures;
+mod expiries;
 mod feedback;
 mod floors;
 mod freezes;

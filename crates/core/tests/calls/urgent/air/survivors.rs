@@ -329,13 +329,13 @@ fn a_wait_is_not_held_up_by_survivors_that_the_teammate_has_had() {
 
 #[test]
 fn a_raised_expiry_gives_a_survivor_no_longer_life() {
-    for (uptime, survivors) in [(0, 0), (30, 1)] {
+    for uptime in [0, 30] {
         let (mut team, kind) = team(1, true, Policy::All, 5);
         team.run(uptime);
         team.write(0, kind, "", b"steep");
         team.team.types[kind.index()].limits.as_mut().unwrap().expiry = Duration::from_secs(30);
         team.restart_process(0);
-        assert_eq!(team.history(0, kind).len(), survivors);
+        assert_eq!(team.history(0, kind).len(), 1);
         team.run(5);
         assert_eq!(team.history(0, kind), []);
     }
@@ -367,5 +367,19 @@ fn a_teammate_that_has_only_some_survivors_passes_on_their_first_copies() {
         team.run(60);
         assert_eq!(team.history(2, kind).len(), HISTORY, "{broadcast} {contact}");
         assert!(team.history(2, kind) == team.history(0, kind), "{broadcast} {contact}");
+    }
+}
+
+#[test]
+fn an_origin_that_has_lost_its_records_passes_them_on_like_a_teammates() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 600);
+        team.group(&[0, 1]);
+        team.write(1, kind, "", b"steep");
+        team.run(1);
+        team.replace_disk(1, rille_log::SimDisk::new(9));
+        play(&mut team, 20_000, chain);
+        (0..3)
+            .for_each(|node| assert_eq!(team.history(node, kind), records(["steep"]), "{broadcast} {node}"));
     }
 }

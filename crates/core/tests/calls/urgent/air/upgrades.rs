@@ -18,7 +18,9 @@ fn restart_from_format_3(team: &mut Script, last: &Receipt, tags: &[u8]) {
     keys.iter().filter(|key| b"<=>?/".contains(&key[0])).for_each(|key| log.delete(key));
     let number = &keys.iter().find(|key| key[0] == b'g').expect("a note of births")[1..3];
     log.put(&[b"N", number].concat(), &postcard::to_stdvec(&last.version).unwrap());
-    tags.iter().for_each(|tag| log.put(&[&[*tag], number, &[0]].concat(), &[1; 32]));
+    let name = if last.key.is_empty() { &last.id.boot.0 } else { last.key.as_bytes() };
+    let raise = postcard::to_stdvec(&(last.id.boot, last.id.seq, last.version + 7)).unwrap();
+    tags.iter().for_each(|tag| log.put(&[&[*tag], number, name].concat(), &raise));
     log.commit(0).unwrap();
     team.restart_process(0);
 }
@@ -53,11 +55,18 @@ fn an_old_token_gets_what_it_has_not_read_once_and_without_a_gap() {
 }
 
 #[test]
-fn a_record_that_was_raised_is_not_sent_again_under_its_first_version() {
-    let (mut team, kind) = team(2, true, Policy::Latest, 600);
-    let receipt = team.write(0, kind, "gate", b"go");
-    restart_from_format_3(&mut team, &receipt, b"^");
-    assert_eq!(team.history(0, kind), []);
+fn a_record_that_was_raised_is_sent_again_under_its_last_version() {
+    for (policy, key, raises) in [(Policy::Latest, "gate", [0, 7]), (Policy::All, "", [7, 7])] {
+        let (mut team, kind) = team(2, true, policy, 600);
+        team.group(&[]);
+        let receipts = team.write_all(0, kind, &[("other", b""), (key, b"go")]).unwrap();
+        restart_from_format_3(&mut team, &receipts[1], b"^");
+        team.group(&[0, 1]);
+        team.run(3);
+        let (subscription, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+        let versions = team.drain(1, subscription).into_iter().map(|event| event.record.unwrap().version);
+        assert_eq!(Vec::from_iter(versions), [0, 1].map(|at| receipts[at].version + raises[at]));
+    }
 }
 
 #[test]
