@@ -343,7 +343,8 @@ impl Node {
         self.follow_crowd(now);
         self.store.sweep_leads(TICK);
         self.urgent.sweep(now, &mut self.store);
-        self.urgent.expire_waits(now, |notice| self.notices.push_back(notice));
+        let readers = self.store.teammates() & self.store.roles().readers();
+        self.urgent.expire_waits(now, readers, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {
             let owed = self.bulk.owed(&self.store);
             self.renew_bulletin(now);

@@ -212,7 +212,7 @@ impl Node {
             }
             Item::Saved { as_guest, kind, origin, boot, seq } if (origin, boot) == (me, self.store.boot) => {
                 let kind = self.links[radio].session(from).kinds.ours(&self.schema, kind);
-                let is_keeper = !as_guest && self.store.roles().keepers().contains(from);
+                let is_keeper = !as_guest && self.store.keeping_teammates().contains(from);
                 self.urgent.saved(from, is_keeper, kind, seq, |notice| self.notices.push_back(notice));
             }
             _ => {

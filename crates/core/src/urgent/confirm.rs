@@ -3,6 +3,7 @@
 //! Listeners do not normally write these records to disk: that would cost a commit for each pose. An origin whose
 //! application waits for replication asks them to.
 
+mod copies;
 mod far;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,21 +13,24 @@ use std::time::Duration;
 use rille_log::work::counted;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
+pub use self::copies::ConfirmedCopies;
 use self::far::FarQuestion;
 use super::feed::{Feed, Held};
 use super::sweep::Sweeper;
 use super::{Urgent, Whole, assemble};
-use crate::intervals::ms;
+use crate::intervals::{Class, ms};
 use crate::link::Links;
 use crate::schema::BRIEF;
 use crate::store::Store;
 use crate::store::deltas::payload::Payload;
-use crate::store::record::{Content, numbered_key};
+use crate::store::record::{Content, MOST_OVERHEAD_BYTES, numbered_key};
 use crate::wire::{Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt, Record, RecordId};
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
+/// Records that have had no room are not measured again for this long.
+const ROOM_PAUSE: Duration = ms(1000);
 /// A version that has left is sought so many parts before the newest. A key that is further apart is not busy.
 const OLDER_VERSION_PARTS: usize = 1024;
 
@@ -151,11 +155,14 @@ impl Urgent {
         (first.record_seq >= receipt.id.seq).then_some(first.seq)
     }
 
-    /// Ends the waits whose records have expired.
-    pub fn expire_waits(&mut self, now: Time, mut notify: impl FnMut(Notice)) {
+    /// Ends the waits whose records have expired, or that name a node which is none of the `readers` any more.
+    pub fn expire_waits(&mut self, now: Time, readers: NodeSet, mut notify: impl FnMut(Notice)) {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
-        let has_ended =
-            |_: &CallId, wait: &mut Wait| wait.ends <= now || !self.is_answerable(now, &wait.receipt);
+        let has_ended = |_: &CallId, wait: &mut Wait| {
+            wait.ends <= now
+                || wait.named.is_some_and(|node| !readers.contains(node))
+                || !self.is_answerable(now, &wait.receipt)
+        };
         waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Unconfirmed(call)));
         self.confirmations.waits = waits;
     }
@@ -219,15 +226,19 @@ impl Urgent {
         self.feeds[index].want_again(seq);
         // Questions are repeated faster than many can be answered.
         let save = Save { as_guest: store.is_guest(), kind, origin, boot, seq };
-        if self.log_asked(store, index, seq)
+        if self.log_asked(links.session(origin).heard_at, store, index, seq)
             && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
         {
             self.confirmations.staged.push(save);
         }
     }
 
-    /// Logs a feed's record that starts with part `seq`, and for `all` the living records before it. Returns false if any is lacking.
-    fn log_asked(&mut self, store: &mut Store, index: usize, seq: u64) -> bool {
+    /// Logs a feed's record that starts with part `seq`, and for `all` the living records before it. Returns false if any is lacking,
+    /// or if they have no room.
+    fn log_asked(&mut self, now: Time, store: &mut Store, index: usize, seq: u64) -> bool {
+        if now < self.feeds[index].roomless_until {
+            return false;
+        }
         let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
         let Some(Whole { record: asked, earlier, .. }) = assemble(feed, seq) else { return false };
         let boots =
@@ -240,24 +251,38 @@ impl Urgent {
             }
             // It has not waited for the survivors, which are in the feeds of earlier boots.
             let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(&asked);
-            for other in self.feeds.iter_mut().filter(|feed| (feed.kind, feed.origin) == (kind, origin)) {
+            for (index, other) in
+                self.feeds.iter().enumerate().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin))
+            {
                 if other.boot != boot {
-                    records.extend(take_unsaved(other, 0..u64::MAX, precedes));
+                    records
+                        .extend(unsaved((index, other), 0..u64::MAX).filter(|(_, record)| precedes(record)));
                 }
             }
         }
-        let feed = &mut self.feeds[index];
         let (start, has_earlier) = (if feed.is_latest { seq } else { 0 }, !records.is_empty());
-        records.extend(take_unsaved(feed, start..seq + 1, |_| true));
+        records.extend(unsaved((index, feed), start..seq + 1));
         if has_earlier {
-            records.sort_by_key(place);
+            records.sort_by_key(|(_, record)| place(record));
         }
-        records.into_iter().for_each(|record| self.log_once(store, record));
+        // Lasting copies cannot be pruned for long, so they leave the room that this node's own writes and the transit need.
+        let kept =
+            if feed.is_lasting { store.room_kept_from(Class::Key) } else { store.room_kept_from_urgent() };
+        let bytes: usize =
+            records.iter().map(|(_, it)| it.key.len() + it.payload.len() + MOST_OVERHEAD_BYTES).sum();
+        if bytes as u64 > store.disk_room().saturating_sub(kept) {
+            self.feeds[index].roomless_until = now + ROOM_PAUSE;
+            return false;
+        }
+        for ((feed, position), record) in records {
+            self.feeds[feed].parts[position].saved = true;
+            self.log_once(now, store, record);
+        }
         true
     }
 
     /// Logs a record, unless it has been from another feed, or from an earlier place in this one.
-    fn log_once(&mut self, store: &mut Store, record: Record) {
+    fn log_once(&mut self, now: Time, store: &mut Store, record: Record) {
         let RecordId { kind, origin, boot, .. } = record.id;
         let key = if self.schema[kind].policy == Policy::Latest { &record.key[..] } else { "" };
         let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
@@ -272,6 +297,8 @@ impl Urgent {
                 (store.guest_run(RunName { kind, origin, boot }), Payload::plain(record.payload));
             let is_latest = self.schema[kind].policy == Policy::Latest;
             let key = if is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
+            let expiry = self.limits(kind).expiry;
+            self.copies.note(now, &mut self.boots, store, run, expiry);
             store.append(run, &Content { key, version: record.version, payload });
         }
     }
@@ -302,14 +329,13 @@ fn rank(record: &Record) -> (u64, u64) {
     (record.version, record.id.seq)
 }
 
-/// The wanted whole records among `parts` that are not marked as saved, which they then are.
-fn take_unsaved(feed: &mut Feed, parts: Range<u64>, is_wanted: impl Fn(&Record) -> bool) -> Vec<Record> {
-    let take = |position: usize| {
+/// The whole records among some `parts` of a feed that are not marked as saved, each with the indices of the feed and its first part.
+fn unsaved(
+    (index, feed): (usize, &Feed),
+    parts: Range<u64>,
+) -> impl Iterator<Item = ((usize, usize), Record)> {
+    (feed.position(parts.start)..feed.position(parts.end)).filter_map(move |position| {
         let first = Some(&feed.parts[position]).filter(|part| !part.saved)?.seq;
-        let record = assemble(feed, first).map(|whole| whole.record).filter(&is_wanted)?;
-        Some((position, record))
-    };
-    let taken: Vec<_> = (feed.position(parts.start)..feed.position(parts.end)).filter_map(take).collect();
-    taken.iter().for_each(|(position, _)| feed.parts[*position].saved = true);
-    taken.into_iter().map(|(_, record)| record).collect()
+        Some(((index, position), assemble(feed, first)?.record))
+    })
 }

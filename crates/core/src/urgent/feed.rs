@@ -70,6 +70,8 @@ pub struct Feed {
     newest: BTreeMap<String, (u64, u64)>,
     sweeper: Sweeper<String>,
     pub bases: Bases,
+    /// Until when none of its records is logged, since the last had no room.
+    pub roomless_until: Time,
     /// The first part after the [survivors](super::survivors) that are here.
     pub survivors_end: u64,
     /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
@@ -191,6 +193,7 @@ impl Feed {
             newest: BTreeMap::new(),
             sweeper: Sweeper::default(),
             bases: Bases::default(),
+            roomless_until: Time::ZERO,
             survivors_end: 0,
             youngest: i64::MIN,
             opened: Time::NEVER,

@@ -5,6 +5,7 @@
 //! It notes many values a page at a time. A later page then has the versions of its time, which asks no less.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use rille_types::{BootId, NodeId, PerNode, Policy, Time, TypeId};
 
@@ -23,8 +24,8 @@ pub struct UrgentLevel {
     /// How many staged records have gone into commits, and how many of those have been posted.
     pub taken: usize,
     pub posted: usize,
-    /// For each type, until when a value lives that was acknowledged and may not be shown.
-    withheld: BTreeMap<TypeId, Time>,
+    /// The values that were acknowledged and may not be shown, each with its version and its end.
+    withheld: BTreeMap<(TypeId, NodeId, String), (u64, Time)>,
     questions: PerNode<Option<UrgentQuestion>>,
 }
 
@@ -64,9 +65,28 @@ impl UrgentLevel {
         self.questions = PerNode::default();
     }
 
-    pub(super) fn withhold(&mut self, record: &Record) {
-        let until = self.withheld.entry(record.id.kind).or_default();
-        *until = record.expires.unwrap_or(*until).max(*until);
+    pub(super) fn withhold(&mut self, Record { id, key, version, expires, .. }: &Record) {
+        let value = self.withheld.entry((id.kind, id.origin, key.clone())).or_default();
+        *value = (*version, expires.unwrap_or(Time::ZERO)).max(*value);
+    }
+
+    /// Forgets a withheld value that this one is as good as.
+    pub(super) fn note_posted(&mut self, Record { id, key, version, .. }: &Record) {
+        if !self.withheld.is_empty()
+            && let Entry::Occupied(value) = self.withheld.entry((id.kind, id.origin, key.clone()))
+            && value.get().0 <= *version
+        {
+            value.remove();
+        }
+    }
+
+    pub(super) fn sweep(&mut self, now: Time) {
+        self.withheld.retain(|_, (_, until)| now < *until);
+    }
+
+    fn withholds(&self, now: Time, kind: TypeId) -> bool {
+        let values = self.withheld.range((kind, NodeId(0), String::new())..);
+        values.take_while(|((of, ..), _)| *of == kind).any(|(_, (_, until))| now < *until)
     }
 }
 
@@ -74,9 +94,7 @@ impl Urgent {
     /// Whether this node has shown all the values that a neighbour had, at some time since it booted.
     pub fn is_level(&self, now: Time, kind: TypeId) -> bool {
         self.schema[kind].policy != Policy::Latest
-            || self.level.is_answered(kind)
-                && !self.revivals.awaits(kind)
-                && self.level.withheld.get(&kind).is_none_or(|until| *until <= now)
+            || self.level.is_answered(kind) && !self.revivals.awaits(kind) && !self.level.withholds(now, kind)
     }
 
     /// Whether there is a type that no neighbour has named.

@@ -61,7 +61,7 @@ use self::budget::Budget;
 pub use self::budget::Channel;
 use self::coder::Whole;
 pub use self::coder::{Coder, Coders};
-use self::confirm::Confirmations;
+use self::confirm::{Confirmations, ConfirmedCopies};
 use self::dating::Dating;
 use self::feed::Feed;
 use self::feedback::Questions;
@@ -117,6 +117,7 @@ pub struct Urgent {
     undated: Option<BTreeSet<TypeId>>,
     pub revivals: Revivals,
     confirmations: Confirmations,
+    copies: ConfirmedCopies,
     /// For each radio.
     questions: Vec<Questions>,
     budgets: Vec<Budget>,
@@ -148,6 +149,8 @@ impl Urgent {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
         let (intervals, radios) =
             (&links.intervals, || schema.team.radios().map(|radio| &links[radio.index]));
+        let dating = Dating::load(now, store, clock);
+        let mut boots = OwnBoots::load(now, store);
         let mut urgent = Self {
             me: store.me,
             boot: store.boot,
@@ -157,8 +160,9 @@ impl Urgent {
             flags: FloorFlags::default(),
             rivals: Rivals::load(store),
             hold: ValueHold::begin(store),
-            dating: Dating::load(now, store, clock),
-            boots: OwnBoots::load(now, store),
+            copies: ConfirmedCopies::load(now, &mut boots, store),
+            dating,
+            boots,
             inquiries: PastInquiries::default(),
             undated: Some(BTreeSet::new()),
             revivals: Revivals::load(store),
@@ -230,6 +234,7 @@ impl Urgent {
 
     fn post(&mut self, now: Time, post: Post) {
         let kind = post.record.id.kind;
+        self.level.note_posted(&post.record);
         self.board.post(now, post, self.schema[kind].policy, self.limits(kind).expiry);
     }
 
@@ -293,6 +298,7 @@ impl Urgent {
         self.post_held(now, store);
         self.sweep_board(now, store);
         self.load.sweep(now);
+        self.level.sweep(now);
         self.confirmations.sweep(now);
         self.reports.forget(store.retired);
         self.thinning.values_mut().for_each(|thinning| thinning.sweep(now));

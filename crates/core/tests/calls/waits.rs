@@ -237,7 +237,7 @@ fn a_time_sensitive_record_that_arrives_two_hops_away_is_not_called_lost() {
     team.run(10);
     let late = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
     team.step();
-    assert_eq!(team.answers(0), [Notice::Unconfirmed(call), Notice::Unconfirmed(late)]);
+    assert_eq!(team.answers(0), [Notice::Replicated(call), Notice::Unconfirmed(late)]);
 }
 
 /// Node 2 is retired, and has not heard of anything since the team was together.

@@ -97,31 +97,36 @@ impl Node {
         }
     }
 
-    /// Asks the nearest voter or member to save the time-sensitive records that only relays and observers hear.
+    /// Asks the nearest voter or member to save the time-sensitive records that only relays and observers hear, and
+    /// far nodes those for which waits name them.
     fn send_living_probes(&mut self, now: Time, most: usize) {
-        if !self.urgent.has_waits() || (self.links.neighbours & self.store.roles().guests()).is_empty() {
+        if !self.urgent.has_waits() {
             return;
         }
+        let has_guests = !(self.links.neighbours & self.store.roles().guests()).is_empty();
+        let far = self.store.teammates() - self.links.neighbours;
+        let far = far - self.links.out_of_reach(now, far);
         let keepers = self.store.keeping_teammates();
         let mut by_distance = Vec::from_iter((keepers - self.links.out_of_reach(now, keepers)).iter());
         by_distance.sort_by_cached_key(|node| self.links.hops_to(now, *node));
         let keeper = |kind: TypeId| {
             let recipients = self.schema[kind].to.unwrap_or(keepers) & keepers;
             let nearest = by_distance.iter().copied().find(|node| recipients.contains(*node));
-            nearest.filter(|_| (recipients & self.links.neighbours).is_empty())
+            nearest.filter(|_| has_guests && (recipients & self.links.neighbours).is_empty())
         };
-        for probe in self.urgent.far_probes(now, most, keeper) {
+        for probe in self.urgent.far_probes(now, most, far, keeper) {
+            let is_to_guest = !keepers.covers(probe.nodes);
             let (bulk, cx) = self.bulk(now);
-            bulk.send_probe(&cx, probe);
+            bulk.send_probe(&cx, Probe { is_to_guest, ..probe });
         }
     }
 
     /// Logs the time-sensitive records that far origins have asked about, as far as they have arrived.
     fn log_probed_records(&mut self, now: Time) {
         let log = |probe: &Probe| {
-            self.store.roles().keepers().contains(self.store.me)
+            (probe.is_to_guest || self.store.roles().keepers().contains(self.store.me))
                 && self.store.disk_room() > self.store.room_kept_from_urgent()
-                && self.urgent.log_probed(&mut self.store, probe)
+                && self.urgent.log_probed(now, &mut self.store, probe)
         };
         if self.bulk.probes.log_living(log) {
             self.commits.within(now, Duration::ZERO);
@@ -132,11 +137,9 @@ impl Node {
     pub(in crate::node) fn follow_probes(&mut self, now: Time) {
         self.log_probed_records(now);
         for probe in self.bulk.probes.take_answers() {
-            if probe.is_living()
-                && probe.answer == Some(true)
-                && self.store.keeping_teammates().covers(probe.nodes)
-            {
-                self.urgent.take_far_answer(&probe, |notice| self.notices.push_back(notice));
+            if probe.is_living() && probe.answer == Some(true) {
+                let is_keeper = self.store.keeping_teammates().covers(probe.nodes);
+                self.urgent.take_far_answer(&probe, is_keeper, |notice| self.notices.push_back(notice));
             }
             let Probe { nodes, kind, subject, answer, following, .. } = probe;
             let is_answered = |(call, question): &(&CallId, &Question)| {

@@ -1,7 +1,7 @@
 //! Knows which stored time-sensitive records may still be alive, so that pruning spares them.
 //!
 //! A record has expired once it has been stored for its type's lifetime. So has all that an earlier boot stored, unless its
-//! [birth](crate::store::births) is known.
+//! [birth](crate::store::births) is known, or it is the confirmed copy of a teammate's record.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -39,7 +39,7 @@ impl Store {
     }
 
     /// Notes that records of an earlier boot live until `expired`, from `start` of a run on.
-    pub(in crate::store) fn note_surviving(&mut self, no: RunNo, start: u64, expired: Time) {
+    pub fn note_surviving(&mut self, no: RunNo, start: u64, expired: Time) {
         self.living.entry(no).or_default().slices.push_back((start, expired));
     }
 

@@ -1,6 +1,7 @@
 //! Replication of a time-sensitive record whose origin has only relays and observers for neighbours.
 //!
-//! Their disks do not count, so the origin sends the nearest voter or member a [probe](crate::wire::Probe).
+//! Their disks do not count, so the origin sends the nearest voter or member a [probe](crate::wire::Probe). So it does to a far node
+//! that a wait names.
 //!
 //! Invariant: that node says yes only after a commit with all that it would log for a neighbour's question.
 
@@ -34,18 +35,22 @@ impl Urgent {
     }
 
     /// At most `most` probes that are due. `keeper` gives the node to ask about a type, if no neighbour will do.
+    /// `far` has the nodes that only relays reach.
     pub fn far_probes(
         &mut self,
         now: Time,
         most: usize,
+        far: NodeSet,
         keeper: impl Fn(TypeId) -> Option<NodeId>,
     ) -> Vec<Probe> {
         let keepers: Vec<_> = self.schema.ids().map(keeper).collect();
-        let is_due = |(_, wait): &(&CallId, &Wait)| wait.named.is_none() && wait.far.due <= now;
+        let is_due = |(_, wait): &(&CallId, &Wait)| {
+            wait.named.is_none_or(|node| far.contains(node)) && wait.far.due <= now
+        };
         // With more waits than probes, the oldest records would all expire before their answers came.
         let mut due: Vec<_> = (self.confirmations.waits.iter().filter(is_due))
             .filter_map(|(call, wait)| {
-                Some((wait.far.due, Reverse(*call), keepers[wait.receipt.id.kind.index()]?))
+                Some((wait.far.due, Reverse(*call), wait.named.or(keepers[wait.receipt.id.kind.index()])?))
             })
             .collect();
         due.sort_unstable();
@@ -80,7 +85,7 @@ impl Urgent {
     }
 
     /// Logs the record that a probe asks about. Returns false if that is not here yet.
-    pub fn log_probed(&mut self, store: &mut Store, probe: &Probe) -> bool {
+    pub fn log_probed(&mut self, now: Time, store: &mut Store, probe: &Probe) -> bool {
         let Subject::Living { boot, ref key, number } = probe.subject else { return false };
         let Ok(index) = self.find_feed(probe.kind, probe.origin, boot) else { return false };
         let first = match &self.feeds[index] {
@@ -89,13 +94,15 @@ impl Urgent {
             }
             _ => Some(number),
         };
-        first.is_some_and(|first| self.log_asked(store, index, first))
+        first.is_some_and(|first| self.log_asked(now, store, index, first))
     }
 
-    /// Takes a voter's or a member's yes.
-    pub fn take_far_answer(&mut self, answer: &Probe, mut notify: impl FnMut(Notice)) {
+    /// Takes a node's yes. It counts for a wait that names no node if that `is_keeper`.
+    pub fn take_far_answer(&mut self, answer: &Probe, is_keeper: bool, mut notify: impl FnMut(Notice)) {
         let is_answered = |_: &CallId, wait: &mut Wait| {
-            wait.receipt.id.kind == answer.kind && wait.far.subject.as_ref() == Some(&answer.subject)
+            wait.receipt.id.kind == answer.kind
+                && wait.far.subject.as_ref() == Some(&answer.subject)
+                && wait.named.map_or(is_keeper, |node| answer.nodes == NodeSet::of(node))
         };
         self.confirmations
             .waits

@@ -1,6 +1,6 @@
 //! Busy keys reach a node that is two hops away.
 
-use rille_core::Start;
+use rille_core::{Notice, Start};
 
 use super::*;
 use crate::team::ALL;
@@ -116,4 +116,22 @@ fn given_after_losses(team: &mut Script, kind: TypeId, size: usize) -> [usize; 3
     }
     play(team, 20_000, behind_one);
     [2, 3, 4].map(|node| team.history(node, kind).iter().flatten().count())
+}
+
+#[test]
+fn a_wait_for_a_far_node_ends_once_that_has_saved_the_record() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(4, true, policy, 30);
+        play(&mut team, 10_000, chain);
+        team.group(&[]);
+        let receipt = team.write(0, kind, "slope", b"steep");
+        let [near, far] = [2, 3].map(|node| {
+            team.nodes[0].wait_received(team.now, receipt.clone(), rille_types::NodeId(node)).unwrap()
+        });
+        play(&mut team, 3000, |from, to, frame| chain(from, to, frame) && to != 3);
+        assert_eq!(team.answers(0), [Notice::Replicated(near)], "{policy:?}");
+        play(&mut team, 15_000, chain);
+        assert_eq!(team.answers(0), [near, far].map(Notice::Replicated), "{policy:?}");
+        assert_eq!(team.export(3, kind), [Some(b"steep".into())]);
+    }
 }

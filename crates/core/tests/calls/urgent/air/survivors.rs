@@ -383,3 +383,22 @@ fn an_origin_that_has_lost_its_records_passes_them_on_like_a_teammates() {
             .for_each(|node| assert_eq!(team.history(node, kind), records(["steep"]), "{broadcast} {node}"));
     }
 }
+
+#[test]
+fn pruning_spares_a_confirmed_copy_across_restarts_until_it_has_expired() {
+    let mut team = Script::new(2, BUDGET);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(60));
+    let receipt = team.write(0, kind, "", b"steep");
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(3);
+    assert_eq!(team.notices[0], [Notice::Replicated(call)]);
+    team.group(&[]);
+    team.fill(1);
+    for boot in 1..=7 {
+        team.restart(1);
+        team.run(12);
+        team.write(1, kind, "", b"");
+        team.prune(1);
+        assert_eq!(team.export(1, kind).contains(&Some(b"steep".into())), boot < 6, "{boot}");
+    }
+}
