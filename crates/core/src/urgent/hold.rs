@@ -16,6 +16,7 @@
 use std::collections::BTreeMap;
 
 use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
+use serde::{Deserialize, Serialize};
 
 use super::Urgent;
 use super::feed::Feed;
@@ -36,7 +37,7 @@ pub struct ValueHold {
 }
 
 /// The highest versions that have come from an origin: of the boot that wrote the last, and of any before that.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct OriginTop {
     boot: Option<BootId>,
     last: u64,
@@ -82,7 +83,11 @@ impl ValueHold {
         if stage == ValueStage::Behind {
             store.save(Section::UrgentHold, &[], &first_version);
         }
-        Self { stage, first_version, tops: PerNode::default(), taken: PerNode::default(), was_misled: false }
+        let mut taken = PerNode::default();
+        for node in store.schema.team.everyone().iter() {
+            taken[node] = store.load(Section::UrgentHold, &[node.0]).unwrap_or_default();
+        }
+        Self { stage, first_version, tops: PerNode::default(), taken, was_misled: false }
     }
 
     /// Notes the version of a value that has come, or without a `boot` that of a floor.
@@ -91,9 +96,10 @@ impl ValueHold {
     }
 
     /// Notes an `all` record that has come.
-    pub fn hear_of_stream(&mut self, record: &Record) {
+    pub fn hear_of_stream(&mut self, store: &mut Store, record: &Record) {
         if record.key.starts_with(TAKEN_PREFIX) {
             self.taken[record.id.origin].hear(Some(record.id.boot), record.version);
+            store.save(Section::UrgentHold, &[record.id.origin.0], &self.taken[record.id.origin]);
         }
     }
 
