@@ -411,3 +411,20 @@ def test_a_file_is_saved_without_hard_links(
     team[0].client.send_file("file", source := made(inbox.parent / "scan", 10))
     fetch(team[1], source, inbox)
     assert not list(inbox.iterdir())
+
+
+def test_a_backup_gives_no_older_file_by_its_name(team: list[Node], inbox: Path) -> None:
+    origin, rover, _ = team
+    files, backup = rover.directory / "files", inbox.parent / "backup"
+    command(origin, "send", "file", made(inbox.parent / "plan", 1), "--wait")
+    shutil.copytree(files, backup)
+    with rover.rolled_back_afterwards():
+        command(origin, "send", "file", source := made(inbox.parent / "plan", 2), "--wait")
+        fetch(rover, source, inbox)
+        for node in team:
+            node.kill()
+        shutil.rmtree(files)
+        backup.rename(files)
+    command(rover, "receive", "file", "plan", "--into", inbox, "--timeout", "2s", status=4)
+    assert "catching up" in command(rover, "receive", "file", "--into", inbox, "--no-follow", status=1)
+    assert not list(inbox.iterdir())

@@ -71,6 +71,15 @@ async fn take(client: &Client, args: &Args, name: &str, id: Option<u64>) -> rill
 async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode> {
     let (mut saved, mut failed_at, mut status) = (BTreeSet::new(), BTreeMap::new(), ExitCode::SUCCESS);
     loop {
+        // Until then the node cannot tell which files are superseded.
+        while client.status().await?.catching_up.iter().any(|kind| kind == rille_types::FILE_NOTES) {
+            if args.no_follow {
+                return Err(Error::CatchingUp(
+                    "the node is catching up on files, and until then gives them only by --id".into(),
+                ));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         for file in client.transfers().await? {
             let is_free = || args.into.join(&file.name).symlink_metadata().is_err();
             let is_due = |at: &Instant| at.elapsed() >= RETRY_INTERVAL && is_free();

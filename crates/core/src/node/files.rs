@@ -16,6 +16,11 @@ impl Node {
         self.store.free_space()
     }
 
+    /// Whether a teammate may have become a voter or member by a change that this disk has lost.
+    pub fn may_have_old_roles(&self) -> bool {
+        self.store.may_be_promoted(self.store.teammates())
+    }
+
     /// Says how many bytes of each type have yet to be written for each recipient, so that status counts them as owed.
     pub fn set_unwritten(&mut self, unwritten: Vec<(TypeId, NodeId, u64)>) {
         self.bulk.unwritten = unwritten;

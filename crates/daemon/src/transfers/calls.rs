@@ -153,6 +153,10 @@ impl Worker {
                 request.kind
             )));
         }
+        // A backup may have a file whose successor a program has had.
+        if request.id == 0 && self.sender.is_behind() {
+            return Ok(None);
+        }
         let gone = || Status::invalid_argument(format!("{name:?} has been cancelled or removed"));
         // By its name alone, a file that is gone stands for the next of that name.
         let await_next = || if request.id == 0 { Ok(None) } else { Err(gone()) };

@@ -15,6 +15,8 @@ pub struct Catalog {
     pub me: String,
     /// As of the last status.
     roles: Roles,
+    /// Whether the node has caught up with those, after a disk fault.
+    pub knows_roles: bool,
     pub retired: BTreeSet<String>,
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
     /// The version of each manifest's note, which for a file that has ended tells when.
@@ -28,7 +30,18 @@ pub struct Catalog {
 impl Catalog {
     pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
         let (manifests, progress, retired, cancelled_ms, versions) = Default::default();
-        Self { client, roles: team.roles, team, me, manifests, progress, retired, cancelled_ms, versions }
+        Self {
+            client,
+            roles: team.roles,
+            knows_roles: false,
+            team,
+            me,
+            manifests,
+            progress,
+            retired,
+            cancelled_ms,
+            versions,
+        }
     }
 
     /// Takes in a note, and returns its file. Any program can write to the type, so it passes over what makes no sense.

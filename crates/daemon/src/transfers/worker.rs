@@ -151,6 +151,8 @@ impl Worker {
     async fn refresh(&mut self, was_idle: bool) -> Result<()> {
         let unwritten = self.sender.count_unwritten(&self.catalog);
         let _ = self.shared.with_boot(|boot, _| boot.node.set_unwritten(unwritten));
+        self.catalog.knows_roles =
+            self.shared.with_boot(|boot, _| !boot.node.may_have_old_roles()).unwrap_or(false);
         let status = self.catalog.refresh().await?;
         for id in self.catalog.manifests.keys().filter(|_| was_idle) {
             self.receiver.note_manifest(&self.catalog, &self.shelf, *id)?;
