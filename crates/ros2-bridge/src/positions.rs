@@ -1,6 +1,8 @@
 //! How far the bridge has got in each publisher's messages.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
@@ -42,37 +44,71 @@ impl Life {
 
 /// The position of each publisher, with the most recent first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Positions(VecDeque<Position>);
+pub struct Positions {
+    known: VecDeque<Position>,
+    /// The publishers in the graph, which may send their histories again. Clones have it in common.
+    #[serde(skip)]
+    listed: Rc<RefCell<Vec<PublisherId>>>,
+}
 
 impl Positions {
+    /// These publishers are not forgotten, however quiet they are.
+    pub fn keep(&self, listed: Vec<PublisherId>) {
+        self.listed.replace(listed);
+    }
+
     pub fn of(&self, publisher: PublisherId) -> Option<i64> {
         self.get(publisher).map(|known| known.number)
     }
 
     pub fn get(&self, publisher: PublisherId) -> Option<Position> {
-        self.0.iter().find(|known| known.publisher == publisher).copied()
+        self.known.iter().find(|known| known.publisher == publisher).copied()
     }
 
     /// From the least recent on.
     pub fn iter(&self) -> impl Iterator<Item = Position> {
-        self.0.iter().rev().copied()
+        self.known.iter().rev().copied()
     }
 
     pub fn advance(&mut self, mut position: Position) {
-        let known = self.0.iter().position(|known| known.publisher == position.publisher);
-        if let Some(known) = known.and_then(|index| self.0.remove(index))
+        let known = self.known.iter().position(|known| known.publisher == position.publisher);
+        if let Some(known) = known.and_then(|index| self.known.remove(index))
             && known.life.first == position.life.first
             && known.number > position.number
         {
             (position.number, position.life) = (known.number, known.life);
         }
-        self.0.push_front(position);
-        self.0.truncate(MAX_REMEMBERED);
+        self.known.push_front(position);
+        if self.known.len() > MAX_REMEMBERED
+            && let Some(gone @ 1..) =
+                self.known.iter().rposition(|it| !self.listed.borrow().contains(&it.publisher))
+        {
+            self.known.remove(gone);
+        }
     }
 }
 
 impl Extend<Position> for Positions {
     fn extend<T: IntoIterator<Item = Position>>(&mut self, positions: T) {
         positions.into_iter().for_each(|position| self.advance(position));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_publisher_outlasts_any_number_that_have_gone() {
+        let mut positions = Positions::default();
+        positions.clone().keep(vec![[0; 16]]);
+        let position = |id: u128| Position {
+            publisher: id.to_le_bytes(),
+            number: 7,
+            place: None,
+            life: Life::default(),
+        };
+        positions.extend((0..2000).map(position));
+        assert_eq!((positions.of([0; 16]), positions.iter().count()), (Some(7), MAX_REMEMBERED));
     }
 }
