@@ -14,6 +14,9 @@ use super::route::Path;
 /// A peer that has been silent for this long may have gone back to its listed address. A node that runs is heard
 /// far more often.
 const SILENCE: Duration = Duration::from_secs(10);
+/// After this silence the interface on which it was last heard may have failed, which the host does not always know. Most of a
+/// record's deadline is then left for the others.
+const DOUBT: Duration = Duration::from_millis(100);
 /// Datagrams for each frame from an address that has proved nothing. QUIC allows the same factor (RFC 9000, section 8).
 const UNPROVED_COPIES: u8 = 3;
 
@@ -51,6 +54,17 @@ impl Peer {
             if !paths.contains(path) {
                 paths.push(*path);
             }
+        }
+        paths
+    }
+
+    /// The same, and unless it has just been heard, its listed address on every interface that this leaves out.
+    pub fn paths_with_spares(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
+        let mut paths = self.paths(now, interfaces);
+        if let Some((used, _)) = self.proved.filter(|(_, heard)| now - *heard >= DOUBT) {
+            let mut spares = Path::on_each(interfaces, self.listed);
+            spares.retain(|spare| spare.interface != used.interface && !paths.contains(spare));
+            paths.extend(spares);
         }
         paths
     }

@@ -124,7 +124,7 @@ impl Route {
             Transport::Unicast { .. } => {
                 let addressed = |node| to.map_or(node != self.me, |to| node == to);
                 let peers = self.peers.iter_mut().filter(|(node, _)| addressed(**node));
-                peers.flat_map(|(_, peer)| peer.paths(now, interfaces)).collect()
+                peers.flat_map(|(_, peer)| peer.paths_with_spares(now, interfaces)).collect()
             }
         }
     }
@@ -139,7 +139,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn unicast_looks_for_a_peer_on_every_interface_until_it_is_heard_on_one() {
+    fn unicast_looks_for_a_peer_on_every_interface_unless_it_has_just_been_heard_on_one() {
         let addresses = ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"].map(|text| text.parse().unwrap());
         let interfaces = vec!["radio0".into(), "cable0".into()];
         let mut route = Route::new(
@@ -153,5 +153,6 @@ mod tests {
 
         route.heard(Time::ZERO, Sender::Fresh(NodeId(2)), path(1, 2));
         assert_eq!(route.paths(Time::ZERO, Some(NodeId(2))), [path(1, 2)]);
+        assert_eq!(route.paths(Time(100_000), Some(NodeId(2))), [path(1, 2), path(0, 2)]);
     }
 }
