@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rille_client::Outcome;
 use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
-use rustix::termios::{Action, OptionalActions, tcflow, tcgetattr, tcsetattr};
+use rustix::termios::{Action, ControlModes, OptionalActions, tcflow, tcgetattr, tcsetattr};
 
 use crate::harness::{Team, arrives, carry, in_time, next_record, random_bytes, rille};
 
@@ -167,4 +167,14 @@ async fn a_modem_that_gives_noise_or_hangs_costs_no_other_radio() {
     a.problem("Cannot use the serial device").await;
     carry(&a, &b, "without it").await;
     assert!(a.stop().await.success());
+}
+
+#[tokio::test]
+async fn a_port_that_was_left_to_hang_up_with_the_carrier_is_set_to_ignore_it() {
+    let (team, modems) = team_on_modems(&["a", "b"]);
+    let modes = || tcgetattr(&modems.plugged.lock().unwrap()["a"]).unwrap().control_modes;
+    assert!(!modes().contains(ControlModes::CLOCAL));
+    let (a, b) = (team.start("a").await, team.start("b").await);
+    carry(&a, &b, "from a").await;
+    assert!(modes().contains(ControlModes::CLOCAL | ControlModes::CREAD));
 }

@@ -76,6 +76,10 @@ impl Port {
         let mut settings = line.get_configuration()?;
         settings.set_raw();
         settings.set_baud_rate(self.baud)?;
+        // An earlier program may have turned the receiver off, or have had the port hang up when the carrier drops.
+        settings.as_termios_mut().c_cflag |= nix::libc::CLOCAL | nix::libc::CREAD;
+        // New settings wait until old output has been sent, which a stuck modem never takes.
+        line.discard_output_buffer()?;
         line.set_configuration(&settings)?;
         line.set_read_timeout(PERIOD)?;
         line.set_write_timeout(STALL)?;
