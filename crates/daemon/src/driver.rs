@@ -134,7 +134,7 @@ impl Driver {
         let clock = shared.clock;
         let turn = |boot: &mut Boot, now| {
             link.look_after(now);
-            let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(&mut boot.node));
+            let more_frames = (0..FRAMES_PER_TURN).all(|_| link.receive(clock.now(), &mut boot.node));
             // A link may be faster than the node, which then stays due.
             let frames = std::iter::from_fn(|| boot.node.poll_frame(clock.now())).take(FRAMES_PER_TURN);
             let more_frames =

@@ -68,6 +68,14 @@ impl Links {
         has_agreed && now < session.doze.sent_at + KEEPALIVE
     }
 
+    /// Ends this end's idleness on every link.
+    pub fn wake(&mut self, now: Time) {
+        self.peers
+            .iter_mut()
+            .flat_map(|peer| &mut peer.session)
+            .for_each(|session| session.doze.busy_at = now);
+    }
+
     /// Notes a frame that leaves. Returns what it is to say, if it `is_bare` and this end is idle.
     pub fn note_idleness(&mut self, now: Time, to: Option<NodeId>, is_bare: bool) -> Option<Item<'static>> {
         let doze = &mut self.dozing_session(to)?.doze;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, TeamKeys, Time};
 
+use super::Node;
 use super::keyring::Keyring;
 use crate::intervals::ms;
 use crate::link::{AllLinks, Links};
@@ -68,5 +69,13 @@ impl RadioState {
             is_idle: medium.is_idle(now),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
         }
+    }
+}
+
+impl Node {
+    /// Notes that frames on `radio` may now leave from another address. Teammates send to the old one until they get such a frame.
+    pub fn handle_new_address(&mut self, now: Time, radio: usize) {
+        self.links[radio].wake(now);
+        self.radios[radio].scheduler.medium.hurry_beacons(now);
     }
 }

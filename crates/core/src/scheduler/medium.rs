@@ -339,6 +339,11 @@ impl Medium {
         (self.outlets[outlet].last_sent, self.outlets[outlet].promised) = (Some(now), now + pace);
     }
 
+    /// Makes every outlet's beacon due.
+    pub fn hurry_beacons(&mut self, now: Time) {
+        self.outlets.iter_mut().for_each(|outlet| outlet.promised = outlet.promised.min(now));
+    }
+
     /// When an outlet will have been silent for `silence`.
     pub fn after(&self, outlet: usize, silence: Duration) -> Time {
         self.outlets[outlet].after(silence)

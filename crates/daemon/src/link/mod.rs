@@ -1,5 +1,6 @@
 //! Frames in and out of the node's radios. Whatever happens to one of them costs no other.
 
+mod addresses;
 mod arrival;
 mod interface;
 mod peers;
@@ -18,6 +19,7 @@ use std::task::{Context, Poll};
 use rille_core::{Node, Transmit};
 use rille_types::{Time, Transport};
 
+use self::addresses::AddressChanges;
 use self::radio::RadioLink;
 use self::route::Route;
 use self::serial::SerialLink;
@@ -48,6 +50,8 @@ pub struct Link {
     radios: BTreeMap<usize, Box<dyn Carrier>>,
     /// While each interface of the first radio has a carrier of its own: the one that would serve them all, and the place of the second.
     joint: Option<(RadioLink, usize)>,
+    /// The radios whose peers send to this host's address, if there are any, and the news that it has changed.
+    addressed: Option<(Vec<usize>, AddressChanges)>,
     has_told_problems: bool,
 }
 
@@ -79,7 +83,11 @@ impl Link {
                 joint.get_or_insert_with(|| (link(all.clone(), 0), identity.transports.len()));
             }
         }
-        Ok(Self { radios, joint, has_told_problems: false })
+        let is_unicast =
+            |radio: &usize| matches!(identity.transports[*radio], Some(Transport::Unicast { .. }));
+        let unicast: Vec<_> = (0..identity.transports.len()).filter(is_unicast).collect();
+        let addressed = if unicast.is_empty() { None } else { Some((unicast, AddressChanges::watch()?)) };
+        Ok(Self { radios, joint, addressed, has_told_problems: false })
     }
 
     pub fn next_look(&self) -> Time {
@@ -94,17 +102,21 @@ impl Link {
     /// Returns when a datagram may be waiting. It may be cancelled.
     pub async fn readable(&mut self) -> io::Result<()> {
         poll_fn(|cx| {
+            let moved = self.addressed.as_ref().map_or(Poll::Pending, |(_, changes)| changes.poll(cx));
             self.radios
                 .values_mut()
                 .map(|radio| radio.poll_readable(cx))
                 .find(Poll::is_ready)
-                .unwrap_or(Poll::Pending)
+                .unwrap_or(moved)
         })
         .await
     }
 
     /// Gives `node` one waiting frame of each interface. False if none waits.
-    pub fn receive(&mut self, node: &mut Node) -> bool {
+    pub fn receive(&mut self, now: Time, node: &mut Node) -> bool {
+        if let Some((radios, _)) = self.addressed.as_ref().filter(|(_, changes)| changes.take()) {
+            radios.iter().for_each(|radio| node.handle_new_address(now, *radio));
+        }
         let any = self.radios.values_mut().fold(false, |any, radio| radio.receive(node) | any);
         if let Some((joint, second)) = self.joint.take_if(|_| node.interfaces_overlap()) {
             tracing::info!("two interfaces are on one network, so all of them now get the same frames");
