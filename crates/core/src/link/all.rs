@@ -134,7 +134,7 @@ impl AllLinks {
         // Only a boot that outlived the last one to be heard from can echo a later stamp.
         let echo = echo.filter(|echo| is_known || last.is_none_or(|(echoed, _)| echo.stamp > echoed));
         let airtime = self.each[radio].intervals.top_rate.packet_time(bytes);
-        let mut arrival = self.each[radio].receive(now, arrived, envelope, preamble, echo, airtime);
+        let mut arrival = self.each[radio].receive(now, arrived, envelope, preamble, echo, (bytes, airtime));
         if let Arrival::Fresh { first, .. } = &mut arrival {
             *first = !is_known;
             if shares_key {

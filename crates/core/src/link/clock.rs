@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use rille_types::Time;
 
+use super::plateau::{LEAST_STEP, Plateau};
+
 /// Two clocks may run apart by one part in this many. Crystals stay within a tenth of that.
 pub const DRIFT_DIVISOR: i64 = 1000;
 /// Covers the rounding of stamps, which may run a little ahead to stay unique.
 pub const STAMP_SLACK_MICROS: i64 = 5000;
+/// What a byte takes on the slowest channel that a team may share, of 50 kbps.
+const SLOWEST_BYTE: Duration = Duration::from_micros(160);
 
 /// A moment that a peer's clock read `theirs`, known to be no earlier than `ours`.
 ///
@@ -33,16 +37,17 @@ impl Anchor {
     }
 }
 
-/// Measures how long a peer's frames wait for the channel: their lag beyond the least seen.
-#[derive(Clone, Copy, Debug)]
+/// Measures how long a peer's frames wait for the channel: their lag beyond the least seen on their present way.
+#[derive(Clone, Debug)]
 pub struct LagMeter {
     least: i64,
     at: Time,
+    plateau: Plateau,
 }
 
 impl Default for LagMeter {
     fn default() -> Self {
-        Self { least: i64::MAX / 2, at: Time::ZERO }
+        Self { least: i64::MAX / 2, at: Time::ZERO, plateau: Plateau::default() }
     }
 }
 
@@ -51,7 +56,7 @@ impl LagMeter {
         self.least
     }
 
-    pub fn wait(&mut self, now: Time, stamp: Time, airtime: Duration) -> Duration {
+    pub fn wait(&mut self, now: Time, stamp: Time, (bytes, airtime): (usize, Duration)) -> Duration {
         let lag = now.0 as i64 - stamp.0 as i64 - airtime.as_micros() as i64;
         // The least lag creeps up, or drift would look like a growing queue. After a silence it creeps less,
         // because a guess that is too high hides a real queue.
@@ -59,7 +64,12 @@ impl LagMeter {
         self.least =
             lag.min(self.least + since.min(1_000_000) / DRIFT_DIVISOR + since / (10 * DRIFT_DIVISOR));
         self.at = now;
-        Duration::from_micros((lag - self.least) as u64)
+        let wait = Duration::from_micros((lag - self.least) as u64);
+        // Its bytes were sent after those of the frame before it, behind which it may have waited briefly.
+        let own_time = (SLOWEST_BYTE * bytes as u32).min(Duration::from_micros(since as u64) + LEAST_STEP);
+        let rise = self.plateau.rise(now, wait, own_time);
+        self.least += rise.as_micros() as i64;
+        wait - rise
     }
 }
 

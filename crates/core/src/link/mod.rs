@@ -20,6 +20,7 @@ mod interfaces;
 mod kinds;
 mod layout;
 mod loss;
+pub mod plateau;
 mod quality;
 mod session;
 mod surroundings;
@@ -276,7 +277,7 @@ impl Links {
         envelope: Envelope,
         preamble: Preamble,
         echo: Option<&Echo>,
-        airtime: Duration,
+        size: (usize, Duration),
     ) -> Arrival {
         let from = envelope.sender;
         let echo = echo
@@ -313,7 +314,7 @@ impl Links {
         if let Some(echo) = echo {
             self.take_echo(now, envelope, echo);
         }
-        Arrival::Fresh { first, wait: self.note_frame(now, arrived, envelope, preamble, airtime) }
+        Arrival::Fresh { first, wait: self.note_frame(now, arrived, envelope, preamble, size) }
     }
 
     /// Notes a direct frame. Returns whether it is new, and of a neighbour's present boot.
@@ -356,7 +357,7 @@ impl Links {
         arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
-        airtime: Duration,
+        size: (usize, Duration),
     ) -> Duration {
         let from = envelope.sender;
         let was_heard = self.heard.contains(from);
@@ -371,7 +372,7 @@ impl Links {
         let least_loss = if self.intervals.broadcast { 0.05 } else { 0.005 };
         let frames = (-5.0 / self.losses.share(from).clamp(least_loss, 0.8).log10()).min(30.0);
         let has_moved = !was_heard || session.hears != preamble.hears;
-        let wait = session.note_frame(now, arrived, envelope, preamble, airtime, frames);
+        let wait = session.note_frame(now, arrived, envelope, preamble, size, frames);
         if !was_heard {
             (self.met_at, session.heard_since) = (now, now);
         }

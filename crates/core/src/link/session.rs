@@ -28,6 +28,10 @@ const COMMON_CHANCE: f64 = 0.05;
 /// More lost frames than this, in a silence of this length, are taken for an outage.
 const OUTAGE_FRAMES: u8 = 3;
 const OUTAGE_SILENCE: Duration = ms(700);
+/// A frame that was held up excuses as much more silence, up to this.
+const LONGEST_EXCUSE: Duration = ms(2000);
+/// A node that was paused waits for this many of a neighbour's frames, since a full socket drops the newest.
+const CHANCES: u32 = 2;
 
 #[derive(Clone)]
 pub struct Session {
@@ -140,14 +144,16 @@ impl Session {
         arrived: Time,
         envelope: Envelope,
         preamble: Preamble,
-        airtime: Duration,
+        (bytes, airtime): (usize, Duration),
         patience: f64,
     ) -> Duration {
-        let wait = self.lag.wait(arrived, envelope.stamp, airtime);
+        let wait = self.lag.wait(arrived, envelope.stamp, (bytes, airtime));
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);
         (self.heard_at, self.spoke_at) = (now, arrived - wait - airtime);
         self.expected_by = now + preamble.pace;
-        self.heard_until = now + preamble.pace.mul_f64(patience) + wait + airtime * 2;
+        // A frame that has waited in the host shows only that its sender was there when it came.
+        let until = arrived + preamble.pace.mul_f64(patience) + wait.min(LONGEST_EXCUSE);
+        self.heard_until = until.max(now + preamble.pace * CHANCES) + airtime * 2;
         wait
     }
 
@@ -187,9 +193,13 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn many_echoes_of_one_stale_stamp_do_not_put_off_asking_for_a_better_one() {
-        let (boot, at) = (BootId::from_u64(1), |millis| Time::ZERO + ms(millis));
+    fn at(millis: u64) -> Time {
+        Time::ZERO + ms(millis)
+    }
+
+    /// A session, and the frame that opened it at four seconds.
+    fn opened() -> (Session, Envelope, Preamble, Echo) {
+        let boot = BootId::from_u64(1);
         let envelope = Envelope { sender: NodeId(1), boot, stamp: at(100) };
         let preamble = Preamble { count: 0, pace: ms(100), congestion: None, hears: NodeSet::EMPTY };
         let echo = Echo {
@@ -203,7 +213,28 @@ mod tests {
             types_digest: 0,
             greeting: Default::default(),
         };
-        let mut session = Session::open(at(4000), envelope, preamble, &echo, Kinds::Same, Time::ZERO);
+        (
+            Session::open(at(4000), envelope, preamble, &echo, Kinds::Same, Time::ZERO),
+            envelope,
+            preamble,
+            echo,
+        )
+    }
+
+    #[test]
+    fn a_frame_that_was_held_up_for_minutes_keeps_its_link_up_for_seconds_at_most() {
+        for (arrived, down_by) in [(28_000, 124_300), (124_000, 127_000)] {
+            let (mut session, envelope, preamble, _) = opened();
+            session.note_frame(at(4000), at(4000), envelope, preamble, (50, ms(1)), 4.0);
+            let next = Envelope { stamp: at(200), ..envelope };
+            session.note_frame(at(124_000), at(arrived), next, preamble, (50, ms(1)), 4.0);
+            assert!((at(124_100)..at(down_by)).contains(&session.heard_until), "{:?}", session.heard_until);
+        }
+    }
+
+    #[test]
+    fn many_echoes_of_one_stale_stamp_do_not_put_off_asking_for_a_better_one() {
+        let (mut session, envelope, _, echo) = opened();
         (0..20).for_each(|_| session.take_echo(at(4000), envelope, &echo, Time::ZERO));
         assert!(session.needs_echo(at(4050), ms(10), ms(10)));
     }

@@ -4,6 +4,7 @@
 //! jitter on the way to the listener. Jitter also brings frames closer together than their airtime, which no queue can,
 //! and what that shows is taken off. Times here are in seconds.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_types::{NodeId, PerNode, Time};
@@ -25,6 +26,10 @@ const USUAL_TIME: f64 = 4.0;
 /// The longest wait that is taken for no queue while bulk is slow, and while it can be no slower. On a channel that has
 /// faded far enough, slow bulk makes a queue too, so the first is one that records can bear.
 const MOST_FLOORS: [f64; 2] = [0.05, 0.2];
+/// The wait that is common to the channel is judged by this many senders.
+const WITNESSES: usize = 7;
+/// A busy sender's frames may wait this much longer than the others', and so may this node's own.
+const BUSY_WAIT: f64 = 0.15;
 
 pub struct Delay {
     tuning: Tuning,
@@ -32,12 +37,16 @@ pub struct Delay {
     pub is_serial: bool,
     /// For each node, the wait of its last frame.
     last_waits: PerNode<f64>,
+    /// The last few nodes to have been heard and when, the newest first.
+    senders: VecDeque<(NodeId, Time)>,
     /// The longest wait that two frames in a row of one sender have had, since this node last reported.
     standing: (f64, NodeId),
     heard_at: Time,
     /// The mean wait of the last few frames, and of many.
     wait: f64,
     usual_wait: f64,
+    /// The first without what only a few senders' frames wait. That is their own queue or their own way, and holds up no frame of this node's.
+    common_wait: f64,
     /// How much more airtime has just arrived than time has passed, and the most that this has lately been.
     bunching: f64,
     jitter: f64,
@@ -55,10 +64,12 @@ impl Delay {
             tuning,
             is_serial: false,
             last_waits,
+            senders: VecDeque::new(),
             standing: (0.0, NodeId(0)),
             heard_at: now,
             wait: 0.0,
             usual_wait: 0.0,
+            common_wait: 0.0,
             bunching: 0.0,
             jitter: 0.0,
             floor: 0.0,
@@ -86,14 +97,27 @@ impl Delay {
             self.standing = (wait.min(before), from);
         }
         let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
+        let common = wait.min(self.median_wait(arrived, from) * 2.0 + BUSY_WAIT);
         let mean_time = if self.is_serial { SERIAL_MEAN_TIME } else { QUEUE_MEMORY };
         let gain = self.tuning.mean_frames.recip().max(elapsed / mean_time).min(1.0);
         self.wait += (wait - self.wait) * gain;
+        self.common_wait += (common - self.common_wait) * gain;
         self.reported += (reported - self.reported) * gain;
         self.usual_wait += (wait - self.usual_wait) / USUAL_FRAMES;
         let usual_gain = USUAL_FRAMES.recip().max(elapsed.min(QUEUE_MEMORY) / USUAL_TIME);
         self.usual_reported += (reported - self.usual_reported) * usual_gain;
         self.floor = self.floor.min(self.usual_wait);
+    }
+
+    /// Notes a sender. Returns the median of the last waits of those that have lately been heard.
+    fn median_wait(&mut self, now: Time, from: NodeId) -> f64 {
+        self.senders.retain(|&(node, at)| node != from && (now - at).as_secs_f64() < QUEUE_MEMORY);
+        self.senders.truncate(WITNESSES - 1);
+        self.senders.push_front((from, now));
+        let mut waits = [0.0; WITNESSES];
+        waits.iter_mut().zip(&self.senders).for_each(|(wait, (node, _))| *wait = self.last_waits[*node]);
+        let count = self.senders.len();
+        *waits[..count].select_nth_unstable_by((count - 1) / 2, f64::total_cmp).1
     }
 
     /// The queue that this node sees.
@@ -127,10 +151,11 @@ impl Delay {
         self.floor += (lasting - self.floor).max(0.0) * elapsed;
     }
 
-    /// The wait that few frames exceed, whatever its cause.
+    /// The wait that few of this node's frames exceed, whatever its cause.
     pub fn long_wait(&self) -> Duration {
         Duration::from_secs_f64(
-            (self.wait.min(self.jitter) * 1.3 + (self.wait - self.jitter).max(0.0) * 2.0).min(1.0),
+            (self.common_wait.min(self.jitter) * 1.3 + (self.common_wait - self.jitter).max(0.0) * 2.0)
+                .min(1.0),
         )
     }
 

@@ -210,7 +210,13 @@ impl Medium {
             match *item {
                 Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
                     let is_settled = now > links.session(from).since + LAG_GAP / 2;
-                    self.flight.take_lag(ticks, links.least_lag(from), is_settled, self.delay.jitter());
+                    self.flight.take_lag(
+                        (from, links.neighbours),
+                        ticks,
+                        links.least_lag(from),
+                        is_settled,
+                        self.delay.jitter(),
+                    );
                 }
                 Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
                     self.pacer.pauses.drain(now, ms(millis.into()));

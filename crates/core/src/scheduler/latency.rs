@@ -1,9 +1,11 @@
 //! Measures the steady time that a frame is in flight, from the lags that neighbours tell each other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::NodeId;
+use rille_types::{NodeId, NodeSet};
 
+use crate::link::plateau::LEAST_STEP;
 use crate::wire::{CLOCK_TICK_MICROS, Schedule};
 
 const LAG_BITS: u32 = 24;
@@ -20,6 +22,8 @@ pub struct Latency {
     latency: Option<i64>,
     /// Whether it is from a link that has had time for a frame that did not wait.
     is_settled: bool,
+    /// What each node's last report gave.
+    reported: BTreeMap<NodeId, i64>,
 }
 
 impl Latency {
@@ -39,11 +43,22 @@ impl Latency {
     }
 
     /// Takes the report of a node whose own frames have this least `lag` here. The clocks' offsets cancel in the sum.
-    pub fn take_lag(&mut self, ticks: u32, lag: i64, is_settled: bool, jitter: f64) {
+    pub fn take_lag(
+        &mut self,
+        (from, neighbours): (NodeId, NodeSet),
+        ticks: u32,
+        lag: i64,
+        is_settled: bool,
+        jitter: f64,
+    ) {
         let spare_bits = i64::BITS - LAG_BITS;
         let trip = (i64::from(ticks) + lag.div_euclid(CLOCK_TICK_MICROS)) << spare_bits >> spare_bits;
         let (measured, before) = (trip * CLOCK_TICK_MICROS / 2, self.latency.unwrap_or(MOST_LATENCY));
         if measured.abs() < MOST_LATENCY {
+            let last = self.reported.insert(from, measured).unwrap_or(measured);
+            let is_longer_way = is_settled && (measured - last) * 2 >= LEAST_STEP.as_micros() as i64;
+            let nearest = neighbours.iter().filter_map(|node| self.reported.get(&node).copied()).min();
+            let before = nearest.filter(|_| is_longer_way).unwrap_or(before);
             // With jitter few frames are quick, and a report that is higher has only missed them.
             let rise =
                 if is_settled && jitter < 0.003 { (measured - before).max(0) / RISE_DIVISOR } else { 0 };

@@ -135,7 +135,7 @@ fn clocks_meet_without_pushing_each_other_ahead_whatever_the_latency() {
             let Schedule::Lag { ticks, .. } = Latency::lag_report(NodeId(0), latency - lead) else {
                 panic!()
             };
-            flight.take_lag(ticks, latency + lead, true, 0.0);
+            flight.take_lag((NodeId(1), NodeSet::of(NodeId(1))), ticks, latency + lead, true, 0.0);
         }
         let mut now = Time(100_000_000);
         for sender in [0, 1].repeat(100) {

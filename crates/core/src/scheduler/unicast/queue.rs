@@ -4,10 +4,12 @@
 //! corrects both the queue and the prediction: it names a frame that has left, and its round trip shows when.
 //! Times here are in seconds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rille_types::{NodeId, PerNode, Time};
+
+use crate::link::plateau::{LEAST_STEP, Plateau};
 
 /// Frames are forgotten after this long without a receipt, and so is most of the wait for other nodes.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -52,6 +54,7 @@ pub struct RadioQueue {
     contention: (f64, Time),
     /// For each node the least round trip beside the frames' bytes, and how many were measured.
     least_trips: PerNode<(f64, u8)>,
+    plateaus: BTreeMap<NodeId, Plateau>,
     last_wait: f64,
     /// How long this node's frames have lately waited.
     wait: f64,
@@ -66,6 +69,7 @@ impl RadioQueue {
             last_time: Duration::ZERO,
             contention: (0.0, now),
             least_trips: PerNode::filled((f64::INFINITY, 0)),
+            plateaus: BTreeMap::new(),
             last_wait: 0.0,
             wait: 0.0,
         }
@@ -149,7 +153,7 @@ impl RadioQueue {
             && let Some(trip) = trip
         {
             let QueuedFrame { air, doubt, .. } = self.frames[place];
-            let wait = (self.wait_in(node, trip - air + doubt) - doubt - jitter).max(0.0);
+            let wait = (self.wait_in(now, node, trip - air + doubt, doubt) - doubt - jitter).max(0.0);
             let predicted = (self.predict(place + 1) - sent).as_secs_f64() - air;
             // One frame that is held up on its way shows no queue.
             let wait =
@@ -165,10 +169,12 @@ impl RadioQueue {
         self.empty_at = self.predict(self.frames.len()).min(now + LONGEST_QUEUE);
     }
 
-    /// The part of a round trip that is beyond the least.
-    fn wait_in(&mut self, node: NodeId, trip: f64) -> f64 {
+    /// The part of a round trip that is beyond the least on its present way. A slow link may explain `doubt` of it.
+    fn wait_in(&mut self, now: Time, node: NodeId, trip: f64, doubt: f64) -> f64 {
         let (least, count) = &mut self.least_trips[node];
         (*least, *count) = (trip.min(*least + TRIP_CREEP), count.saturating_add(1));
+        let [wait, doubt] = [trip - *least, doubt.max(0.0)].map(Duration::from_secs_f64);
+        *least += self.plateaus.entry(node).or_default().rise(now, wait, doubt + LEAST_STEP).as_secs_f64();
         match *count >= SETTLED_TRIPS {
             true => trip - *least,
             false => trip - self.least_trips.values().map(|(least, _)| *least).fold(trip, f64::min),
