@@ -303,8 +303,6 @@ pub enum Notice {
     Retired(CallId),
     /// The change to a named cursor is fsynced.
     CursorSaved(CallId),
-    /// The values of a read may be handed over.
-    ReadSaved(CallId),
     /// The answer to a claim request.
     Claim(CallId, Outcome),
     /// A task has changed hands.

@@ -73,7 +73,6 @@ impl Boot {
                 | Notice::Unconfirmed(call)
                 | Notice::Retired(call)
                 | Notice::CursorSaved(call)
-                | Notice::ReadSaved(call)
                 | Notice::Claim(call, _) => {
                     if let Some(caller) = self.callers.remove(&call) {
                         let _ = caller.answer.send(notice);

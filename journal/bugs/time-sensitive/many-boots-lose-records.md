@@ -8,6 +8,7 @@
 
 **Fix.** The disk lists every boot whose records may live. A record still names 32, and a subscriber follows those back. Clocks with living records are kept beyond the last 64, and so are more birth notes.
 A token has 256 marks of a stream, so the 257th boot's write is refused until the first's records have surely expired.
+The boots that 0.6.0 had dropped are listed again from their survivors (`living-records-outlast-upgrade.py`).
 
 **Cost.** That refusal goes by the sum of the uptimes, so it can outlast the records on a node that is mostly off. The list takes up to 5 kB, and is now saved once for a commit, not for each record.
 

@@ -4,6 +4,7 @@
 --control: the writer does not wait.
 """
 
+import contextlib
 import os
 import time
 
@@ -26,8 +27,9 @@ while written < 4000:
         pass
     time.sleep(0.06)
 time.sleep(3)
-if not lab.CONTROL and not n0.wait_replicated(receipts[-1], timeout=10):
-    lab.give_up("nobody confirms")
+# No neighbour has room for them, so the wait may stay open.
+with contextlib.suppress(TimeoutError):
+    assert lab.CONTROL or n0.wait_replicated(receipts[-1], timeout=10)
 time.sleep(5)
 try:
     claim = n0.claim("survey", timeout=15)

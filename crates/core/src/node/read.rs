@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl Node {
-    /// Reads current values. Give them to [`save_read`](Self::save_read) before an application gets them.
+    /// Reads current values.
     pub fn read(&mut self, now: Time, read: &Read) -> Result<Values, Refusal> {
         let mut deferred = Deferred::default();
         self.read_deferring(now, read, &mut deferred).map(|values| deferred.fill_values(values))
@@ -49,15 +49,7 @@ impl Node {
         values
     }
 
-    /// Returns a call if a crash could yet let later reads go back behind these values. Answered by [`Notice::ReadSaved`].
-    pub fn save_read(&mut self, now: Time, values: &Values) -> Option<CallId> {
-        let call =
-            values.records.iter().any(|record| self.urgent.is_unnoted(record)).then(|| self.next_call())?;
-        self.commits.tell_after(now, Notice::ReadSaved(call));
-        Some(call)
-    }
-
-    fn read_board(&self, now: Time, read: &Read, first: &str, wanted: impl Fn(&str) -> bool) -> Values {
+    fn read_board(&mut self, now: Time, read: &Read, first: &str, wanted: impl Fn(&str) -> bool) -> Values {
         let mut floors: BTreeMap<&str, Vec<&Floor>> = BTreeMap::new();
         for floor in read.floors.iter().filter(|floor| floor.kind == read.kind) {
             floors.entry(&floor.key).or_default().push(floor);
@@ -73,7 +65,10 @@ impl Node {
             bytes += record.payload.len() as u64;
             let outranks = |floor: &Floor| match read.each_origin {
                 true => floor.origin == record.id.origin && refined(floor.version) > record.version,
-                false => (refined(floor.version), floor.origin) > (record.version, record.id.origin),
+                false => {
+                    (refined(floor.version), floor.origin) > (record.version, record.id.origin)
+                        && (floor.origin == record.id.origin || self.dead_marks.may_live(now, floor))
+                }
             };
             if floors.get(&*record.key).is_some_and(|floors| floors.iter().copied().any(outranks)) {
                 continue;
@@ -86,6 +81,7 @@ impl Node {
         }
         let found = records.len();
         records.retain(|record| read.each_origin || !self.urgent.may_have_lost(now, record));
+        records.iter().for_each(|record| self.dead_marks.note_read(now, record));
         let on_page = |(key, _): &(&str, _)| wanted(key) && next.as_deref().is_none_or(|next| *key < next);
         let is_missing = |key: &str| {
             read.each_origin || records.binary_search_by(|record| record.key.as_str().cmp(key)).is_err()

@@ -1,4 +1,4 @@
-//! Finds the marks of time-sensitive streams that tokens and cursors no longer need.
+//! Finds the marks of time-sensitive streams that tokens and cursors no longer need, and in the same way the floors of expired values.
 //!
 //! A mark is *dead* one lifetime after this boot first saw that exact place. All that it covers existed then, and so has expired.
 //! That takes no clock in the token, holds on any node, and lets no client's made-up mark speak for another's.
@@ -9,32 +9,63 @@ use std::sync::Arc;
 
 use rille_types::{BootId, NodeId, Time, TypeId};
 
+use crate::key::key_hash;
 use crate::link::clock::DRIFT_DIVISOR;
 use crate::schema::Schema;
 use crate::urgent::{Board, MOST_LIVING_BOOTS};
-use crate::{RecordId, Token};
+use crate::{Floor, Record, RecordId, Token};
 
 /// At least this many places are remembered, those that were last asked about. It is a guess, and takes 2 MB at most.
 const REMEMBERED_PLACES: usize = 1 << 14;
 
 pub struct DeadMarks {
     schema: Arc<Schema>,
-    /// When each place was first seen. Once `recent` is full it replaces `older`.
+    places: Sightings,
+    /// A value has its key's hash for a boot, and its version for a sequence.
+    values: Sightings,
+}
+
+/// When each place was first seen. Once `recent` is full it replaces `older`.
+#[derive(Default)]
+struct Sightings {
     recent: BTreeMap<RecordId, Time>,
     older: BTreeMap<RecordId, Time>,
 }
 
-impl DeadMarks {
-    pub fn new(schema: Arc<Schema>) -> Self {
-        Self { schema, recent: BTreeMap::new(), older: BTreeMap::new() }
-    }
-
-    /// When a place was first seen, which is `now` if it is new.
-    pub(super) fn first_seen(&mut self, now: Time, place: RecordId) -> Time {
+impl Sightings {
+    fn first_seen(&mut self, now: Time, place: RecordId) -> Time {
         if self.recent.len() >= REMEMBERED_PLACES {
             self.older = std::mem::take(&mut self.recent);
         }
         *self.recent.entry(place).or_insert_with(|| self.older.remove(&place).unwrap_or(now))
+    }
+}
+
+fn value_place(kind: TypeId, key: &str, origin: NodeId, version: u64) -> RecordId {
+    RecordId { kind, origin, boot: BootId::from_u64(key_hash(key) >> 16), seq: version }
+}
+
+impl DeadMarks {
+    pub fn new(schema: Arc<Schema>) -> Self {
+        Self { schema, places: Sightings::default(), values: Sightings::default() }
+    }
+
+    /// When a place was first seen, which is `now` if it is new.
+    pub(super) fn first_seen(&mut self, now: Time, place: RecordId) -> Time {
+        self.places.first_seen(now, place)
+    }
+
+    /// Notes a time-sensitive value that a client is about to keep a floor of.
+    pub fn note_read(&mut self, now: Time, Record { id, key, version, .. }: &Record) {
+        self.values.first_seen(now, value_place(id.kind, key, id.origin, *version));
+    }
+
+    /// Whether the value of a client's floor may still live, and so beat those of other origins.
+    pub fn may_live(&mut self, now: Time, Floor { kind, key, origin, version }: &Floor) -> bool {
+        let expiry = self.schema[*kind].limits.expect("a time-sensitive type").expiry;
+        now < self.values.first_seen(now, value_place(*kind, key, *origin, *version))
+            + expiry
+            + expiry / DRIFT_DIVISOR as u32
     }
 
     /// The other boots of a stream whose marks a token can do without, if it keeps that of `kept`.

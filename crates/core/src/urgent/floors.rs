@@ -73,12 +73,6 @@ impl Urgent {
             || boot != self.boot && (!self.has_all_floors(record) || self.lacks_rival(now, record))
     }
 
-    /// Whether a crash would leave no sign of a teammate's value that is on the board.
-    pub fn is_unnoted(&self, record @ Record { id, .. }: &Record) -> bool {
-        let is_brief = self.schema.is_urgent_latest(id.kind) && !self.has_floors(id.kind);
-        is_brief && id.origin != self.me && !self.rivals.is_noted(record)
-    }
-
     /// Whether a value that left no floor may still live, and beat this one though it is the earlier.
     fn lacks_rival(&self, now: Time, record: &Record) -> bool {
         let (kind, team) = (record.id.kind, self.schema.team.everyone());
@@ -191,13 +185,19 @@ impl Urgent {
 
     /// Puts the own floors from `first_version` on above all that is known, where a power cut has taken their values.
     /// Otherwise a value of the lost past would come back in the place of one that has replaced it.
+    /// A value that is revived later rises with its floor.
     pub(super) fn raise_lone_floors(&mut self, now: Time, store: &mut Store, first_version: u64) {
         let slots = self.board.floors().filter(|(slot, version, was_shown)| {
             slot.2 == self.me && *version >= first_version && !was_shown
         });
-        for (kind, key) in slots.map(|((kind, key, _), ..)| (kind, key.to_owned())).collect::<Vec<_>>() {
+        for (kind, key, first) in
+            slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
+        {
             let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
+            if self.has_floors(kind) && store.has_room(Class::MissionCritical) {
+                store.raise_survivor(kind, &key, first, version);
+            }
             self.board.set_floor(kind, key, self.me, version, self.born + self.limits(kind).expiry * 2);
         }
     }

@@ -41,6 +41,8 @@ pub struct OwnBoots {
     /// For each type, oldest first.
     writers: BTreeMap<TypeId, Vec<WritingBoot>>,
     unsaved: BTreeSet<TypeId>,
+    /// Those that have been listed for their survivors' sake.
+    adopted: BTreeSet<(TypeId, BootId)>,
     /// When this boot began, and the running time then.
     start: (Time, Duration),
     saved_running_time: Duration,
@@ -79,6 +81,7 @@ impl OwnBoots {
             last_deadline: writers.values().flatten().map(|it| it.expired_by).max().unwrap_or_default(),
             writers,
             unsaved: BTreeSet::new(),
+            adopted: BTreeSet::new(),
             start: (now, running_time),
             saved_running_time: running_time,
         }
@@ -140,6 +143,22 @@ impl OwnBoots {
             .min(earlier.len().saturating_sub(usize::from(id.seq == 1)))
             .max(earlier.len().saturating_sub(MOST_BOOTS));
         Some(earlier[first..].iter().map(|it| (it.boot, it.last)).collect())
+    }
+
+    /// Lists the boot of a survivor, if that is one of the oldest. Format 4 listed only the last 33. Survivors must come in order.
+    pub fn adopt(&mut self, now: Time, id: RecordId, expiry: Duration) {
+        let is_listed = self
+            .writers
+            .get(&id.kind)
+            .is_none_or(|writers| writers.len() <= MOST_BOOTS || writers.iter().any(|it| it.boot == id.boot));
+        if !is_listed || self.adopted.contains(&(id.kind, id.boot)) {
+            self.adopted.insert((id.kind, id.boot));
+            let (expired_by, writers) =
+                (self.deadline(now, expiry), self.writers.entry(id.kind).or_default());
+            writers.retain(|it| it.boot != id.boot);
+            let place = writers.partition_point(|it| self.adopted.contains(&(id.kind, it.boot)));
+            writers.insert(place, WritingBoot { boot: id.boot, last: id.seq, expired_by });
+        }
     }
 
     /// Stages that a record, which lives for `expiry`, is this boot's last.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rille_log::work;
-use rille_types::{BootId, DEADLINE, Policy, Time, TypeId};
+use rille_types::{BootId, DEADLINE, FIRST_VERSION, Policy, Time, TypeId};
 
 use super::feed::{Feed, Held};
 use super::survivors::MARGIN_DIVISOR;
@@ -247,6 +247,9 @@ impl Urgent {
             && self.expires(kind, born) > now
         {
             record.expires = Some(self.expires(kind, born));
+            if self.schema[kind].policy == Policy::All && record.version >= FIRST_VERSION {
+                self.boots.adopt(now, record.id, self.limits(kind).expiry);
+            }
             revival.has_new |= self.is_unsent(revival, &record);
             revival.living.push_back((record, born));
         }

@@ -116,7 +116,7 @@ impl Rivals {
         }
     }
 
-    pub(super) fn is_noted(&self, record: &Record) -> bool {
+    fn is_noted(&self, record: &Record) -> bool {
         self.noted(record).contains(record.id.origin)
     }
 

@@ -53,6 +53,8 @@ impl Urgent {
                     .is_some_and(|heir| heir != past && feeds[heir].has_inherited(now, &feeds[past], margin));
             }
         }
+        // Each restart would leave one more copy in memory. One that relays have brought stays, or they would bring it again.
+        feeds.retain(|feed| !(feed.has_survived && feed.has_spoken));
         self.feeds = feeds;
     }
 

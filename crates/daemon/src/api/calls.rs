@@ -126,13 +126,9 @@ impl Calls {
     }
 
     async fn read(&self, read: &Read) -> Reply<proto::Values> {
-        let (mut deferred, mut saving) = (Deferred::default(), None);
+        let mut deferred = Deferred::default();
         let mut fetch = |shared: &Shared| {
-            let values = shared.give_input(|boot, now| {
-                let values = boot.node.read_deferring(now, read, &mut deferred)?;
-                saving = boot.node.save_read(now, &values).map(|call| boot.answer_to(call, None));
-                Ok::<_, Refusal>(values)
-            });
+            let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut deferred));
             let records = values.iter().flatten().flat_map(|values| &values.records);
             let bytes = records.map(|record| record.payload.len()).sum();
             (values, if deferred.is_empty() { bytes } else { usize::MAX })
@@ -141,9 +137,6 @@ impl Calls {
             Some(_) => (None, fetch(&self.shared).0),
             None => (Some(self.outbox.reserve().await), self.turns.take(fetch).await),
         };
-        if let Some(saving) = saving {
-            saving.await.map_err(|_| self.shared.why_ended())?;
-        }
         let values =
             packing::inflate(values?.map_err(replies::refusal)?, deferred, Deferred::fill_values).await?;
         Ok(self.outbox.reply(replies::values(&self.shared, values), share))

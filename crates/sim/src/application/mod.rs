@@ -368,7 +368,7 @@ impl Application {
             Notice::Claim(call, outcome) => self.answered(call, outcome, cx),
             Notice::CursorSaved(call) => self.subscriber.cursor_saved(call),
             Notice::Readable(_) => self.subscriber.readable = true,
-            Notice::Task(_) | Notice::ReadSaved(_) => {}
+            Notice::Task(_) => {}
         }
     }
 
@@ -485,7 +485,6 @@ impl Application {
         let read = Read { kind, keys: Keys::One(key.clone()), each_origin, floors };
         match cx.node.read(cx.local, &read) {
             Ok(values) => {
-                cx.node.save_read(cx.local, &values);
                 cx.recorder.add(Path::ReadNotInStep, u64::from(!values.in_step));
                 self.memory.see_values(&values);
                 let (in_step, records) = (values.in_step, observed(values).collect());

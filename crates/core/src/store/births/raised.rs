@@ -1,10 +1,10 @@
-//! Gives survivors the versions under which version 0.5.0 last sent them.
+//! Gives survivors the versions that they have been *raised* to, above a lost past. The log has only their first ones.
 //!
-//! After a disk fault it *raised* own records above their lost past, and the log has only their first versions. The table has the
-//! last raised record of each boot of a stream, whose records were raised together and in order, and of each `latest` key.
+//! A held value is raised if its hold ends before it has been revived. Version 0.5.0 raised all held values, and a boot's records of
+//! a stream together and in order. The table has the last raised record of each key, and of each such boot.
 
-use rille_types::{BootId, Policy};
-use serde::Deserialize;
+use rille_types::{BootId, Policy, TypeId};
+use serde::{Deserialize, Serialize};
 
 use crate::RecordId;
 use crate::store::record::Content;
@@ -13,8 +13,9 @@ use crate::store::{Store, table};
 /// Type number, and a boot or a key.
 const RAISED: u8 = b'^';
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Raised {
+    /// That of the record, or of a value any later one.
     boot: BootId,
     /// Of most values this is the first version.
     seq: u64,
@@ -22,13 +23,26 @@ struct Raised {
 }
 
 impl Store {
+    /// Stages that the own value of a key which was written with version `first` is to survive under `version`.
+    pub fn raise_survivor(&mut self, kind: TypeId, key: &str, first: u64, version: u64) {
+        let Some(last) = self.births.notes.get(&kind).and_then(|notes| notes.back()) else { return };
+        let entry = [&[RAISED], &self.type_prefix(kind)[..], key.as_bytes()].concat();
+        let before = table::load::<Raised>(&self.log, &entry).filter(|before| before.version == first);
+        let raised = Raised { boot: last.boot, seq: before.map_or(first, |before| before.seq), version };
+        table::save(&mut self.log, &entry, &raised);
+    }
+
     /// The version that teammates know an own record by.
     pub(super) fn last_version(&self, id: RecordId, &Content { ref key, version, .. }: &Content) -> u64 {
         let is_latest = self.schema[id.kind].policy == Policy::Latest;
         let name = if is_latest { key.as_bytes() } else { &id.boot.0 };
         let entry = [&[RAISED], &self.type_prefix(id.kind)[..], name].concat();
-        match table::load::<Raised>(&self.log, &entry).filter(|last| last.boot == id.boot) {
-            Some(last) if is_latest && [id.seq, version].contains(&last.seq) => last.version,
+        match table::load::<Raised>(&self.log, &entry) {
+            Some(last)
+                if is_latest && (last.seq == version || (last.boot, last.seq) == (id.boot, id.seq)) =>
+            {
+                last.version
+            }
             Some(last) if !is_latest && id.seq <= last.seq => {
                 last.version.saturating_sub(last.seq - id.seq).max(version)
             }

@@ -99,3 +99,22 @@ fn it_gives_its_values_once_a_teammate_has_returned_any_newer_ones() {
         assert_eq!(team.get(0, kind, "drill").unwrap(), b"new");
     }
 }
+
+#[test]
+fn a_value_that_is_written_between_two_suspicions_is_delivered() {
+    for is_power_cut in [false, true] {
+        let (mut team, kind) = team(2, true, Policy::Latest, 600);
+        team.write(0, kind, "drill", b"old");
+        team.run(1);
+        team.group(&[]);
+        restart_suspected(&mut team, false);
+        team.write(0, kind, "drill", b"new");
+        restart_suspected(&mut team, is_power_cut);
+        team.group(&[0, 1]);
+        for _ in 0..2 {
+            team.run(5);
+            (0..2).for_each(|node| assert_eq!(team.get(node, kind, "drill"), Some(b"new".into())));
+            team.restart_process(0);
+        }
+    }
+}
