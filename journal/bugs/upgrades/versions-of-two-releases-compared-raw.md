@@ -19,4 +19,4 @@ Converting every version as it is read would have needed no type and no copies. 
 **Cost.** Such an old value is shown one commit later. The Rust client depends on `rille-types`.
 
 **Tests.** `a_floor_of_the_old_release_admits_no_earlier_value` and `a_wanted_value_of_the_old_release_stays_when_an_earlier_write_comes` in
-`crates/core/tests/calls/coarse_versions.rs`; `replicated-write-lost-after-upgrade.py` and `wanted-value-goes-back-after-upgrade.py` in `tests/bugs/fixed`.
+`crates/core/tests/calls/coarse_versions.rs`; `replicated-write-lost-after-upgrade.py`, `fetch-ends-at-value-before-old-version.py` and `wanted-value-goes-back-after-upgrade.py` in `tests/bugs/fixed`.

@@ -32,8 +32,11 @@ impl Bulk {
         is_skip: bool,
     ) {
         self.overhear(cx, from, no, range);
-        if may_fill(cx, from, no, range) && cx.store.put_void(no, range) && is_skip {
-            cx.store.note_skipped(no, range.end);
+        if may_fill(cx, from, no, range) && cx.store.put_void(no, range) {
+            self.digests.note_skip(cx.store[no].name.kind);
+            if is_skip {
+                cx.store.note_skipped(no, range.end);
+            }
         }
         self.tell(cx, no, range.clone());
     }

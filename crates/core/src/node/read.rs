@@ -55,6 +55,7 @@ impl Node {
             floors.entry(&floor.key).or_default().push(floor);
         }
         let (mut records, mut bytes, mut next) = (Vec::<Record>::new(), 0, None);
+        let mut below_floors = Vec::new();
         for record in self.urgent.board.values(now, read.kind, first).take_while(|record| wanted(&record.key))
         {
             let is_full = records.len() >= PAGE_KEYS || bytes >= PAGE_BYTES;
@@ -71,6 +72,7 @@ impl Node {
                 }
             };
             if floors.get(&*record.key).is_some_and(|floors| floors.iter().copied().any(outranks)) {
+                below_floors.push((&*record.key, true));
                 continue;
             }
             match records.last_mut().filter(|last| !read.each_origin && last.key == record.key) {
@@ -87,6 +89,7 @@ impl Node {
             read.each_origin || records.binary_search_by(|record| record.key.as_str().cmp(key)).is_err()
         };
         let has_refused = (self.urgent.board.refusals(now, read.kind, first).take_while(on_page))
+            .chain(below_floors)
             .any(|(key, is_refused)| is_refused && is_missing(key));
         let in_step = records.len() == found && !has_refused && self.urgent.is_level(now, read.kind);
         Values { records, deletions: Vec::new(), next, in_step }
@@ -182,12 +185,7 @@ impl Node {
                 }
             }
         }
-        Ok(Values {
-            records,
-            deletions,
-            next,
-            in_step: self.bulk.is_in_step(now, read.kind) && self.store.unentered(read.kind).next().is_none(),
-        })
+        Ok(Values { records, deletions, next, in_step: self.bulk.is_in_step(now, &self.store, read.kind) })
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.

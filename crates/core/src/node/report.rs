@@ -30,7 +30,7 @@ impl Node {
             wants: self.wanted(),
             peers: self.peers(now),
             catching_up: self.bulk.level.catching_up().to_vec(),
-            in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, kind))
+            in_step: self.schema.ids().all(|kind| self.bulk.is_in_step(now, &self.store, kind))
                 && self.counters.frames_received > 0,
             voting: self.claims.machine.votes(),
             recovered: self.claims.machine.recovered(),

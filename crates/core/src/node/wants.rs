@@ -8,7 +8,7 @@ use rille_types::{NodeId, Time, TypeId, Version};
 use super::Node;
 use super::write::check_name;
 use crate::bulk::encode_wants;
-use crate::store::{PAGE_BYTES, PAGE_KEYS};
+use crate::store::{PAGE_BYTES, PAGE_KEYS, Section};
 use crate::{Deferred, Deletion, Keys, Notice, Refusal, SubscriptionId, Values, Want, Wanted};
 
 /// The most keys and prefixes that a node wants at once, and their most bytes with the names of their types.
@@ -22,6 +22,10 @@ const LINGER: Duration = Duration::from_millis(500);
 const FRESH: Duration = Duration::from_millis(250);
 /// The gap between two lists is at least this many times the airtime of the first.
 const AIR_PARTS: u32 = 20;
+/// How far the saved number is ahead of the last list's.
+const NUMBERS_AHEAD: u64 = 1024;
+/// A clock beyond this is wrong, and its number might not fit in a frame.
+const LAST_WALL_MS: u64 = 1 << 42;
 
 pub struct OpenWants {
     streams: BTreeMap<SubscriptionId, WantStream>,
@@ -32,6 +36,8 @@ pub struct OpenWants {
     rested_at: Time,
     /// When the last one was opened.
     opened_at: Time,
+    /// That of this boot's last list.
+    last_number: Option<u64>,
 }
 
 struct WantStream {
@@ -52,7 +58,14 @@ type WantRank = (Version, Option<NodeId>);
 impl OpenWants {
     pub fn new(now: Time) -> Self {
         let checksums = [crc32fast::hash(&encode_wants(&[])); 2];
-        Self { streams: BTreeMap::new(), checksums, due: now + REOPENING, rested_at: now, opened_at: now }
+        Self {
+            streams: BTreeMap::new(),
+            checksums,
+            due: now + REOPENING,
+            rested_at: now,
+            opened_at: now,
+            last_number: None,
+        }
     }
 
     /// Whether a new want may wait for bytes that came by themselves, and whose place nobody will tell.
@@ -140,7 +153,7 @@ impl Node {
         if store.has_unread_values(stream.kind) || store.may_have_shown_unentered(stream.kind) {
             return None;
         }
-        let in_step = self.bulk.is_in_step(now, stream.kind);
+        let in_step = self.bulk.is_in_step(now, store, stream.kind);
         let (mut records, mut deletions, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_full = |count: usize, bytes: usize| count >= PAGE_KEYS || bytes as u64 >= PAGE_BYTES;
         while !is_full(records.len() + deletions.len(), bytes + deferred.bytes())
@@ -158,8 +171,8 @@ impl Node {
                 let id = store[value.run].id_at(value.end);
                 let rank = (value.version, winner.map(|_| id.origin));
                 // A floor does not say whether it is a deletion's.
-                let survived = winner.and(keyed.tombstone).map(|it| (it.version, Some(store.rank(it).1)));
-                let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != survived);
+                let deletion = keyed.tombstone.map(|it| (it.version, Some(store.rank(it).1)));
+                let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != deletion);
                 if seen.is_some_and(|seen| *seen > (rank, false) || !value.version.reaches(seen.0.0)) {
                     continue;
                 } else if winner.is_none() {
@@ -207,11 +220,26 @@ impl Node {
             let list = if is_asking { self.wants.list() } else { Vec::new() };
             let airtime = self.links.intervals.base_rate.bytes_time(encode_wants(&list).len());
             self.wants.rested_at = now + self.links.intervals.claims_gap.max(airtime * AIR_PARTS);
+            let number = self.next_list_number(now);
             let (bulk, cx) = self.bulk(now);
-            bulk.wants.publish(&cx, list);
+            bulk.wants.publish(&cx, number, list);
         }
         let (bulk, cx) = self.bulk(now);
         bulk.tend_wants(&cx, &changes);
+    }
+
+    /// A number above those of this node's earlier lists, which absent teammates may still hold. The disk keeps one that is well
+    /// ahead, and the wall clock stands in for a disk that is lost.
+    fn next_list_number(&mut self, now: Time) -> u64 {
+        let saved = self.store.load(Section::Wants, &[]).unwrap_or(0);
+        let last = self.wants.last_number.unwrap_or(self.store.wall_ms().min(LAST_WALL_MS).max(saved));
+        let number =
+            *self.wants.last_number.insert(last.max(self.bulk.wants.lists.number(self.store.me)) + 1);
+        if saved < number + NUMBERS_AHEAD / 2 {
+            self.store.save(Section::Wants, &[], &(number + NUMBERS_AHEAD));
+            self.commits.within(now, Duration::ZERO);
+        }
+        number
     }
 
     /// How many wanted values are here ahead of their turn.

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::{Commit, Committed, RunNo, Unreadable};
+use rille_types::TypeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +21,8 @@ pub enum Section {
     Cursors = table::CURSOR,
     /// `bulk/recovery/probes`.
     Probes = b'x',
+    /// `node/wants`.
+    Wants = b';',
     /// `node/memory`.
     Uptime = b'%',
     /// `urgent/floors`.
@@ -39,6 +42,11 @@ pub enum Section {
 }
 
 impl Store {
+    /// The wall clock at the last commit, in Unix milliseconds.
+    pub fn wall_ms(&self) -> u64 {
+        self.wall_ms
+    }
+
     pub fn load<T: DeserializeOwned>(&self, section: Section, key: &[u8]) -> Option<T> {
         table::load(&self.log, &table::key(section as u8, key))
     }
@@ -145,6 +153,18 @@ impl Store {
     /// Whether the node was catching up with its own past when this was last saved.
     pub fn is_behind(&self) -> bool {
         self.log.get(&[table::BEHIND]).is_some()
+    }
+
+    /// The types that it has regained meanwhile.
+    pub fn regained(&self) -> Vec<TypeId> {
+        let numbers: Vec<u16> = table::take(&mut self.log.get(&[table::BEHIND]).unwrap_or_default());
+        numbers.into_iter().filter_map(|number| self.kind_of(number)).collect()
+    }
+
+    /// Has it catch up in all types but these.
+    pub fn set_regained(&mut self, kinds: &[TypeId]) {
+        let numbers: Vec<_> = kinds.iter().map(|kind| self.type_numbers[kind.index()]).collect();
+        table::save(&mut self.log, &[table::BEHIND], &numbers);
     }
 
     pub fn set_behind(&mut self, behind: bool) {

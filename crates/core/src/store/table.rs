@@ -12,7 +12,7 @@ pub const FORMAT: u32 = 5;
 
 /// [`Identity`].
 pub const IDENTITY: u8 = b'I';
-/// Present while the node is catching up.
+/// Present while the node is catching up, with the numbers of the types that it has regained.
 pub const BEHIND: u8 = b'B';
 /// The [`Standing`](super::Standing), and the highest bulk `latest` version that this node has given out.
 pub const STANDING: u8 = b'e';

@@ -393,3 +393,25 @@ fn a_value_that_replaces_one_which_is_owed_after_a_deletion_comes_once() {
         assert_eq!(values.filter(|value| value.payload == b"second"[..]).count(), 1, "{stays_open}");
     }
 }
+
+#[test]
+fn a_node_is_not_in_step_beside_a_neighbour_that_tells_no_digest() {
+    let mut team = Script::new(2, None);
+    team.write(0, LATEST, "key", b"value");
+    team.run(7);
+    team.group(&[]);
+    team.run(60);
+    team.restart(0);
+    delete(&mut team, 0, "key");
+    // Its hold cannot end.
+    team.stuck_disks = vec![0];
+    team.group(&[0, 1]);
+    let read_after = |team: &mut Script, seconds| {
+        team.run(seconds);
+        let values = team.read(1, LATEST, Keys::One("key".into()));
+        (values.records.len(), values.in_step)
+    };
+    assert_eq!(read_after(&mut team, 15), (1, false));
+    team.stuck_disks.clear();
+    assert_eq!(read_after(&mut team, 10), (0, true));
+}

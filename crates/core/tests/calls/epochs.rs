@@ -902,3 +902,17 @@ fn a_lone_write_wins_by_its_time_though_its_node_has_missed_faults() {
         }
     }
 }
+
+#[test]
+fn a_read_that_withholds_a_value_below_its_floor_is_not_in_step() {
+    let mut team = Script::new(2, None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    let Receipt { key, version, .. } = team.write(0, kind, "key", b"loser");
+    team.run(7);
+    for (floors, expected) in
+        [(vec![], (1, true)), (vec![Floor { kind, key, origin: NodeId(1), version }], (0, false))]
+    {
+        let values = team.nodes[0].read(team.now, &read_key(kind, floors)).unwrap();
+        assert_eq!((values.records.len(), values.in_step), expected);
+    }
+}

@@ -186,3 +186,20 @@ fn pruning_spares_the_base_of_a_delta_that_is_still_to_come() {
     team.run(10);
     assert!(team.history(0, ALL).last() == Some(&Some(version)));
 }
+
+#[test]
+fn a_type_that_only_an_emptied_node_has_stops_no_other_and_hides_no_later_fault() {
+    let mut team = met();
+    team.write(1, LATEST, "key", b"value");
+    let mut added = team.team.types[LATEST.index()].clone();
+    added.name = "further".into();
+    team.team.types.push(added);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(15);
+    team.group(&[]);
+    team.restart(0);
+    assert_eq!(team.get(0, LATEST, "key").unwrap(), b"value");
+    team.replace_disk(0, team.disks[0].copy_files());
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
+    assert!(team.nodes[0].read(team.now, &read).is_err());
+}

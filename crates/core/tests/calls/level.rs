@@ -598,3 +598,50 @@ fn nodes_agree_on_two_values_of_one_version_though_each_has_skipped_the_other() 
     team.run(60);
     assert_eq!(team.get(1, LATEST, "key"), team.get(2, LATEST, "key"), "the neighbours disagree");
 }
+
+/// Expects node 1 to give the key's `stale` value with `in_step` for a few seconds at most.
+fn assert_owns_up(team: &mut Script, stale: &[u8]) {
+    team.run(12);
+    for _ in 0..50 {
+        let values = team.read(1, LATEST, Keys::One("key".into()));
+        assert!(!values.in_step || values.records.iter().all(|value| value.payload != stale));
+        team.run(1);
+    }
+}
+
+#[test]
+fn a_full_node_is_not_in_step_without_a_deletion() {
+    for count in [2000, 3860] {
+        let (mut team, value) = (Script::new(2, None), vec![7; 200_000]);
+        team.team.disk_budget = Some(1 << 20);
+        team.restart(1);
+        team.write(0, LATEST, "key", &value);
+        team.run(12);
+        let keys: Vec<_> = (0..count).map(|key| format!("key/{key:06}")).collect();
+        team.write_all(0, LATEST, &Vec::from_iter(keys.iter().map(|key| (key.as_str(), &b"x"[..])))).unwrap();
+        team.run(10);
+        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+        assert_owns_up(&mut team, &value);
+    }
+}
+
+#[test]
+fn a_node_is_not_in_step_while_a_skipped_values_successor_is_behind_a_backlog() {
+    let mut team = Script::new(4, None);
+    team.team.radio.rate_bps = 1_000_000;
+    (0..4).for_each(|node| team.restart(node));
+    team.write(0, LATEST, "key", b"first");
+    team.run(5);
+    team.group(&[0, 2, 3]);
+    team.write(0, LATEST, "key", b"second");
+    team.run(2);
+    team.group(&[0, 3]);
+    (0..90).for_each(|key| drop(team.write(0, LATEST, &key.to_string(), &vec![7; 50_000])));
+    team.write(0, LATEST, "key", b"third");
+    team.run(60);
+    team.group(&[0, 1]);
+    team.run(2);
+    team.in_range.fill(true);
+    assert_owns_up(&mut team, b"first");
+    assert!(team.read(1, LATEST, Keys::One("key".into())).in_step);
+}

@@ -27,6 +27,7 @@ mod level;
 mod links;
 mod messages;
 mod newcomers;
+mod open_values;
 mod overload;
 mod piles;
 mod prompts;

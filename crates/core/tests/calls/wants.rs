@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_content::{Content, Source};
-use rille_core::{Deferred, Keys, Notice, Read, Refusal, Start, SubscriptionId, Token, Want};
+use rille_core::{Deferred, Floor, Keys, Notice, Read, Receipt, Refusal, Start, SubscriptionId, Token, Want};
 use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Policy, TypeId};
 
@@ -516,4 +516,36 @@ fn a_bad_want_is_refused_and_changes_nothing() {
     }
     team.run(SOON);
     assert_eq!([team.askers(0), team.askers(1)], [[], []]);
+}
+
+#[test]
+fn a_carried_want_beats_the_list_of_its_askers_earlier_boot() {
+    let mut team = slow_team(3, None);
+    for key in ["a", "b"] {
+        let want = team.want(2, key);
+        team.run(2);
+        team.nodes[2].end_want(team.now, want);
+        team.run(2);
+    }
+    team.group(&[1, 2]);
+    team.pile_up(0);
+    team.write(0, LATEST, "key", b"value");
+    [1, 2].into_iter().for_each(|node| team.restart(node));
+    team.run(12);
+    team.want(2, "key");
+    team.run(SOON);
+    team.group(&[0, 1]);
+    team.run(15);
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"value");
+}
+
+#[test]
+fn a_want_gives_the_deletion_that_made_its_floor() {
+    let mut team = slow_team(2, None);
+    let call = team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    let Receipt { key, version, .. } = team.receipts(0, call).remove(0);
+    let floors = vec![Floor { kind: LATEST, key: key.clone(), origin: NodeId(0), version }];
+    let want = Want { kind: LATEST, keys: vec![key.clone()], prefixes: Vec::new(), floors };
+    let want = team.nodes[0].want(team.now, want).unwrap();
+    assert_eq!(team.wanted(0, want, 1), [(key, None)]);
 }

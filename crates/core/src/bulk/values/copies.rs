@@ -52,7 +52,11 @@ impl Bulk {
         let is_under_way = (self.copies.under_way.get(&(kind, id)))
             .is_some_and(|copy| copy.version >= version && !self.has_passed(cx.store, node, *copy));
         // A held value must not leave.
-        if !is_needed || is_under_way || cx.store.hold_stage().is_some() {
+        if !is_needed
+            || is_under_way
+            || !cx.links.sharing(kind).contains(node)
+            || cx.store.hold_stage().is_some()
+        {
             return;
         }
         if let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node)) {

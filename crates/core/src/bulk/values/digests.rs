@@ -1,13 +1,16 @@
 //! Tells neighbours a digest of each type's values, so that they find out if theirs differ.
 //!
-//! Invariant: a node goes on telling the digest of a table that is not empty until each neighbour has told the same.
+//! Invariants:
+//! - A node goes on telling the digest of a table that is not empty until each neighbour has told the same.
+//! - Silence is no agreement. A node *awaits* the digest of a neighbour that has just come, or has records that its own table lacks.
+//!   It asks for that, and is out of step if none comes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
-use super::{has_voids, latest_types};
+use super::{comparable, has_voids, latest_types};
 use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
 use crate::rate::Rate;
@@ -18,6 +21,8 @@ use crate::wire::{Draft, Item, Scope, TypeDigest, ValueItem};
 /// differences last: a neighbour may be full, or no recipient.
 const LEAST_GAP: Duration = Duration::from_secs(4);
 const MOST_GAP: Duration = Duration::from_secs(64);
+/// How long a node stays in step while it awaits a digest. That is time to ask three times.
+const PATIENCE: Duration = Duration::from_secs(10);
 /// The share of the air for a whole team's digests. It limits only teams with many busy types.
 const AIR_SHARE: f64 = 0.005;
 /// How many digests a node can save up for, and about how many bytes one takes.
@@ -39,6 +44,11 @@ struct Told {
     /// The nodes whose present boot has told the same digest, and those that wait for this node's.
     agreed: NodeSet,
     askers: NodeSet,
+    /// Since when each node's digest has been awaited, and those of them that have told none since they came.
+    awaited: BTreeMap<NodeId, Time>,
+    arrived: NodeSet,
+    /// Whether it has skipped a value since all known records were last in the table. It may then lack the successor.
+    has_skipped: bool,
     /// When it was last told, and how long after that it is to be told again unasked.
     at: Option<Time>,
     gap: Duration,
@@ -59,6 +69,16 @@ impl DigestTeller {
 
     pub(in crate::bulk) fn forget(&mut self, node: NodeId) {
         self.types.values_mut().for_each(|told| told.agreed.remove(node));
+    }
+
+    /// Whether the digest of one of `nodes` has been awaited for too long.
+    pub(super) fn is_overdue(&self, now: Time, kind: TypeId, nodes: NodeSet) -> bool {
+        let mut awaited = self.types.get(&kind).into_iter().flat_map(|told| &told.awaited);
+        awaited.any(|(node, since)| nodes.contains(*node) && *since + PATIENCE <= now)
+    }
+
+    pub(in crate::bulk) fn note_skip(&mut self, kind: TypeId) {
+        self.types.entry(kind).or_default().has_skipped = true;
     }
 
     fn told(&mut self, store: &Store, kind: TypeId) -> &mut Told {
@@ -95,17 +115,37 @@ impl Bulk {
     /// Tells the nodes that have just come into range of other tombstones at once. Other differences can wait their turn.
     pub(in crate::bulk) fn greet_with_digests(&mut self, cx: &Context, nodes: NodeSet) {
         let may_tell = cx.store.hold_stage().is_none() && self.digests.air.solvent_at() <= cx.now;
-        for kind in latest_types(cx.store).into_iter().filter(|_| may_tell) {
+        for kind in latest_types(cx.store) {
             let told = self.digests.told(cx.store, kind);
-            let untold = (nodes & cx.links.sharing(kind) & cx.store.teammates()) - told.agreed;
+            told.arrived |= nodes;
+            let untold = (nodes & comparable(cx, kind) & cx.store.teammates()) - told.agreed;
             if !untold.is_empty() {
                 told.gap = Duration::ZERO;
             }
-            if told.digest.tombstones != 0 {
+            if may_tell && told.digest.tombstones != 0 {
                 told.untold |= untold;
                 self.teller.hasten(cx.now, untold);
             }
         }
+    }
+
+    /// Notes whose digests are awaited.
+    pub(super) fn await_digests(&mut self, cx: &Context, kind: TypeId) {
+        let behind: Vec<_> =
+            cx.store.runs_of(kind).filter(|(no, run)| run.applied < cx.store.known_end(*no)).collect();
+        let neighbours = comparable(cx, kind) & cx.store.teammates();
+        let is_ahead =
+            |node: &NodeId| behind.iter().any(|(no, run)| run.applied < self.prefix_of(*node, *no));
+        let ahead: NodeSet = neighbours.iter().filter(is_ahead).collect();
+        let told = self.digests.told(cx.store, kind);
+        // Such a node has nothing that is deleted, and has skipped nothing.
+        let is_blank = told.digest == TypeDigest::default() && !has_voids(cx.store, kind);
+        let awaited = if is_blank { NodeSet::EMPTY } else { ahead | told.arrived };
+        told.awaited.retain(|node, _| awaited.contains(*node));
+        for node in (awaited & neighbours).iter() {
+            told.awaited.entry(node).or_insert(cx.now);
+        }
+        told.has_skipped &= !behind.is_empty();
     }
 
     /// Has the digests that are due ride in the next frames, the longest untold first.
@@ -119,15 +159,16 @@ impl Bulk {
             let news =
                 (self.has_backlog(cx, kind), cx.store.runs_of(kind).map(|(_, run)| run.durable()).sum());
             let (told, listeners) =
-                (self.digests.told(cx.store, kind), cx.links.sharing(kind) & cx.store.teammates());
+                (self.digests.told(cx.store, kind), comparable(cx, kind) & cx.store.teammates());
             if (told.has_backlog, told.settled) != news {
                 ((told.has_backlog, told.settled), told.gap) = (news, Duration::ZERO);
             }
             let has_waited = |gap: Duration| told.at.is_none_or(|at| at + gap.max(LEAST_GAP) <= cx.now);
             let differing =
                 if told.digest == TypeDigest::default() { NodeSet::EMPTY } else { listeners - told.agreed };
-            if !differing.is_empty() && has_waited(told.gap) {
-                due.push((told.at, kind, differing, true));
+            let awaited = told.awaited.keys().copied().collect::<NodeSet>() & listeners;
+            if !differing.is_empty() && has_waited(told.gap) || !awaited.is_empty() && has_waited(LEAST_GAP) {
+                due.push((told.at, kind, differing | awaited, true));
             } else if !(told.askers & listeners).is_empty() && has_waited(LEAST_GAP) {
                 due.push((told.at, kind, NodeSet::EMPTY, false));
             }
@@ -161,11 +202,14 @@ impl Bulk {
         if asks {
             told.askers.insert(from);
         }
+        told.awaited.remove(&from);
+        told.arrived.remove(from);
         told.agreed.remove(from);
         told.agreed |= (told.digest == theirs).then_some(from).into_iter().collect();
         // Behind a backlog only deletions are sought. They take little air, and must not wait for it to drain.
         let (ours, seeks_values) =
             (told.digest, !has_backlog && !told.has_backlog && has_voids(cx.store, kind));
+        let may_lack_successor = told.has_skipped;
         for (scope, ours, theirs, is_sought) in [
             (Scope::All, ours.all, theirs.all, seeks_values),
             (Scope::Tombstones, ours.tombstones, theirs.tombstones, true),
@@ -175,6 +219,8 @@ impl Bulk {
             } else if is_sought {
                 self.matching.note_differing(cx.now, (kind, scope), from);
                 self.compare(cx, (kind, scope));
+            } else if may_lack_successor {
+                self.matching.note_unmatched(cx.now, (kind, scope), from);
             }
         }
     }

@@ -22,8 +22,10 @@ const ASK_GAP: Duration = Duration::from_secs(1);
 pub struct Level {
     /// The types that have not been level with a peer.
     open: Vec<TypeId>,
-    /// Whether the disk is known to be behind.
-    behind: bool,
+    /// Those of them in which the disk is known to be behind.
+    behind: Vec<TypeId>,
+    /// Whether no neighbour has any of those.
+    is_stalled: bool,
     /// Tells answers to this question from those to one that was asked before the disk was known to be behind.
     round: u8,
     /// For each type, who has answered.
@@ -78,9 +80,12 @@ fn held_of(store: &Store, kind: TypeId) -> impl Iterator<Item = (RunNo, u64)> {
 impl Level {
     pub fn new(store: &Store) -> Self {
         let size = store.schema.team.nodes.len();
+        let (mut behind, regained) = (latest_types(store), store.regained());
+        behind.retain(|kind| store.is_behind() && !regained.contains(kind));
         Self {
             open: latest_types(store),
-            behind: store.is_behind(),
+            behind,
+            is_stalled: true,
             round: store.is_behind().into(),
             answers: vec![Answers::default(); store.schema.types.len()],
             asked_at: vec![Time::ZERO; size],
@@ -95,7 +100,7 @@ impl Level {
 
     /// The types whose reads must wait.
     pub fn catching_up(&self) -> &[TypeId] {
-        if self.behind { &self.open } else { &[] }
+        &self.behind
     }
 
     /// Whether this boot has been catching up at any time.
@@ -111,9 +116,11 @@ impl Level {
     /// Starts catching up, because the store has seen signs of a past that it lacks.
     pub fn fall_behind(&mut self, store: &mut Store) {
         store.begin_incarnation();
-        if self.catching_up().is_empty() {
+        // Catching up brings such signs itself. But a type that teammates lack may stay behind until the next fault.
+        if self.behind.is_empty() || self.is_stalled && self.behind != latest_types(store) {
             tracing::info!("this node's disk is behind its own past; catching up");
-            (self.open, self.behind, self.round) = (latest_types(store), true, self.round % u8::MAX + 1);
+            (self.open, self.behind, self.round) =
+                (latest_types(store), latest_types(store), self.round % u8::MAX + 1);
             self.answers.fill(Answers::default());
             store.set_behind(true);
         }
@@ -121,8 +128,10 @@ impl Level {
 
     /// Lets reads go on, also of types that are not level. Returns whether they were being refused.
     pub fn stop_catching_up(&mut self, store: &mut Store) -> bool {
+        let was_behind = store.is_behind();
         store.set_behind(false);
-        std::mem::take(&mut self.behind)
+        self.behind.clear();
+        was_behind
     }
 
     pub(in crate::bulk) fn forget(&mut self, node: NodeId) {
@@ -206,7 +215,7 @@ impl Level {
         {
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
-        let behind = !self.catching_up().is_empty() || cx.store.retired.contains(cx.store.me);
+        let is_behind = |kind: &TypeId| self.behind.contains(kind) || cx.store.retired.contains(cx.store.me);
         // A new boot hears this node before it has a session here, and would take its last boot's answer for its own.
         for node in listeners.iter().filter(|node| !cx.links.is_calling(cx.now, *node)) {
             let Some(question) = self.questions[node.index()].as_mut().filter(|question| question.due) else {
@@ -215,9 +224,13 @@ impl Level {
             let mut kinds = latest_types(cx.store);
             kinds.retain(|kind| !question.unlisted.contains(kind));
             kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
-            let kinds: Vec<u8> = kinds.iter().chain(&question.urgent).map(|kind| kind.0).collect();
-            question.due = !kinds.is_empty()
-                && !draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds });
+            kinds.extend(&question.urgent);
+            question.due = ![false, true].into_iter().all(|behind| {
+                let kinds: Vec<u8> =
+                    kinds.iter().filter(|kind| is_behind(kind) == behind).map(|kind| kind.0).collect();
+                kinds.is_empty()
+                    || draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds })
+            });
         }
     }
 
@@ -246,10 +259,16 @@ impl Level {
         }
     }
 
-    /// Ends catching up once every type is level.
-    pub(super) fn conclude(&mut self, store: &mut Store) {
-        if self.behind && self.open.is_empty() && store.hold_stage().is_none() {
-            self.stop_catching_up(store);
+    /// Ends catching up in each type that is level.
+    pub(super) fn conclude(&mut self, cx: &mut Context) {
+        if self.behind.extract_if(.., |kind| !self.open.contains(kind)).count() > 0 {
+            let mut regained = latest_types(cx.store);
+            regained.retain(|kind| !self.behind.contains(kind));
+            cx.store.set_regained(&regained);
+        }
+        self.is_stalled = self.behind.iter().all(|kind| cx.links.sharing(*kind).is_empty());
+        if self.behind.is_empty() && cx.store.is_behind() && cx.store.hold_stage().is_none() {
+            self.stop_catching_up(cx.store);
             tracing::info!("caught up");
         }
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
-use super::latest_types;
+use super::{comparable, latest_types};
 use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
 use crate::rate::Rate;
@@ -85,6 +85,8 @@ struct Walk {
     level_round: Option<u8>,
     /// Whether it has found a value that this node has skipped. From then on it is worth any air.
     is_fruitful: bool,
+    /// Whether it has found one and leaves it, because the successor is probably in a backlog.
+    has_left_any: bool,
     /// The buckets that the peer has yet to describe, each with the time to ask.
     open: BTreeMap<TreeBucket, Time>,
     /// The peer's entries that this node waits for, each with the time to ask for a copy.
@@ -103,6 +105,7 @@ impl Comparison {
             peer,
             level_round,
             is_fruitful: false,
+            has_left_any: false,
             open: [(TreeBucket::ROOT, now)].into(),
             lacking: VecDeque::new(),
             look_at: now,
@@ -114,10 +117,10 @@ impl Comparison {
     /// Returns the walk if it has matched.
     fn end(&mut self) -> Option<Walk> {
         let walk = self.walk.take()?;
-        if walk.is_matched() {
-            self.unmatched.remove(&walk.peer);
-        } else if !walk.lacking.is_empty() {
+        if walk.has_left_any || !walk.lacking.is_empty() {
             self.unmatched.insert(walk.peer, Time::ZERO);
+        } else if walk.is_matched() {
+            self.unmatched.remove(&walk.peer);
         }
         walk.is_matched().then_some(walk)
     }
@@ -167,11 +170,15 @@ impl Matching {
     }
 
     pub(super) fn note_differing(&mut self, now: Time, tree @ (_, scope): Tree, node: NodeId) {
-        let comparison = self.trees.entry(tree).or_default();
-        comparison.differing.insert(node);
+        self.trees.entry(tree).or_default().differing.insert(node);
         if scope == Scope::Tombstones {
-            comparison.unmatched.entry(node).or_insert(now + DELETION_GRACE);
+            self.note_unmatched(now, tree, node);
         }
+    }
+
+    /// Notes that a node may have a deletion or a skipped value that this one lacks.
+    pub(super) fn note_unmatched(&mut self, now: Time, tree: Tree, node: NodeId) {
+        self.trees.entry(tree).or_default().unmatched.entry(node).or_insert(now + DELETION_GRACE);
     }
 
     /// Notes that a node's digest shows nothing that this one lacks.
@@ -261,8 +268,10 @@ impl Matching {
         if walk.look_at <= cx.now {
             walk.look_at = cx.now + ASK_GAP / 4;
             let due = walk.look(cx, kind, gap, most);
-            // What is lacking may be here, and wait for room in the table. So would a copy.
-            let asked = due.iter().filter(|_| cx.store.unentered(kind).next().is_none());
+            // What is lacking may be here, and wait for room in the table. So would a copy, unless it deletes an entry.
+            let frees_room = |id| is_tombstone(id) && cx.store.tree(kind, Scope::All).has_key_of(id);
+            let asked =
+                due.iter().filter(|entry| cx.store.unentered(kind).next().is_none() || frees_room(entry.id));
             items.extend(asked.map(|&Listed { id, version, .. }| ValueItem::AskCopy {
                 node,
                 kind,
@@ -291,7 +300,7 @@ impl Bulk {
         let walk = |tree: &Tree| self.matching.trees.get(tree)?.walk.as_ref();
         trees.sort_by_key(|tree| walk(tree).and_then(|walk| walk.open.values().next_back().copied()));
         trees.into_iter().for_each(|tree| self.compare(cx, tree));
-        self.level.conclude(cx.store);
+        self.level.conclude(cx);
     }
 
     /// Goes on with a tree's walk, or begins the next.
@@ -301,7 +310,7 @@ impl Bulk {
             return;
         }
         let unmatched = if scope == Scope::All { self.level.unmatched(cx, kind) } else { Vec::new() };
-        let (comparison, peers) = (self.matching.trees.entry(tree).or_default(), cx.links.sharing(kind));
+        let (comparison, peers) = (self.matching.trees.entry(tree).or_default(), comparable(cx, kind));
         let (round, gap) = (self.level.round(), ASK_GAP.max(self.intervals.fast_beacon * 2));
         let next = (comparison.differing & peers).iter().min_by_key(|node| comparison.walked_at.get(node));
         let is_wanted = |walk: &Walk| match walk.level_round {
@@ -361,11 +370,12 @@ impl Bulk {
                     walk.is_fruitful |= needs_copy && is_passed;
                     walk.lacking.push_back((*entry, if needs_copy { cx.now + ASK_GAP } else { Time::NEVER }));
                 }
+                Coverage::Lacking => walk.has_left_any |= is_passed && !is_tombstone(id),
                 _ => {}
             }
         }
         rivals.into_iter().for_each(|item| self.matching.push(node, item));
         self.compare(cx, tree);
-        self.level.conclude(cx.store);
+        self.level.conclude(cx);
     }
 }

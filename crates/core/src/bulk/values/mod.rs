@@ -25,7 +25,10 @@ const BACKLOG_TIME: Duration = Duration::from_secs(2);
 impl Bulk {
     pub(super) fn tend_values(&mut self, cx: &mut Context) {
         self.tend_copies(cx);
-        latest_types(cx.store).into_iter().for_each(|kind| cx.store.add_checksums(kind));
+        for kind in latest_types(cx.store) {
+            cx.store.add_checksums(kind);
+            self.await_digests(cx, kind);
+        }
         self.plan_digests(cx);
         self.compare_all(cx);
     }
@@ -74,10 +77,14 @@ impl Bulk {
         self.digests.fill(cx, false, listeners, draft);
     }
 
-    /// Whether this node has been level in a type, and knows of no deletion or skipped value that it lacks beside a neighbour.
-    pub fn is_in_step(&self, now: Time, kind: TypeId) -> bool {
+    /// Whether this node has been level in a type, and its neighbours have lately shown that they have no deletion or skipped
+    /// value that it lacks.
+    pub fn is_in_step(&self, now: Time, store: &Store, kind: TypeId) -> bool {
+        let neighbours = self.neighbours & self.takers[kind.index()];
         self.level.is_level(kind)
-            && !self.matching.is_lacking(now, kind, self.neighbours & self.takers[kind.index()])
+            && !self.matching.is_lacking(now, kind, neighbours)
+            && !self.digests.is_overdue(now, kind, neighbours & store.teammates())
+            && store.unentered(kind).next().is_none()
     }
 
     /// Whether the present boot of `node` has said that it needs no more bytes of a value.
@@ -99,6 +106,12 @@ impl Bulk {
 
 fn latest_types(store: &Store) -> Vec<TypeId> {
     store.schema.ids().filter(|kind| store.schema.is_bulk_latest(*kind)).collect()
+}
+
+/// The neighbours that have a type. A full one takes no records, and must still learn that it lacks some.
+fn comparable(cx: &Context, kind: TypeId) -> NodeSet {
+    let takers = cx.links.neighbours & cx.links.takers(kind);
+    takers.iter().filter(|node| cx.links.session(*node).kinds.shares(kind)).collect()
 }
 
 /// Whether this node is past any bytes of a type that it does not hold. If not, it has each value whose place it has passed.

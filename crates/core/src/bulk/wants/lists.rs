@@ -92,10 +92,15 @@ impl Lists {
         self.0.get(&asker).map(|list| list.edition.checksum)
     }
 
+    /// The number of that, or zero.
+    pub fn number(&self, asker: NodeId) -> u64 {
+        self.0.get(&asker).map_or(0, |list| list.edition.number)
+    }
+
     /// Replaces this node's own list.
-    pub(super) fn publish(&mut self, cx: &Context, wanted: Vec<Wanted>) {
+    pub(super) fn publish(&mut self, cx: &Context, number: u64, wanted: Vec<Wanted>) {
         let (bytes, list) = (encode_wants(&wanted), self.0.entry(cx.store.me).or_default());
-        let edition = Edition { number: list.edition.number + 1, checksum: crc32fast::hash(&bytes) };
+        let edition = Edition { number, checksum: crc32fast::hash(&bytes) };
         list.begin(cx.now, edition, LIFETIME);
         (list.pieces, list.wanted) = (bytes.chunks(PIECE_BYTES).map(|it| Some(it.into())).collect(), wanted);
         list.send(u64::MAX, cx.links.neighbours);

@@ -124,8 +124,8 @@ impl Wants {
     }
 
     /// Replaces this node's own list.
-    pub fn publish(&mut self, cx: &Context, wanted: Vec<Wanted>) {
-        self.lists.publish(cx, wanted);
+    pub fn publish(&mut self, cx: &Context, number: u64, wanted: Vec<Wanted>) {
+        self.lists.publish(cx, number, wanted);
         self.tend_at_once();
     }
 

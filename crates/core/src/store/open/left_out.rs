@@ -48,7 +48,10 @@ impl Store {
             self.log.delete(&key);
             damaged.extend(is_damaged.then_some(kind));
             if self.schema.is_bulk_latest(kind) {
-                self.set_behind(true);
+                let mut regained =
+                    if self.is_behind() { self.regained() } else { self.schema.ids().collect() };
+                regained.retain(|other| *other != kind);
+                self.set_regained(&regained);
             }
         }
         damaged

@@ -114,6 +114,11 @@ impl ValueTree {
         self.leaves(id..=id).next().map(Leaf::value)
     }
 
+    /// Whether it has any entry of that one's key.
+    pub fn has_key_of(&self, id: u64) -> bool {
+        self.leaves(id & !SLOT..=id | SLOT).next().is_some()
+    }
+
     pub fn coverage(&self, theirs: &Listed) -> Coverage {
         let mut coverage = Coverage::Lacking;
         for ours in self.leaves(theirs.id & !SLOT..=theirs.id | SLOT) {

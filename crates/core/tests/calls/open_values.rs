@@ -1,0 +1,137 @@
+//! Open bugs of `latest` values, which `docs/known-issues.md` lists. Each test asserts the right behaviour, and is expected to fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_core::Node;
+use rille_log::{Log, SimDisk};
+use rille_types::{NodeId, Policy, TypeId};
+
+use crate::team::*;
+
+const TODAY_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+
+fn met(size: usize) -> Script {
+    let mut team = Script::new(size, None);
+    team.wall_ms = TODAY_MS;
+    team.run(7);
+    team
+}
+
+fn write_at(team: &mut Script, node: usize, kind: TypeId, after_ms: u64, payload: &str) {
+    team.wall_ms = TODAY_MS + after_ms;
+    team.write(node, kind, "key", payload.as_bytes());
+    team.run(1);
+}
+
+fn assert_later_wins(team: &mut Script, kind: TypeId) {
+    team.in_range.fill(true);
+    team.run(20);
+    assert_eq!(team.get(1, kind, "key").unwrap(), b"later", "the earlier write has won");
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_group_that_has_missed_a_fault_wins_by_its_time() {
+    let mut team = met(4);
+    team.group(&[0, 1]);
+    team.replace_disk(0, team.disks[0].copy_files());
+    team.run(5);
+    write_at(&mut team, 0, LATEST, 5000, "earlier");
+    team.group(&[2, 3]);
+    team.run(20);
+    write_at(&mut team, 2, LATEST, 26_000, "later");
+    assert_later_wins(&mut team, LATEST);
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
+    let mut team = met(2);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    team.run(7);
+    team.group(&[]);
+    write_at(&mut team, 0, LATEST, 60_000, "");
+    team.restart_process(0);
+    write_at(&mut team, 0, kind, 61_000, "earlier");
+    write_at(&mut team, 1, kind, 62_000, "later");
+    assert_later_wins(&mut team, kind);
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_after_an_unnoticed_restore_wins_across_a_restart() {
+    let mut team = met(2);
+    let image = team.disks[0].snapshot();
+    write_at(&mut team, 0, LATEST, HOUR_MS, "earlier");
+    team.group(&[]);
+    team.replace_disk(0, image);
+    write_at(&mut team, 0, LATEST, 2000, "later");
+    team.restart(0);
+    assert_later_wins(&mut team, LATEST);
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn a_write_after_faults_back_to_back_wins() {
+    let mut team = met(3);
+    team.group(&[0, 1]);
+    for seed in [7, 8] {
+        team.replace_disk(0, SimDisk::new(seed));
+        team.run(7);
+    }
+    write_at(&mut team, 0, LATEST, 1000, "earlier");
+    team.group(&[0, 2]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(7);
+    write_at(&mut team, 0, LATEST, 9000, "later");
+    team.restart(0);
+    assert_later_wins(&mut team, LATEST);
+}
+
+#[test]
+#[should_panic(expected = "a table value of this format version")]
+fn an_entry_that_does_not_decode_counts_as_damage() {
+    let mut team = met(2);
+    let disk = SimDisk::new(9);
+    Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    let mut log = Log::open(Arc::new(disk.clone()), None).unwrap();
+    log.put(b"e", &[0xff]);
+    log.commit(0).unwrap();
+    team.replace_disk(0, disk);
+    team.write(0, LATEST, "key", b"value");
+    team.run(10);
+    assert_eq!(team.get(1, LATEST, "key").unwrap(), b"value");
+}
+
+#[test]
+#[should_panic(expected = "deleted keys have filled the budget")]
+fn deleted_keys_free_their_room() {
+    let mut team = Script::new(2, Some(1 << 20));
+    for number in 0..3000 {
+        let key = format!("{number:0200}");
+        if team.write_all(0, LATEST, &[(&key, b"")]).is_err() {
+            team.run(60);
+            team.write_all(0, LATEST, &[(&key, b"")]).expect("deleted keys have filled the budget");
+        }
+        let call = team.nodes[0].delete(team.now, team.wall_ms, LATEST, &key, 0).unwrap();
+        team.receipts(0, call);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the value is still there")]
+fn a_node_that_keys_have_filled_takes_a_teammates_deletion() {
+    let mut team = Script::new(2, None);
+    team.team.disk_budget = Some(1 << 20);
+    team.restart(1);
+    team.write(0, LATEST, "key", &vec![7; 200_000]);
+    team.run(12);
+    let keys: Vec<_> = (0..3860).map(|key| format!("key/{key:06}")).collect();
+    team.write_all(0, LATEST, &Vec::from_iter(keys.iter().map(|key| (key.as_str(), &b"x"[..])))).unwrap();
+    team.run(10);
+    team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    team.run(60);
+    assert!(team.get(1, LATEST, "key").is_none(), "the value is still there");
+}
