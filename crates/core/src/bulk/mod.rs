@@ -34,6 +34,7 @@ use self::recovery::present::Present;
 pub use self::recovery::probes::LoggedProbes;
 use self::recovery::probes::Probes;
 use self::recovery::queries::Queries;
+use self::recovery::recall::Recalls;
 use self::recovery::standing::Standings;
 use self::recovery::transit::TransitNews;
 use self::recovery::ways::WayWatch;
@@ -98,6 +99,7 @@ pub struct Bulk {
     hearsay: RelayedAcks,
     holes: Holes,
     inquiries: Inquiries,
+    recalls: Recalls,
     present: Option<Present>,
     ways: WayWatch,
     transit: TransitNews,
@@ -175,6 +177,8 @@ struct NodeView {
     moved_at: Time,
     /// When it last had bytes that no node in hearing had sent it.
     fed_at: Time,
+    /// How much of the run was here when its boot was first heard.
+    history: u64,
     tries: Tries,
     wait: Option<TurnWait>,
 }
@@ -214,6 +218,7 @@ impl Bulk {
             hearsay: RelayedAcks::new(&intervals, outlets.len()),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
+            recalls: Recalls::load(store),
             present: None,
             ways: WayWatch::default(),
             transit: TransitNews::default(),
@@ -438,6 +443,7 @@ impl Bulk {
         self.fill_transit(cx, listeners, draft);
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
+        self.fill_recalls(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
         self.probes.fill(cx, listeners, draft);
         self.fill_values(cx, listeners, draft);

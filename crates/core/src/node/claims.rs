@@ -262,8 +262,9 @@ impl Node {
         }
         self.doubt_own_tasks(now);
         self.follow_roster();
-        let budgets = self.claims.machine.capacities().filter_map(|(_, capacity)| capacity.budget);
-        self.store.set_least_budget_of_others(budgets.min());
+        let budgets =
+            self.claims.machine.capacities().filter_map(|(node, capacity)| Some((node, capacity.budget?)));
+        self.store.set_budgets(budgets);
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
     }

@@ -393,10 +393,7 @@ impl Node {
     }
 
     fn prune(&mut self, now: Time, spare_readers: bool, what: Pruning) {
-        if what == Pruning::All
-            && self.absent_readers.is_none()
-            && cursors::names(&self.store).iter().all(|name| name == cursors::CLAIMS)
-        {
+        if what == Pruning::All && self.absent_readers.is_none() && !cursors::has_named(&self.store) {
             self.store.prune_left_out();
         }
         let places = cursors::places(&self.store);

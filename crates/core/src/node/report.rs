@@ -187,6 +187,18 @@ impl Node {
         })
     }
 
+    fn hole_problem(&self, now: Time) -> Option<String> {
+        let awaited = self.bulk.awaited_by_recalls(&self.store, now)
+            | self.bulk.awaited_by_inquiries(&self.store, now, self.links.neighbours);
+        (!awaited.is_empty()).then(|| {
+            format!(
+                "This node lacks records that no neighbour holds. Their streams wait for {}, which may hold \
+                 them: bring those into range, and retire only those that are gone for good.",
+                self.schema.names(awaited)
+            )
+        })
+    }
+
     fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
         let (counters, radio) = (&self.counters, self.links.figures);
         let unlisted = self.unlisted_problem(now);
@@ -226,6 +238,7 @@ impl Node {
                     .into()
             }),
             self.query_problem(now),
+            self.hole_problem(now),
             self.claims_problem(now),
             self.duplicate_node_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),

@@ -9,7 +9,6 @@ use rille_log::RunNo;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
 
 use super::Node;
-use crate::intervals::Class;
 use crate::store::Store;
 use crate::store::deltas::messages::is_message;
 use crate::store::deltas::payload::{Coded, Payload};
@@ -282,7 +281,7 @@ impl Node {
         let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
             true => self.store.room_kept_from_urgent(),
             false if frees_room(record) => self.store.room_kept_from_deletion(),
-            false => self.store.room_kept_from(Class::of(&self.schema, record.kind)),
+            false => self.store.room_kept_from_type(record.kind),
         };
         let bytes = most_bytes(records) as u64 + self.table_bytes(records);
         let kinds = records.chunk_by(|left, right| left.kind == right.kind).map(|alike| &alike[0]);

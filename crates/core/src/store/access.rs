@@ -23,6 +23,8 @@ pub enum Section {
     Probes = b'x',
     /// `node/wants`.
     Wants = b';',
+    /// `bulk/recovery/recall`.
+    Recalls = b'(',
     /// `node/memory`.
     Uptime = b'%',
     /// `urgent/floors`.

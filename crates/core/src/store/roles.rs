@@ -4,7 +4,7 @@
 //! one that has been a voter or member, and a disk that may have forgotten a promotion takes no node for a guest when it prunes.
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, Role, Roles};
+use rille_types::{NodeId, NodeSet, Role, Roles};
 
 use super::{Store, StoreEvent, table};
 
@@ -107,6 +107,17 @@ impl Store {
     /// The absent guests without which bytes may be given up. None of them can have counted as a record's second disk.
     pub fn excusable(&self) -> NodeSet {
         self.absent_guests() & self.cast.sure_guests
+    }
+
+    pub fn sure_guests(&self) -> NodeSet {
+        self.cast.sure_guests
+    }
+
+    /// The guests that have acknowledged the byte at `offset` of an `all` run that is not their own.
+    pub fn guests_holding(&self, no: RunNo, offset: u64) -> NodeSet {
+        let guests = (self.teammates() & self.roles().guests()) - NodeSet::of(self[no].name.origin);
+        let holds = |node: &NodeId| (self[no].ack(*node).from..self[no].ack(*node).to).contains(&offset);
+        guests.iter().filter(|_| self.has_records(no)).filter(holds).collect()
     }
 
     /// The teammates that nothing can be passed on to at present.

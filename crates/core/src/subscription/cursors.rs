@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rille_log::RunNo;
-use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeDef, TypeId};
 use serde::{Deserialize, Serialize};
 
 use super::meaning::{MarkMeaning, meanings};
@@ -14,6 +14,8 @@ use crate::{Mark, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.
 pub const CLAIMS: &str = "";
+/// How the names of the cursors for files and commands begin.
+const OWN_PREFIX: &str = "rille.";
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredCursor {
@@ -190,6 +192,11 @@ pub fn names(store: &Store) -> Vec<String> {
     store.section(Section::Cursors).map(|(name, _)| String::from_utf8_lossy(name).into()).collect()
 }
 
+/// Whether an application has a cursor. The node's own read no type that the team file lacks.
+pub fn has_named(store: &Store) -> bool {
+    names(store).iter().any(|name| name != CLAIMS && !name.starts_with(OWN_PREFIX))
+}
+
 /// Lets go of the disputed records of each type in which no named cursor has any to read. Nobody need be asked about those.
 pub fn drop_unwanted_disputes(store: &mut Store) {
     for kind in store.schema.ids() {
@@ -209,7 +216,9 @@ pub fn places(store: &Store) -> Vec<RunCursor> {
     let names = names(store);
     let place = |name: String| {
         let (mut kinds, token) = load(store, &name);
-        kinds.retain(|kind| !store.schema.is_urgent(*kind));
+        // The team file may have ceased to use a type for files.
+        let is_read = |def: &TypeDef| name != FILE_NOTES || def.files || def.name == FILE_NOTES;
+        kinds.retain(|kind| !store.schema.is_urgent(*kind) && is_read(&store.schema[*kind]));
         RunCursor::new(store, kinds, &token)
     };
     names.into_iter().map(place).collect()

@@ -13,7 +13,7 @@ use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
     Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe,
-    Schedule, Summary, ValueItem, WantList,
+    RecallItem, Schedule, Summary, ValueItem, WantList,
 };
 use crate::codec::{Put, Take};
 
@@ -101,6 +101,13 @@ pub enum Item<'a> {
         run: Label,
         end: u64,
         signed: NodeSet,
+    },
+    Recall(RecallItem),
+    /// How much of a run the sender had when it first heard this boot of the observer `node`.
+    History {
+        node: NodeId,
+        run: Label,
+        end: u64,
     },
     /// The nodes that have said that they cannot fill a hole.
     Lack {
@@ -253,6 +260,12 @@ impl<'a> Item<'a> {
                 out.put_varint(*end);
                 put_nodes(out, *signed);
             }
+            Self::Recall(recall) => recall.encode(out, said),
+            Self::History { node, run, end } => {
+                out.extend([ItemKind::History.tag(&[]), node.0]);
+                run.encode(out, said);
+                out.put_varint(*end);
+            }
             Self::Lack { run, range, terms, signed } => {
                 out.push(ItemKind::Lack.tag(&[terms.boot.is_some(), terms.is_second]));
                 run.encode(out, said);
@@ -370,6 +383,12 @@ impl<'a> Item<'a> {
                 round: take_offset(input)?,
                 end: take_offset(input)?,
                 signed: take_nodes(input)?,
+            },
+            ItemKind::Recall => Self::Recall(RecallItem::decode(input, said)?),
+            ItemKind::History => Self::History {
+                node: take_node(input)?,
+                run: Label::decode(input, said)?,
+                end: take_offset(input)?,
             },
             ItemKind::Hearsay => {
                 let first = input.byte()?;

@@ -251,8 +251,8 @@ fn a_subscriber_that_keeps_up_is_told_of_no_gap_while_writes_are_refused() {
 }
 
 #[test]
-fn a_wiped_node_waits_a_little_for_a_teammate_that_has_pruned_less() {
-    for (absence, is_refilled) in [(15, true), (45, false)] {
+fn a_wiped_node_waits_for_a_teammate_that_has_pruned_less() {
+    for absence in [15, 45, 400] {
         let mut team = Script::new(3, BUDGET);
         assert_eq!(team.events(2, ALL, Start::Cursor("slow".into())), []);
         team.write(0, ALL, "", b"first");
@@ -264,7 +264,7 @@ fn a_wiped_node_waits_a_little_for_a_teammate_that_has_pruned_less() {
         team.run(absence);
         team.in_range[2] = true;
         team.run(5);
-        assert_eq!(team.history(1, ALL), [is_refilled.then(|| b"first".to_vec())]);
+        assert_eq!(team.history(1, ALL), records(["first"]));
     }
 }
 

@@ -241,8 +241,14 @@ fn a_record_that_an_empty_disk_has_skipped_as_pruned_is_still_replicated() {
         team.restart(0);
         (1..3).for_each(|node| team.prune(node));
         team.replace_disk(wiped, SimDisk::new(9));
-        team.in_range[wiped] = true;
+        // The writer answers from an empty disk in either case.
+        let writers = team.disks[0].snapshot();
+        team.replace_disk(0, SimDisk::new(10));
+        team.in_range[0] = true;
         team.run(40);
+        if wiped != 0 {
+            team.replace_disk(0, writers);
+        }
         assert_eq!(team.history(wiped, ALL), [None]);
         let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
         meet(&mut team, &[0, 1]);
@@ -407,6 +413,17 @@ fn a_new_recipient_waits_for_a_holder_in_range_that_has_the_old_team_file() {
     assert_eq!(team.history(2, ALL), records(["sample"]));
 }
 
+/// Has node 1 go back to a backup and skip what node 0 has pruned. The `holders` answer from empty disks, and then get theirs back.
+fn skip_on_backup(team: &mut Script, backup: SimDisk, holders: &[usize]) {
+    let disks = Vec::from_iter(holders.iter().map(|node| (*node, team.disks[*node].snapshot())));
+    holders.iter().for_each(|node| team.replace_disk(*node, SimDisk::new(20 + *node as u64)));
+    team.group(&[&[0, 1], holders].concat());
+    team.replace_disk(1, backup);
+    team.run(45);
+    team.group(&[0, 1]);
+    disks.into_iter().for_each(|(node, disk)| team.replace_disk(node, disk));
+}
+
 /// Node 0 has pruned the second of three records, and node 2 holds all. Node 1 has skipped it on a disk that went back to the
 /// first. Then node 3 gets a new disk.
 fn beside_a_node_that_has_skipped(is_broadcast: bool) -> (Script, Vec<Option<Vec<u8>>>) {
@@ -424,9 +441,7 @@ fn beside_a_node_that_has_skipped(is_broadcast: bool) -> (Script, Vec<Option<Vec
     team.run(5);
     team.prune(0);
     team.write(0, ALL, "", &payloads[2]);
-    team.group(&[0, 1]);
-    team.replace_disk(1, backup);
-    team.run(45);
+    skip_on_backup(&mut team, backup, &[2, 3]);
     assert!(team.history(1, ALL)[1].is_none());
     team.replace_disk(3, SimDisk::new(9));
     (team, payloads.map(Some).into())
@@ -445,10 +460,14 @@ fn a_node_that_has_skipped_pruned_records_does_not_hand_on_its_gap() {
 }
 
 #[test]
-fn a_new_disk_gets_what_such_a_node_holds_and_skips_the_rest_if_no_other_comes() {
+fn a_new_disk_gets_what_such_a_node_holds_and_skips_the_rest_once_no_other_holds_it() {
     let (mut team, mut written) = beside_a_node_that_has_skipped(true);
     team.group(&[1, 3]);
     team.run(60);
+    assert!(team.history(3, ALL) == written[..1]);
+    team.replace_disk(2, SimDisk::new(10));
+    team.group(&[0, 1, 2, 3]);
+    team.run(30);
     written[1] = None;
     assert!(team.history(3, ALL) == written);
 }
@@ -472,16 +491,14 @@ fn a_carrier_passes_a_stretch_that_a_restored_recipient_has_skipped() {
         team.run(5);
         team.prune(0);
         team.write(0, ALL, "", &payloads[2]);
-        team.group(&[0, 1]);
-        team.replace_disk(1, backup);
-        team.run(45);
+        skip_on_backup(&mut team, backup, &[4]);
         let skipped = team.history(1, ALL);
         assert!(skipped.iter().map(Option::is_some).eq([true, false, true]));
         team.group(&[]);
         team.run(20);
         team.replace_disk(4, SimDisk::new(9));
-        team.group(&[1, 2, 3, 4]);
-        let far = [(1, 3), (1, 4), (2, 4)];
+        team.group(&[0, 1, 2, 3, 4]);
+        let far = [(0, 2), (0, 3), (0, 4), (1, 3), (1, 4), (2, 4)];
         team.cut = far.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
         team.run(150);
         assert!(team.history(4, ALL) == skipped, "broadcast: {is_broadcast}");

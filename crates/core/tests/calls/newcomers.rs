@@ -337,7 +337,7 @@ fn a_newcomer_waits_for_an_absent_origin_that_may_hold_what_its_neighbours_have_
 }
 
 #[test]
-fn a_newcomer_holds_up_no_record_that_is_carried_to_it_from_such_an_origin() {
+fn a_node_that_has_pruned_a_record_carries_it_from_its_holder_to_a_newcomer() {
     let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
     team.run(20);
     team.group(&[0, 1]);
@@ -346,7 +346,7 @@ fn a_newcomer_holds_up_no_record_that_is_carried_to_it_from_such_an_origin() {
     team.restart(3);
     team.group(&[1, 2, 3]);
     team.run(45);
-    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec()), Some(b"carried".to_vec())]);
+    assert_eq!(team.history(3, finding), records(["basalt", "later", "carried"]));
 }
 
 #[test]
@@ -374,32 +374,34 @@ fn a_newcomer_does_not_skip_just_as_the_origin_returns() {
 }
 
 #[test]
-fn a_newcomer_skips_in_the_end_if_the_origin_stays_behind_relays() {
-    let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
-    team.run(310);
-    team.group(&[0, 1, 2, 3]);
-    team.cut = vec![(0, 3), (3, 0)];
-    team.run(40);
-    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
+fn a_newcomer_gets_a_record_through_the_nodes_that_have_pruned_it() {
+    for origin in 0..3 {
+        let (mut team, finding) = newcomer_beside_pruned_finding(origin, &["later"]);
+        team.group(&[0, 1, 2, 3]);
+        team.line_up();
+        team.run(30);
+        assert_eq!(team.history(3, finding), records(["basalt", "later"]), "from n{origin}");
+        assert!((1..3).all(|node| team.export(node, finding) == [None, Some(b"later".to_vec())]));
+    }
 }
 
 #[test]
-fn a_newcomer_waits_five_and_a_half_minutes_for_an_origin_behind_relays() {
-    let (mut team, finding) = newcomer_beside_pruned_finding(0, &["later"]);
-    team.group(&[0, 1, 2, 3]);
-    team.cut = vec![(0, 3), (3, 0)];
-    team.run(325);
-    assert_eq!(team.history(3, finding), []);
-    team.run(10);
-    assert_eq!(team.history(3, finding), [None, Some(b"later".to_vec())]);
-}
-
-/// All had acknowledged it before the newcomer was added, so it is not owed.
-#[test]
-fn a_newcomer_gets_a_gap_for_what_only_an_absent_relay_has_kept() {
-    let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);
-    team.run(45);
-    assert_eq!([0, 3].map(|node| team.history(node, finding)), [records(["basalt"]), vec![None]]);
+fn a_new_or_emptied_node_skips_nothing_until_each_member_has_answered_or_is_retired() {
+    for (node, is_retired) in [(3, false), (3, true), (2, false)] {
+        let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);
+        if node == 2 {
+            team.replace_disk(2, SimDisk::new(20));
+        }
+        team.run(90);
+        assert_eq!(team.history(node, finding), []);
+        assert!(problems(&team, node).contains(r#"wait for "n0", which may hold"#));
+        match is_retired {
+            true => assert_eq!(answer(&mut team, 1, Request::Retire(NodeId(0))), Some(Outcome::Done)),
+            false => team.group(&[0, 1, 2, 3]),
+        }
+        team.run(20);
+        assert_eq!(team.history(node, finding), if is_retired { vec![None] } else { records(["basalt"]) });
+    }
 }
 
 #[test]

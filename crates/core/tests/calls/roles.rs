@@ -684,8 +684,8 @@ fn an_observer_that_becomes_a_member_gets_what_it_has_declined() {
     assert!(team.notices[0].contains(&Notice::Replicated(call)));
 }
 
-/// A line, whose second node is a relay with a budget.
-fn line_with_small_relay(roles: &[Role]) -> Script {
+/// A line, whose second node has a budget.
+fn line_with_small_second(roles: &[Role]) -> Script {
     let mut team = team_of(roles, None);
     give_budget(&mut team, 1);
     team.line_up();
@@ -698,7 +698,7 @@ fn write_values(team: &mut Script, count: usize) {
 
 #[test]
 fn a_relay_that_is_full_of_values_forwards_records() {
-    let mut team = line_with_small_relay(&[Voter, Relay, Voter]);
+    let mut team = line_with_small_second(&[Voter, Relay, Voter]);
     write_values(&mut team, 60);
     team.run(60);
     team.write_all(0, ALL, &[("", &[1; 50_000][..]); 10]).unwrap();
@@ -708,7 +708,7 @@ fn a_relay_that_is_full_of_values_forwards_records() {
 
 #[test]
 fn what_a_relay_holds_for_an_absent_node_gives_way_to_values() {
-    let mut team = line_with_small_relay(&[Voter, Relay, Voter, Member]);
+    let mut team = line_with_small_second(&[Voter, Relay, Voter, Member]);
     team.group(&[0, 1, 2]);
     team.write_all(0, ALL, &[("", &[1; 100_000][..]); 30]).unwrap();
     team.run(90);
@@ -721,10 +721,108 @@ fn what_a_relay_holds_for_an_absent_node_gives_way_to_values() {
 
 #[test]
 fn a_full_member_holds_up_no_other_behind_a_full_relay() {
-    let mut team = line_with_small_relay(&[Voter, Relay, Voter, Member]);
+    let mut team = line_with_small_second(&[Voter, Relay, Voter, Member]);
     give_budget(&mut team, 3);
     team.events(3, ALL, Start::Cursor("unread".into()));
     write_much(&mut team);
     team.run(120);
     assert_eq!(count_records(&mut team, 2), 200);
+}
+
+#[test]
+fn an_observer_that_starts_at_the_present_gets_a_stream_that_begins_just_after_the_meeting() {
+    let mut team = team_of(&[Voter, Observer], None);
+    team.restart(1);
+    team.nodes[1].start_at_present().unwrap();
+    team.run(2);
+    // It misses the first bytes, and hears a summary before they come again.
+    team.cut = vec![(0, 1)];
+    team.write(0, ALL, "", &[1; 500_000]);
+    team.run_lossy(20, 0, 0);
+    team.cut.clear();
+    team.run(10);
+    assert_eq!(count_records(&mut team, 1), 1);
+}
+
+#[test]
+fn a_guest_passes_on_a_record_that_is_too_large_for_it_and_goes_on() {
+    for (role, kind) in [(Observer, ALL), (Observer, LATEST), (Relay, LATEST)] {
+        let mut team = line_with_small_second(&[Voter, role, Voter]);
+        let large = vec![1; 6 << 20];
+        team.write(0, kind, "large", &large);
+        team.write(0, kind, "small", b"later");
+        team.run(200);
+        assert!(team.history(2, kind) == [Some(large), Some(b"later".into())], "through the {role}");
+        let mut events = team.history(1, kind);
+        events.dedup();
+        assert_eq!(events, [None, Some(b"later".to_vec())][usize::from(kind == LATEST)..]);
+    }
+}
+
+#[test]
+fn full_voters_drain_the_records_of_observers_that_have_left() {
+    let mut team = team_of(&[Voter, Voter, Observer, Observer], None);
+    (0..2).for_each(|node| give_budget(&mut team, node));
+    for (voter, observer) in [(0, 2), (1, 3)] {
+        team.group(&[voter, observer]);
+        (0..5).for_each(|_| _ = team.write(observer, ALL, "", &[1; 600_000]));
+        team.run(20);
+    }
+    let counts = [0, 1].map(|node| count_records(&mut team, node));
+    let (subscription, _) = team.subscribe(0, ALL, Start::Now);
+    team.group(&[0, 1]);
+    let mut crossed = 0;
+    for _ in 0..30_000 {
+        team.step();
+        crossed += team.drain(0, subscription).into_iter().filter_map(|event| event.record).count();
+    }
+    assert!(crossed == counts[1] && crossed > 0, "{crossed} of {counts:?}");
+    team.write(0, ALL, "", b"room again");
+}
+
+#[test]
+fn the_parts_of_records_of_absent_observers_give_way_and_come_again() {
+    let mut team = team_of(&[Voter, Observer, Observer, Observer], None);
+    give_budget(&mut team, 0);
+    for observer in 1..4 {
+        team.group(&[0, observer]);
+        team.run(5);
+        let before = team.nodes[0].counters().bulk_useful;
+        team.write(observer, ALL, "", &[1; 1_000_000]);
+        for _ in 0..2000 {
+            team.in_range[observer] = team.nodes[0].counters().bulk_useful < before + 850_000;
+            team.step();
+        }
+    }
+    team.group(&[0]);
+    team.run(90);
+    assert_eq!(count_records(&mut team, 0), 0);
+    team.write(0, LATEST, "key", &[1; 100_000]);
+    let (subscription, _) = team.subscribe(0, ALL, Start::Now);
+    team.group(&[0, 1, 2, 3]);
+    let mut events = Vec::new();
+    for _ in 0..30_000 {
+        team.step();
+        events.extend(team.drain(0, subscription).into_iter().map(|event| event.record.is_some()));
+    }
+    assert_eq!(events, [true; 3]);
+}
+
+#[test]
+fn a_hole_waits_for_an_absent_relay_that_is_known_to_have_its_bytes() {
+    let mut team = team_of(&[Member, Voter, Relay], None);
+    team.group(&[0, 2]);
+    team.write(0, ALL, "", &vec![1; 3 << 20]);
+    team.run(60);
+    team.group(&[1, 2]);
+    while team.nodes[1].counters().bulk_useful < 1 << 20 {
+        team.step();
+    }
+    team.group(&[0, 1]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(120);
+    assert!(team.nodes[1].problems(team.now).concat().contains(r#"wait for "n2""#));
+    team.group(&[0, 1, 2]);
+    team.run(20);
+    assert_eq!(count_records(&mut team, 1), 1);
 }

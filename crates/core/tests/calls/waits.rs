@@ -157,6 +157,8 @@ fn a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place()
         let kept = team.write(0, ALL, "", b"kept");
         team.group(&[0, 1, 2]);
         team.run(10);
+        // Only an observer skips what an absent teammate holds.
+        team.team.roles.set(NodeId(3), rille_types::Role::Observer);
         team.add_node(SimDisk::new(9));
         (0..3).for_each(|node| team.restart(node));
         team.group(&[1, 3]);

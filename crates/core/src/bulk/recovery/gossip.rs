@@ -136,6 +136,10 @@ impl<K: Ord, V: Merge> Gossip<K, V> {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &Rumour<V>)> {
+        self.0.iter()
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

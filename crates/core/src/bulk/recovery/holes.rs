@@ -8,14 +8,12 @@ use rille_log::RunNo;
 use rille_types::{Role, Time};
 
 use crate::bulk::{Bulk, Context};
-use crate::wire::{Ancestry, RunName};
+use crate::wire::Ancestry;
 
 /// How long a hole must stand before anything is said about it.
 pub const PATIENCE: Duration = Duration::from_secs(4);
-/// How long a teammate that is out of range is waited for, if it may hold what the neighbours have pruned.
+/// How long a teammate that is out of range is waited for, if it may hold pruned bytes that no keeper is owed.
 const ABSENCE: Duration = Duration::from_secs(30);
-/// By then no neighbour believes in a way to a node that has left.
-const FORGOTTEN: Duration = Duration::from_secs(300);
 /// The holes of one run that are inquired about at once.
 const AT_ONCE: usize = 8;
 
@@ -32,8 +30,6 @@ struct Stuck {
     since: Time,
     /// Since when nothing has been done about it.
     idle_since: Time,
-    /// When its origin was last worth waiting for.
-    awaited_at: Option<Time>,
 }
 
 impl Holes {
@@ -51,10 +47,14 @@ impl Bulk {
     /// Reminds neighbours of holes that stand, and inquires about those that may be beyond filling.
     pub(in crate::bulk) fn chase_holes(&mut self, cx: &mut Context) {
         self.tend_inquiries(cx);
-        let open = cx.store.bulk_runs().filter(|(no, run)| run.prefix() < cx.store.known_end(*no));
+        self.tend_recalls(cx);
+        let open = cx
+            .store
+            .bulk_runs()
+            .filter(|(no, run)| (run.pruned..cx.store.known_end(*no)).contains(&run.prefix()));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
-            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now, awaited_at: None };
+            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
             before.get(&no).copied().filter(|old| old.prefix == prefix).unwrap_or(fresh)
         };
         self.holes.stuck = open.map(|(no, run)| (no, stuck(no, run.prefix()))).collect();
@@ -86,14 +86,30 @@ impl Bulk {
 
     /// Gives up on what the neighbours have pruned. Returns whether there was any.
     ///
-    /// All who were owed those bytes have acknowledged them: this node has lost its disk since, or is new. An inquiry
-    /// could stand for ever: a node beyond the neighbours may still hold them, and no neighbour would pass them on.
-    /// So in the end only those count who would send them. A holder on a faint link leaves that to the well heard.
+    /// All who were owed those bytes have acknowledged them: whoever lacks them has lost its disk since, or is new.
     fn skip_pruned(&mut self, cx: &mut Context, no: RunNo) -> bool {
         if may_soon_share(cx, no) {
             self.holes.stuck.entry(no).and_modify(|stuck| stuck.since = cx.now);
             return false;
         }
+        let (run, nodes) = (&cx.store[no], &self.views[no as usize].nodes);
+        let is_owed = match cx.store.is_carried(no) {
+            true => cx.store.acked_by_all(no) <= run.prefix(),
+            false => cx.store.has_records(no) && !cx.store.is_guest(),
+        };
+        let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);
+        let gone = match () {
+            () if pruned.is_empty() || run.ancestry == Ancestry::Unknown => None,
+            () if is_owed => self.recall(cx, no, pruned),
+            () => self.pruned_by_suppliers(cx, no),
+        };
+        gone.map(|gone| self.give_up(cx, no, gone, "the teammates have pruned these bytes")).is_some()
+    }
+
+    /// The next bytes of a run that all have pruned who would send them. A holder on a faint link leaves that to the well heard.
+    ///
+    /// That is enough for claim messages, which a snapshot makes up for, and for what only an observer lacks.
+    fn pruned_by_suppliers(&self, cx: &Context, no: RunNo) -> Option<Range<u64>> {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         // The others prune without regard to an observer, which would lose more for each moment that it waits.
         let is_patient = cx.store.role() != Role::Observer && cx.now < self.holes.stuck[&no].since + ABSENCE;
@@ -109,19 +125,7 @@ impl Bulk {
         let holders = if is_patient || near.is_empty() { holders } else { near };
         let pruned = holders.iter().map(|node| view.nodes[node.index()].pruned).min().unwrap_or(0);
         let gone = run.prefix()..pruned;
-        let skips = !gone.is_empty() && view.known.covers(awaited) && run.ancestry != Ancestry::Unknown;
-        let stuck = self.holes.stuck.get_mut(&no).expect("it is overdue");
-        if (!gone.is_empty() || stuck.awaited_at.is_some()) && is_worth_waiting(cx, no, stuck.since) {
-            stuck.awaited_at = Some(cx.now);
-        }
-        // An origin that returns is first heard of through others, or faintly. It gets the time that any teammate does.
-        let waits = stuck.awaited_at.is_some_and(|at| cx.now < at + ABSENCE)
-            && (cx.store.teammates() - holders).contains(cx.store[no].name.origin);
-        let skips = skips && (is_patient || !waits);
-        if skips {
-            self.give_up(cx, no, gone, "the neighbours have pruned these bytes");
-        }
-        skips
+        (!gone.is_empty() && view.known.covers(awaited)).then_some(gone)
     }
 
     /// How much of a run this node says that it has pruned. What it has skipped counts, once no neighbour needs what it holds before that.
@@ -162,7 +166,8 @@ impl Bulk {
     fn may_be_lost(&self, cx: &Context, no: RunNo, offset: u64) -> bool {
         let origin = cx.store[no].name.origin;
         let holders = self.views[no as usize].spread.at(offset).done & cx.suppliers(no);
-        holders.is_empty() && (origin == cx.store.me || cx.store.retired.contains(origin))
+        holders.iter().all(|node| cx.store.refuses(no, offset, node))
+            && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
 }
 
@@ -171,20 +176,4 @@ fn may_soon_share(cx: &Context, no: RunNo) -> bool {
     let name = &cx.store.schema[cx.store[no].name.kind].name;
     let differs = |node| cx.links.session(node).kinds.unshared().any(|other| other == name);
     cx.store.is_ordered(no) && (cx.store.teammates() & cx.links.neighbours).iter().any(differs)
-}
-
-/// Whether the origin may yet bring a newcomer what the neighbours have pruned of an `all` run.
-///
-/// An origin that is in reach through others may never be a neighbour, and needs the acknowledgement. So only the records
-/// that the neighbours had at first may wait behind the hole.
-fn is_worth_waiting(cx: &mut Context, no: RunNo, since: Time) -> bool {
-    let RunName { kind, origin, .. } = cx.store[no].name;
-    cx.store.me.index() >= cx.store.schema.team.founders().len()
-        && cx.store.is_ordered(no)
-        && kind != cx.store.schema.claims
-        && cx.store.end_when_found_pruned(no) >= cx.store[no].end
-        && cx.store[no].children.is_empty()
-        && !cx.store.is_guest()
-        && (cx.store.keeping_teammates() - cx.links.neighbours).contains(origin)
-        && (cx.now < since + FORGOTTEN || cx.links.nearer_to(cx.now, origin).is_none())
 }

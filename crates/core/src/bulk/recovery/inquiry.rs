@@ -12,7 +12,9 @@
 //! disk turns out to be an old one. They also name the retired nodes, which do not sign: with each signature goes a
 //! pledge not to take the bytes from them.
 //!
-//! Relays and observers sign like the others, but a node that is sure of their roles goes on without those that are out of reach.
+//! Relays and observers sign like the others, but a node that is sure of their roles goes on without those that are out of reach,
+//! unless it knows that one has the bytes. About a retired origin they sign only once: by the second round keepers have pledged
+//! to refuse them, so one that turned up with the bytes could neither fill the hole nor let it go.
 //!
 //! Newcomers sign before those who were there first, so that a node which does not know of them gives nothing up.
 //!
@@ -87,15 +89,26 @@ fn is_complete(cx: &Context, no: RunNo, terms: Terms, signed: NodeSet) -> bool {
     terms.is_second && have_all_signed(cx, no, terms, signed)
 }
 
+/// Whether it is too late for guests to fill the hole.
+fn bars_guests(cx: &Context, no: RunNo, terms: Terms) -> bool {
+    terms.is_second && terms.boot.is_none() && cx.store.is_ordered(no)
+}
+
+/// The guests whose signatures are not needed.
+fn unasked(cx: &Context, no: RunNo, terms: Terms) -> NodeSet {
+    if bars_guests(cx, no, terms) { cx.store.sure_guests() } else { cx.store.excusable() }
+}
+
 fn have_all_signed(cx: &Context, no: RunNo, terms: Terms, signed: NodeSet) -> bool {
     // Only the origin can tell that no backup of its disk has the bytes, whatever its role.
-    let absent = cx.store.excusable() - NodeSet::of(cx.store[no].name.origin);
+    let absent = unasked(cx, no, terms) - NodeSet::of(cx.store[no].name.origin);
     (signed | terms.excused | absent).covers(cx.store.schema.team.everyone())
 }
 
 /// The first byte of a hole that this node does not lack.
 fn first_filled(store: &Store, no: RunNo, hole: Range<u64>) -> Option<u64> {
-    store[no].done.overlapping(hole).next().map(|bytes| bytes.start)
+    let pruned = (hole.start < store[no].pruned).then_some(0);
+    pruned.or_else(|| store[no].done.overlapping(hole).next().map(|bytes| bytes.start))
 }
 
 impl Bulk {
@@ -103,7 +116,8 @@ impl Bulk {
     pub(super) fn inquire(&mut self, cx: &mut Context, no: RunNo, hole: Range<u64>) {
         let excused = cx.store.retired;
         let boot = (!excused.contains(cx.store[no].name.origin)).then(|| cx.store.begin_inquiring());
-        let (start, terms) = (hole.start, Terms { boot, excused, is_second: false });
+        let is_second = boot.is_none() && cx.store.refuses_guests(no, hole.end - 1);
+        let (start, terms) = (hole.start, Terms { boot, excused, is_second });
         self.take_lack(cx, no, hole, terms, NodeSet::EMPTY);
         self.inquiries.0.get_mut(&(no, start, terms)).into_iter().for_each(Rumour::retell);
     }
@@ -179,6 +193,12 @@ impl Bulk {
     fn sign(&mut self, cx: &mut Context, key @ (no, start, terms): InquiryKey) {
         let (origin, me) = (cx.store[no].name.origin, cx.store.me);
         let Some(rumour) = self.inquiries.0.get_mut(&key) else { return };
+        if cx.store.is_guest()
+            && bars_guests(cx, no, terms)
+            && first_filled(cx.store, no, start..rumour.fact.end).is_some()
+        {
+            return;
+        }
         let inquiry = &mut rumour.fact;
         let before = (inquiry.end, inquiry.signed);
         inquiry.end = first_filled(cx.store, no, start..inquiry.end).unwrap_or(inquiry.end);
@@ -195,7 +215,9 @@ impl Bulk {
             }
             None => cx.store.may_sign_after(inquiry.signed | terms.excused | NodeSet::of(origin)),
         };
-        if is_turn && cx.store.pledge(no, start..inquiry.end, terms) {
+        let is_held =
+            !bars_guests(cx, no, terms) && !inquiry.signed.covers(cx.store.guests_holding(no, start));
+        if is_turn && !is_held && cx.store.pledge(no, start..inquiry.end, terms) {
             inquiry.signed.insert(me);
         }
         let (end, signed) = (inquiry.end, inquiry.signed);
@@ -213,7 +235,7 @@ impl Bulk {
         let inquiry = self.inquiries.0.get_mut(&key).expect("an open inquiry");
         inquiry.fact.is_complete = true;
         // It is then complete also for a node that would have waited for an absent guest.
-        inquiry.fact.signed |= cx.store.excusable();
+        inquiry.fact.signed |= unasked(cx, no, terms);
         inquiry.retell();
         let lost = start..inquiry.fact.end;
         self.inquiries.0.retain(|other, _| (other.0, other.1) != (no, start) || *other == key);
@@ -222,6 +244,21 @@ impl Bulk {
         cx.store.save_outcome(no, &lost, terms.excused);
         cx.store.note_lost(no, lost.clone(), terms.excused.contains(cx.store[no].name.origin));
         self.give_up(cx, no, lost, "no teammate has these bytes");
+    }
+
+    /// The teammates out of range that inquiries have long been waiting for.
+    pub fn awaited_by_inquiries(&self, store: &Store, now: Time, neighbours: NodeSet) -> NodeSet {
+        let open = self
+            .inquiries
+            .0
+            .iter()
+            .filter(|(_, it)| !it.fact.is_complete && it.fact.grown + PATIENCE * 2 < now);
+        let awaited = open.fold(NodeSet::EMPTY, |nodes, (&(no, start, _), it)| {
+            nodes
+                | (((store.teammates() - store.excusable()) | store.guests_holding(no, start))
+                    - it.fact.signed)
+        });
+        awaited - neighbours
     }
 
     pub(in crate::bulk) fn fill_inquiries(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {

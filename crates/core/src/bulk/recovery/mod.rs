@@ -6,6 +6,7 @@ pub(super) mod inquiry;
 pub(super) mod present;
 pub(super) mod probes;
 pub(super) mod queries;
+pub(super) mod recall;
 pub(super) mod standing;
 pub(super) mod transit;
 pub(super) mod ways;

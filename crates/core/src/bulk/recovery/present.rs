@@ -1,4 +1,5 @@
 //! Lets an observer start at the present: it declines the `all` records that its first neighbours hold when they meet.
+//! Each of them says how much that was, since its summaries also have what has been written since.
 //!
 //! Its applications get a gap for them. It only carries them, while a teammate in reach lacks them, since it may be the way there.
 //! Values and the chunks of files are taken as ever.
@@ -7,11 +8,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{Role, Time};
+use rille_types::{NodeId, NodeSet, Role, Time};
 
 use crate::bulk::{Bulk, Context};
+use crate::wire::{Draft, Item};
 
-/// For how long after the first summary further runs count as old. Neighbours tell a new boot of their runs at 5% of
+/// For how long after the first summary neighbours count as the first ones. Neighbours tell a new boot of their runs at 5% of
 /// the air, which for Kestrel's takes about two seconds.
 const MEETING: Duration = Duration::from_secs(5);
 
@@ -33,8 +35,33 @@ impl Bulk {
         self.present.as_ref().is_some_and(|present| present.until.is_some())
     }
 
-    /// Takes a neighbour's word that a run reaches `end`.
-    pub(in crate::bulk) fn find_present(&mut self, cx: &mut Context, no: RunNo, end: u64) {
+    /// Tells the observers that have just been met what was here of a run by then. One that misses this takes it all.
+    pub(in crate::bulk) fn tell_history(
+        &mut self,
+        cx: &Context,
+        no: RunNo,
+        listeners: NodeSet,
+        draft: &mut Draft,
+    ) {
+        let observers = listeners & cx.links.neighbours & cx.store.roles().guests() & cx.store.owed_to(no);
+        for node in observers.iter().filter(|_| cx.store.has_records(no)) {
+            let view = &self.views[no as usize].nodes[node.index()];
+            let end = view.history;
+            if view.prefix < end && cx.now < cx.links.session(node).since + MEETING {
+                self.names.push(cx.store, no, listeners, draft, |run| Item::History { node, run, end });
+            }
+        }
+    }
+
+    /// Notes a neighbour's summary of a run. Its origin would have told of its history by then.
+    pub(in crate::bulk) fn find_present(&mut self, cx: &Context, no: RunNo, from: NodeId) {
+        let Some(present) = &mut self.present else { return };
+        present.until.get_or_insert(cx.now + MEETING);
+        present.found.extend((from == cx.store[no].name.origin).then_some(no));
+    }
+
+    /// Takes a neighbour's word that a run reached `end` when they met.
+    pub(in crate::bulk) fn decline_history(&mut self, cx: &mut Context, no: RunNo, end: u64) {
         let Some(present) = &mut self.present else { return };
         present.until.get_or_insert(cx.now + MEETING);
         let (name, schema) = (cx.store[no].name, &cx.store.schema);

@@ -78,7 +78,8 @@ impl Kept {
     /// The neighbours that it has yet to be sent to. Where the targets are in range, no other needs it.
     fn untold(&self, cx: &Context) -> NodeSet {
         let sharing = cx.links.answering(self.probe.kind);
-        let is_direct = !self.is_carried || (sharing | self.told[1]).covers(self.probe.targets());
+        let is_direct =
+            !self.is_carried || ((sharing | self.told[1]) - faint(cx)).covers(self.probe.targets());
         (if is_direct { sharing & self.probe.targets() } else { sharing })
             - self.told[usize::from(self.is_carried)]
     }
@@ -174,7 +175,7 @@ impl Bulk {
     /// Plans to send a question of this node's own.
     pub fn send_probe(&mut self, cx: &Context, probe: Probe) {
         let life = match () {
-            () if cx.links.neighbours.covers(probe.nodes) => Duration::ZERO,
+            () if (cx.links.neighbours - faint(cx)).covers(probe.nodes) => Duration::ZERO,
             () if probe.is_living() => LIVING_LIFETIME,
             () => LIFETIME,
         };
@@ -266,6 +267,11 @@ impl Bulk {
             _ => {}
         }
     }
+}
+
+/// The neighbours that are better reached through others.
+fn faint(cx: &Context) -> NodeSet {
+    cx.links.neighbours.iter().filter(|node| cx.links.hops_to(cx.now, *node) > 1).collect()
 }
 
 /// `None` if this node cannot tell yet.

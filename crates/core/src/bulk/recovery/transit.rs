@@ -44,6 +44,7 @@ impl Bulk {
     /// Proposes a transit if one is needed, and repeats one that is not over.
     pub(in crate::bulk) fn tend_transit(&mut self, cx: &mut Context) {
         self.tell_full_neighbours(cx);
+        self.note_refused_types(cx);
         let (store, last) = (&*cx.store, cx.store.transit());
         let agreed = last.filter(|last| store.is_agreed(last));
         if agreed.is_some() {
@@ -107,6 +108,21 @@ impl Bulk {
         self.transit.objections += 1;
         self.transit.object_at = cx.now + self.intervals.idle_beacon;
         true
+    }
+
+    fn note_refused_types(&self, cx: &mut Context) {
+        let roomy: NodeSet =
+            cx.links.neighbours.iter().filter(|node| cx.links.peer(*node).full.is_none()).collect();
+        let is_refused = |no: &RunNo| {
+            let mut views = (roomy & cx.store.keepers(*no))
+                .iter()
+                .map(|node| &self.views[*no as usize].nodes[node.index()]);
+            views.any(|theirs| theirs.limit.is_some_and(|limit| limit <= theirs.prefix))
+        };
+        let refused =
+            self.active.iter().flatten().copied().filter(|no| cx.store.has_records(*no)).filter(is_refused);
+        let kinds = refused.map(|no| cx.store[no].name.kind).collect();
+        cx.store.set_refused(kinds);
     }
 
     /// A full node is sent no bytes, so only a summary shows it that there are some to propose a transit for.
@@ -175,11 +191,11 @@ impl Bulk {
     }
 }
 
-/// Whether every teammate that has been met has the run's type, and no absent guest may have the only copy of its bytes.
+/// Whether every teammate that has been met has the run's type, and no absent guest may have the only copy of its next bytes.
 fn can_spread(cx: &Context, no: RunNo) -> bool {
     let mut sessions = cx.store.awaited().iter().flat_map(|node| &cx.links.peer(node).session);
     sessions.all(|session| session.kinds.shares(cx.store[no].name.kind))
-        && !cx.store.absent_guests().contains(cx.store[no].name.origin)
+        && (!cx.store.absent_guests().contains(cx.store[no].name.origin) || cx.store.is_ahead_somewhere(no))
 }
 
 fn fits(store: &Store, no: RunNo) -> bool {

@@ -61,6 +61,12 @@ impl Bulk {
                     self.take_lack(cx, no, range, *terms, *signed);
                 }
             }
+            Item::Recall(recall) => self.take_recall(cx, from, recall),
+            &Item::History { node, ref run, end } if node == me => {
+                for (no, history) in self.resolve_range(cx, from, run, &(0..end)) {
+                    self.decline_history(cx, no, history.end);
+                }
+            }
             Item::Probe { probe, life_ticks } => self.take_probe(cx, from, probe, *life_ticks),
             Item::WantList(list) => self.wants.take_list(cx, from, list),
             Item::Place { run, range, asked } => self.take_place(cx, from, (run, range), *asked),
@@ -120,12 +126,13 @@ impl Bulk {
         self.matching.forget(node);
         self.wants.forget(node);
         self.neighbours.remove(node);
-        for (no, _) in cx.store.bulk_runs() {
+        for (no, run) in cx.store.bulk_runs() {
             let view = &mut self.views[no as usize];
             view.spread.forget(NodeSet::of(node));
             view.dropped.forget(node);
             view.known.remove(node);
-            view.nodes[node.index()] = NodeView { moved_at: cx.now, ..NodeView::default() };
+            let history = if cx.store.is_current(no) { run.durable() } else { run.prefix() };
+            view.nodes[node.index()] = NodeView { moved_at: cx.now, history, ..NodeView::default() };
             self.presume(cx, no, node);
             if !cx.store.is_covered(no) {
                 self.teller.missed(no, node, 0);
@@ -161,6 +168,7 @@ impl Bulk {
         }
         self.greet_with_digests(cx, arrived);
         self.inquiries.arrived(cx.now);
+        self.recalls.arrived(cx.store, arrived);
         self.retell_queries(cx, arrived);
         for no in cx.bulk_runs() {
             let (run, view) = (&cx.store[no], &self.views[no as usize]);
@@ -227,7 +235,7 @@ impl Bulk {
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
-        self.find_present(cx, no, summary.prefix);
+        self.find_present(cx, no, from);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
         if summary.ack.is_rooted {
             self.take_ancestors(cx, from, no, summary.ack.as_guest);

@@ -234,6 +234,14 @@ impl Bulk {
             && says_something(cx.store, (no, node))
         {
             self.hearsay.plan((no, node), NodeSet::of(from));
+            // A node that asks does not get that summary itself, whomever it reports hearing. One that does get it sees a
+            // setback in the higher figure, whose last one it may have counted under a number that was taken.
+            if asks
+                || cx.store.has_carriers(no)
+                    && cx.links.hops_from(from, node) < cx.links.hops_to(cx.now, node)
+            {
+                self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
+            }
         } else if asks && cx.store[no].ack(node) == Ack::WRITER {
             self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
         } else if asks && is_nearer(cx, node, from) {
@@ -261,10 +269,14 @@ impl Bulk {
     pub(in crate::bulk) fn tend_carried(&mut self, cx: &mut Context) {
         self.watch_ways(cx);
         cx.store.search_declined_bases();
+        if let Some(no) = cx.store.drop_carried() {
+            self.introduce(cx, no);
+        }
         let is_meeting = self.is_finding_present(cx.now);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
             if !is_meeting {
+                cx.store.shed_part(no);
                 cx.store.follow_keepers(cx.now, no);
             }
             match cx.store[no].prefix().cmp(&prefix) {
@@ -357,7 +369,10 @@ impl Bulk {
         round.debt = next_debt(cx, round.debt);
         pairs.extend(round.debt.or_else(|| (0..count.min(256)).map(next_pair).find(is_news)));
         // That an origin has its run goes without saying, so it is told only in answer to a question.
-        if let Some(pair) = round.debt.filter(|(no, node)| cx.store[*no].name.origin == *node) {
+        // Nor do neighbours tell unasked of a node that seems to be heard here.
+        if let Some(pair) =
+            round.debt.filter(|(no, node)| cx.store[*no].name.origin == *node || one_way(cx).contains(*node))
+        {
             disputed.insert(pair, (listeners, true));
         }
         pairs.extend(
@@ -399,7 +414,7 @@ impl Bulk {
 /// The first pair after `last` whose node is in reach only through others, and is not known to have all of the run. A neighbour
 /// that is told that figure answers with a higher one. So these take the tour's turns, but for one in each lap.
 fn next_debt(cx: &Context, last: Option<Pair>) -> Option<Pair> {
-    let others = cx.store.teammates() - cx.links.usual(cx.now);
+    let others = cx.store.teammates() - (cx.links.usual(cx.now) - one_way(cx));
     let far = others - cx.links.out_of_reach(cx.now, others);
     let runs = cx.store.bulk_runs().take_while(|_| !far.is_empty());
     let mut debts = runs.flat_map(|(no, run)| {
@@ -407,6 +422,12 @@ fn next_debt(cx: &Context, last: Option<Pair>) -> Option<Pair> {
         lacking.map(move |node| (no, node))
     });
     debts.find(|pair| Some(*pair) > last)
+}
+
+/// The nodes that have long been heard here without hearing this one.
+fn one_way(cx: &Context) -> NodeSet {
+    let is_lasting = |node: &NodeId| cx.links.session(*node).since + MEETING * 2 < cx.now;
+    (cx.links.heard - cx.links.neighbours).iter().filter(is_lasting).collect()
 }
 
 /// Whether this node is beside `target`, or nearer to it than `neighbour` is.

@@ -324,7 +324,7 @@ impl Bulk {
             ranges.retain(|range| range.end <= run.sent);
             // Damage may take bytes that were never sent, and the writer must then not seem to have everything.
             let hole_end = if prefix < cx.store.known_end(no) { run.durable() + 1 } else { 0 };
-            (run.durable(), run.durable().max(run.sent).max(hole_end))
+            (run.durable().min(prefix), run.durable().max(run.sent).max(hole_end))
         } else {
             (prefix, run.end)
         };
@@ -334,6 +334,7 @@ impl Bulk {
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
         let summary = |run| Item::Summary(Summary { run, prefix, ack, ask, extent, limit, ranges });
+        self.tell_history(cx, no, listeners, draft);
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;
         }

@@ -78,6 +78,11 @@ impl Bulk {
 
     /// Sends a copy of a value that `nodes` lack in a proxy run. Returns the copy, if it could be read and there was room.
     pub fn send_copy(&mut self, cx: &mut Context, value: Current, nodes: NodeSet) -> Option<Current> {
+        if nodes.iter().all(|node| cx.store.is_too_large_for(node, value.end - value.start))
+            && !nodes.is_empty()
+        {
+            return None;
+        }
         let may_take = |node| self.copies.lend_at.get(&node).is_none_or(|at| *at <= cx.now);
         let copy = cx.store.copy_to_proxy(value, (nodes & cx.sharing(value.run)).iter().any(may_take))?;
         self.add_views(cx);

@@ -5,7 +5,7 @@
 
 use rille_claims::Capacity;
 use rille_log::{Log, RunNo};
-use rille_types::NodeSet;
+use rille_types::{NodeId, NodeSet};
 
 use crate::intervals::Class;
 use crate::store::{Run, Section, Store, table};
@@ -113,14 +113,14 @@ impl Store {
         self.runs().filter(|(_, run)| run.name.kind != self.schema.claims).map(lasting).sum()
     }
 
-    /// Takes the least `disk_budget` that a teammate has said it has.
-    pub fn set_least_budget_of_others(&mut self, budget: Option<u64>) {
-        self.room.least_budget_of_others = budget;
+    /// Takes the `disk_budget` that each teammate has said it has.
+    pub fn set_budgets(&mut self, budgets: impl Iterator<Item = (NodeId, u64)>) {
+        self.room.budgets = budgets.collect();
     }
 
     /// The least of those and this node's.
     pub(in crate::store) fn least_budget_in_team(&self) -> Option<u64> {
-        self.schema.team.disk_budget.into_iter().chain(self.room.least_budget_of_others).min()
+        self.schema.team.disk_budget.into_iter().chain(self.room.budgets.values().copied()).min()
     }
 
     /// Says which nodes are neighbours now.

@@ -4,7 +4,7 @@
 //! transit's room alone. Nothing enters either room that a cursor here would keep there.
 
 use rille_log::RunNo;
-use rille_types::Policy;
+use rille_types::{Policy, TypeId};
 
 use crate::intervals::Class;
 use crate::store::{Run, Store};
@@ -28,7 +28,8 @@ impl Store {
             Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
-        match has_room && self[no].rooted && !self.is_kept_unread(no) && !self.is_dead_end(no) {
+        match has_room && self[no].rooted && !self.is_kept_unread(self[no].name.kind) && !self.is_dead_end(no)
+        {
             true => self.acked_by_all(no).max(self[no].delivered).min(self[no].prefix()) + self.step_window(),
             false => 0,
         }
@@ -63,17 +64,18 @@ impl Store {
 
     /// The room above the transit's, once the bytes of the present transit are pruned.
     fn room_after_transit(&self) -> u64 {
-        let is_pruned =
-            |no: RunNo| self.schema[self[no].name.kind].policy == Policy::All && !self.is_kept_unread(no);
+        let is_pruned = |no: RunNo| {
+            self.schema[self[no].name.kind].policy == Policy::All && !self.is_kept_unread(self[no].name.kind)
+        };
         let transit = self.transit().filter(|transit| self.is_agreed(transit) && is_pruned(transit.run));
         let passing = transit.map_or(0, |transit| self.held_bytes(transit.run, 0..transit.end));
         (self.log.room() + passing.min(self.transit_room()))
             .saturating_sub(self.least_room() + self.transit_room())
     }
 
-    /// Whether a reader here is so far behind in a run's type that more of it would stay too.
-    fn is_kept_unread(&self, no: RunNo) -> bool {
-        self.room.obstacles.unread(self[no].name.kind) > self.largest_record() / 2
+    /// Whether a reader here is so far behind in a type that more of it would stay too.
+    pub(super) fn is_kept_unread(&self, kind: TypeId) -> bool {
+        self.room.obstacles.unread(kind) > self.largest_record() / 2
     }
 
     /// Whether this node lacks the room for a transit up to `end` even after pruning, as when its budget has been lowered.
@@ -100,7 +102,7 @@ impl Store {
     /// Whether a transit up to `end` would leave its room taken on this node.
     pub fn would_keep_transit(&self, no: RunNo, end: u64) -> bool {
         self[no].prefix() < end
-            && self.is_kept_unread(no)
+            && self.is_kept_unread(self[no].name.kind)
             && self.log.room() < self.room_kept_from(Class::Key) + self.transit_room()
     }
 }

@@ -15,16 +15,18 @@ pub(super) mod living;
 mod loans;
 mod obstacles;
 mod overdraft;
+mod parts;
 mod passing;
 pub(super) mod prune;
 pub(super) mod shares;
 pub(super) mod transit;
 mod unentered;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rille_log::{Log, RunNo};
-use rille_types::NodeSet;
+use rille_types::{NodeId, NodeSet, TypeId};
 
 use self::obstacles::Obstacles;
 use self::prune::Sweep;
@@ -45,8 +47,12 @@ pub struct Room {
     of_tasks: u64,
     /// The bytes of the copies that have a loan.
     lent: u64,
-    /// The least `disk_budget` that a teammate has said it has.
-    least_budget_of_others: Option<u64>,
+    /// The `disk_budget` that each teammate has said it has.
+    budgets: BTreeMap<NodeId, u64>,
+    /// The [parts] that have been dropped, as far as anybody in reach had them.
+    stranded: BTreeMap<RunNo, Range<u64>>,
+    /// The types that a voter or member in range refuses, although it has room for others.
+    refused: BTreeSet<TypeId>,
     /// The bytes of the disk that files need to be free.
     wanted_free: u64,
 }

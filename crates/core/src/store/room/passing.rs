@@ -53,22 +53,23 @@ impl Store {
         open.get(turn % open.len().max(1)).copied().or(places.last()).copied()
     }
 
-    /// Frees a stride of what this node carries, if key records have no room and compaction will make none.
-    pub(super) fn drop_carried(&mut self) {
+    /// Frees a stride of what this node carries, if key records have no room and compaction will make none. Returns its run.
+    pub fn drop_carried(&mut self) -> Option<RunNo> {
         if !self.has_guests() || self.has_room(Class::Key) || self.log.wants_upkeep() {
-            return;
+            return None;
         }
         let first = self.yielding().max_by_key(|(no, bytes)| {
             let is_passed = self.places_in_reach(*no).first().is_some_and(|slowest| bytes.end <= *slowest);
             (self.class_of(*no), is_passed, bytes.end, Reverse(*no))
         });
-        let Some((no, last)) = first else { return };
+        let (no, last) = first?;
         let (mut left, pieces) = (self.step_room(), self.yielding_of(no));
         for bytes in pieces.into_iter().rev().filter(|bytes| bytes.end <= last.end) {
             let len = left.min(bytes.end - bytes.start);
             self.let_go(no, bytes.end - len..bytes.end);
             left -= len;
         }
+        Some(no)
     }
 
     /// The offset from which a relay refuses the bytes of a run that it carries, if there is one.

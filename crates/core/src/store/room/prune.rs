@@ -39,6 +39,13 @@ pub enum Pruning {
     Spent,
 }
 
+/// Whether a record is a chunk or an end of a file, by its key. Its type may have had plain records before.
+fn is_of_file(key: &str) -> bool {
+    key.split_at_checked(16).is_some_and(|(id, piece)| {
+        id.bytes().all(|digit| digit.is_ascii_hexdigit()) && piece.starts_with(['+', '.'])
+    })
+}
+
 impl Store {
     /// Whether [`Pruning::Spent`] has work to do.
     pub fn holds_spent(&self) -> bool {
@@ -56,7 +63,10 @@ impl Store {
     fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
         let is_observed = what == Pruning::Spent && self.schema[self[no].name.kind].files;
         let observed = if is_observed { self.acked_by(no, self.targets(no)) } else { u64::MAX };
-        self.unowed_end(no).min(observed).min(self[no].durable())
+        self.unowed_end(no)
+            .min(observed)
+            .min(self[no].durable())
+            .min(self[no].recalled_from.unwrap_or(u64::MAX))
     }
 
     /// Drops the oldest records that every teammate has acknowledged and that `passed` allows, and time-sensitive
@@ -83,7 +93,7 @@ impl Store {
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
                 _ if self.is_carried(no) => self.prune_kept(no, passed(self, no).min(self.unowed_end(no))),
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
-                true => self.prune_run(no, &limit, &mut left),
+                true => self.prune_run(no, what, &limit, &mut left),
             };
             shortened.extend(has_freed.then_some(no));
             if !self.schema.is_urgent(self[no].name.kind) {
@@ -96,7 +106,9 @@ impl Store {
 
     /// Voids what is held of a gap in a bulk `latest` run: the pieces that came before the rest of a value was skipped.
     pub(in crate::store) fn void_fragments(&mut self, no: RunNo, gap: Range<u64>) {
-        if self.schema.is_bulk_latest(self[no].name.kind) && self.log.held(no).overlaps(&gap) {
+        let is_declined = !gap.is_empty() && self[no].declined.overlaps(&gap);
+        if self.schema.is_bulk_latest(self[no].name.kind) && !is_declined && self.log.held(no).overlaps(&gap)
+        {
             if (1..gap.end).contains(&self[no].skipped) && gap.start <= self[no].skipped {
                 // A teammate that is sent the void for these pieces may have the rest of a skipped value.
                 self.note_skipped(no, gap.end);
@@ -133,7 +145,13 @@ impl Store {
     }
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
-    fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
+    fn prune_run(
+        &mut self,
+        no: RunNo,
+        what: Pruning,
+        limit: &impl Fn(&Self, RunNo) -> u64,
+        left: &mut u64,
+    ) -> bool {
         let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
         let declined = self.declined_in_window(no, limit);
         let end = self.walk(
@@ -141,6 +159,12 @@ impl Store {
             self[no].pruned..declined.unwrap_or(most).min(most),
             left,
             |store, content, place| {
+                if what == Pruning::Spent
+                    && store.schema[store[no].name.kind].files
+                    && !is_of_file(&content.key)
+                {
+                    return None;
+                }
                 let may_go = content
                     .payload
                     .window_bits()
@@ -164,7 +188,7 @@ impl Store {
     /// Drops the records that have expired, and superseded values. Returns whether there were any.
     fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
         let expired = self.expired_until(now, no);
-        let has_freed = self.prune_run(no, &|_, _| expired, left);
+        let has_freed = self.prune_run(no, Pruning::All, &|_, _| expired, left);
         let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
         let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
         *left = left.saturating_sub(voided);

@@ -5,8 +5,10 @@
 //! A large segment raises the log's reserve after its write was accepted, so only key records allow for that. Mission-critical
 //! writes also reach into the second part, so that teammates' key records cannot stop them.
 
+use std::collections::BTreeSet;
+
 use rille_log::RunNo;
-use rille_types::MAX_RECORD_BYTES;
+use rille_types::{MAX_RECORD_BYTES, TypeId};
 
 use crate::intervals::Class;
 use crate::store::Store;
@@ -29,6 +31,19 @@ impl Store {
                 self.log.reserve() + self.log.least_reserve() / 4 + self.transit_room() + self.step_room()
             }
         }
+    }
+
+    /// The same for a bulk type. One that is not being read, here or on a neighbour, stops while the others still have room.
+    pub fn room_kept_from_type(&self, kind: TypeId) -> u64 {
+        match self.is_kept_unread(kind) || self.room.refused.contains(&kind) {
+            true => self.room_to_spare(),
+            false => self.room_kept_from(Class::of(&self.schema, kind)),
+        }
+    }
+
+    /// Says which types a voter or member in range refuses, although it has room for others.
+    pub fn set_refused(&mut self, kinds: BTreeSet<TypeId>) {
+        self.room.refused = kinds;
     }
 
     /// The room that time-sensitive records must leave, for claims.
@@ -61,8 +76,11 @@ impl Store {
 
     /// Whether key records will still fit when pruning has had a few more turns.
     pub fn has_room_to_spare(&self) -> bool {
-        self.log.room() > self.room_kept_from(Class::Key) + self.headroom() / 4
-            && self.lacking_for_files() == 0
+        self.log.room() > self.room_to_spare() && self.lacking_for_files() == 0
+    }
+
+    fn room_to_spare(&self) -> u64 {
+        self.room_kept_from(Class::Key) + self.headroom() / 4
     }
 
     /// Whether no records of a class may be received, not even in transit.
@@ -78,8 +96,9 @@ impl Store {
         self.repay_overdraft();
         let lacking = self.lacking_for_files();
         let for_files = if lacking > 0 { self.log.room() + lacking } else { 0 };
-        self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused));
-        self.drop_carried();
+        let stopped = self.schema.ids().filter(|kind| self.schema.is_bulk(*kind));
+        let for_stopped = stopped.map(|kind| self.room_kept_from_type(kind) + refused).max().unwrap_or(0);
+        self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused).max(for_stopped));
         self.is_tight(refused) || lacking > 0
     }
 
@@ -114,7 +133,11 @@ impl Store {
             return self.claims_limit(no);
         } else if self.is_relayed(no) {
             return self.relayed_limit(no);
-        } else if self.has_room(class) {
+        } else if let Some(start) = self.stranded_from(no) {
+            return Some(start);
+        } else if self.has_room(class)
+            && (self.has_room_to_spare() || !self.is_kept_unread(self[no].name.kind))
+        {
             return None;
         }
         // The holes before any byte that is taken must still fit.

@@ -98,6 +98,11 @@ impl Store {
         open.find(|(run, _)| *run == no).map_or(0, |(_, end)| end)
     }
 
+    /// Whether this node or a keeper has more of a run than another.
+    pub fn is_ahead_somewhere(&self, no: RunNo) -> bool {
+        self.everywhere(no) < self.acked_by_any(no).max(self[no].durable())
+    }
+
     /// The prefix of a run that this node and all who are owed it have fsynced.
     fn everywhere(&self, no: RunNo) -> u64 {
         self.acked_by_all(no).min(self[no].durable())

@@ -29,10 +29,10 @@ impl Run {
 impl Store {
     /// What this node acknowledges of a run.
     pub fn own_ack(&self, no: RunNo) -> Ack {
-        let run = &self[no];
+        let (run, to) = (&self[no], self[no].durable().min(self[no].prefix()));
         Ack {
-            from: run.skipped.max(run.delivered).min(run.durable()),
-            to: run.durable(),
+            from: run.skipped.max(run.delivered).min(to),
+            to,
             is_rooted: run.rooted,
             // Every role treats claim messages alike.
             as_guest: self.is_guest() && run.name.kind != self.schema.claims,

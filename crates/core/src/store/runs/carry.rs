@@ -236,7 +236,11 @@ impl Store {
     pub(in crate::store) fn let_go(&mut self, no: RunNo, bytes: Range<u64>) {
         let bytes = bytes.start.max(self.kept(no))..bytes.end;
         if !bytes.is_empty() && self.held(no).overlaps(&bytes) {
+            let is_needed_again = bytes.end > self[no].delivered;
             self.log.discard(no, bytes);
+            if is_needed_again {
+                self.recount(no);
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What an observer has skipped to start at the present.
+//! What an observer has skipped to start at the present, and the records that are too large for a guest.
 //!
 //! Invariants:
 //! - Declined bytes are a gap to every reader, whether or not they are held, until the node becomes a voter or member.
@@ -85,12 +85,16 @@ impl Store {
     }
 
     /// Has a base fetched, if its byte at `lacking` is gone only because it was declined. Returns whether it is.
+    /// A declined value would not fit.
     pub(in crate::store) fn fetch_declined_base(&mut self, no: RunNo, lacking: u64) -> bool {
         let run = &self[no];
         let is_gone = lacking < run.pruned || self.voids(no).contains(&lacking);
         let Some(&Range { start, end }) = run.declined.get(&lacking).filter(|_| !is_gone) else {
             return false;
         };
+        if !self.is_ordered(no) {
+            return false;
+        }
         let len = ((end - lacking) * FETCH_FACTOR).min(REACH_BYTES);
         let first = end.saturating_sub(len).max(start).max(run.span_at(lacking).start);
         self.keep_as_base(no, first.min(lacking)..end);

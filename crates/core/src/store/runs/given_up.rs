@@ -63,16 +63,6 @@ impl Store {
         self.learn_given_up(no, &GivenUp { holes: vec![bytes], vague: 0..0, forfeit });
     }
 
-    /// How long a run was when this was first asked, which is when its neighbours turn out to have pruned what it lacks.
-    pub fn end_when_found_pruned(&mut self, no: RunNo) -> u64 {
-        let key = [key(no), vec![1]].concat();
-        table::load(&self.log, &key).unwrap_or_else(|| {
-            let end = self[no].end;
-            table::save(&mut self.log, &key, &end);
-            end
-        })
-    }
-
     /// The voids of a run that stand for records which this node has skipped as pruned. Another node may hold those.
     pub fn skipped_as_pruned(&self, no: RunNo) -> RangeSet<u64> {
         let voids = self.log.voids(no);

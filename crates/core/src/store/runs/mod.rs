@@ -2,7 +2,7 @@
 //! Only this module changes a run.
 //!
 //! Invariants, which [`Runs::check_invariants`] asserts:
-//! - What is pruned or settled is done, and what is done lies before the run's end.
+//! - What is pruned or settled is done unless it is [recalled], and what is done lies before the run's end.
 //! - A run's parent is of its stream, and is at least as long as the run says.
 //! - A run is rooted exactly when all that precedes it is settled.
 //! - A run has bytes only if its own ancestry is known.
@@ -19,6 +19,7 @@ pub(super) mod missing;
 pub(super) mod pages;
 pub(super) mod pledge;
 pub mod reader;
+mod recalled;
 pub(super) mod run;
 pub(super) mod seek;
 pub(super) mod spans;
@@ -115,7 +116,8 @@ impl Runs {
             assert!(run.top().max(run.last_span().start) <= run.end, "{name:?} goes beyond its end");
             assert!(self.furthest_said(no) <= run.end, "{name:?} is acknowledged or lost beyond its end");
             assert!(
-                run.pruned.max(run.durable()) <= run.prefix(),
+                run.pruned.max(run.durable()) <= run.prefix()
+                    || run.recalled_from.is_some_and(|start| (start..run.pruned).contains(&run.prefix())),
                 "{name:?} needs bytes that are pruned or settled"
             );
             let last_void = log.voids(no).last().map_or(0, |void| void.end);
@@ -223,6 +225,9 @@ impl Store {
     pub(super) fn prune_until(&mut self, no: RunNo, end: u64) {
         self.log.discard(no, 0..end);
         self.runs.get_mut(no).pruned = end;
+        if self[no].recalled_from.is_some() {
+            self.recount(no);
+        }
         self.save_run(no);
     }
 

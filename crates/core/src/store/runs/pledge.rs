@@ -132,11 +132,21 @@ impl Store {
 
     /// Whether this node has pledged not to take the byte at `offset` from `node`.
     pub fn refuses(&self, no: RunNo, offset: u64, node: NodeId) -> bool {
-        self.runs.pledges.given.get(&no).is_some_and(|&((end, nodes), guests_end)| {
-            let is_guest = self.roles().guests().contains(node);
-            offset < end && nodes.contains(node)
-                || is_guest && (self.vouched_end(no)..guests_end).contains(&offset)
-        })
+        self.runs
+            .pledges
+            .given
+            .get(&no)
+            .is_some_and(|&((end, nodes), _)| offset < end && nodes.contains(node))
+            || self.roles().guests().contains(node) && self.refuses_guests(no, offset)
+    }
+
+    /// Whether this node has signed the second round of an inquiry about the byte at `offset`, in a team with guests.
+    pub fn refuses_guests(&self, no: RunNo, offset: u64) -> bool {
+        self.runs
+            .pledges
+            .given
+            .get(&no)
+            .is_some_and(|(_, end)| (self.vouched_end(no)..*end).contains(&offset))
     }
 
     /// The longest prefix of a run that a keeper or its origin has acknowledged.

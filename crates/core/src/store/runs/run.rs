@@ -34,6 +34,8 @@ pub struct Run {
     pub rooted: bool,
     /// Everybody had acknowledged the bytes before this, and they are dropped.
     pub pruned: u64,
+    /// The pruned bytes from here on are needed again, for a teammate.
+    pub(in crate::store) recalled_from: Option<u64>,
     /// On a [carrier](crate::store::Store::is_carried): the bytes before this are not to be sent here, as their recipients have them.
     pub delivered: u64,
     /// What an observer has skipped to start at the present.
@@ -79,6 +81,7 @@ impl Run {
             settled: RangeSet::new(),
             rooted: false,
             pruned: 0,
+            recalled_from: None,
             delivered: 0,
             declined: RangeSet::new(),
             declined_bases: RangeSet::new(),

@@ -20,7 +20,9 @@ impl Store {
 
     /// Gives up the bytes of `range` that this node needs. Returns whether there were any.
     pub fn put_void(&mut self, no: RunNo, range: &Range<u64>) -> bool {
-        let needed: Vec<_> = self[no].done.gaps(range).collect();
+        let unpruned =
+            |gap: Range<u64>| Some(gap.start.max(self[no].pruned)..gap.end).filter(|gap| !gap.is_empty());
+        let needed: Vec<_> = self[no].done.gaps(range).filter_map(unpruned).collect();
         for gap in &needed {
             self.log.void(no, gap.clone());
             self.stage(no, gap.clone());
@@ -244,12 +246,24 @@ impl Store {
         }
     }
 
+    /// Makes the bytes of a record that is not whole needed again.
+    pub(in crate::store) fn drop_part(&mut self, no: RunNo, record: Range<u64>) {
+        self.log.discard(no, record);
+        self.recount(no);
+    }
+
     /// Makes all that is not stored needed again.
     pub(super) fn recount(&mut self, no: RunNo) {
         let done = self.stored_ranges(no);
         let run = self.runs.get_mut(no);
         run.settled = run.settled.intersection(&done).collect();
         run.done = done;
+        let recalled = run.recalled_from.map(|start| start.max(run.delivered)..run.pruned);
+        if let Some(recalled) = recalled.filter(|bytes| !bytes.is_empty()) {
+            for gap in self.log.held(no).gaps(&recalled) {
+                self.log.voids(no).gaps(&gap).for_each(|missing| run.done.remove(missing));
+            }
+        }
         self.update_rooted(no);
     }
 
