@@ -285,8 +285,7 @@ impl History {
             });
             twins.max_by_key(|entry| entry.write.called)
         };
-        let twin =
-            twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.conditions.has_had_fault()));
+        let twin = twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.has_epochs()));
         let is_its_call = |call: &&mut Call| {
             twin.is_none()
                 && (call.origin, call.kind, call.write.content, call.turned_up)
@@ -321,16 +320,21 @@ impl History {
     /// Any node may repeat a `latest` value as it is. Only an origin that has had to hold it may give it a higher version.
     /// After a teammate's fault, that is the same time of a later epoch.
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
-        let is_lifted = self.conditions.has_had_fault() && copied % EPOCH == written % EPOCH;
+        let is_lifted = self.has_epochs() && copied % EPOCH == written % EPOCH;
         self.policies[id.kind.index()] == Policy::Latest
             && (copied == written || copied > written && (is_lifted || self.may_change_epoch(id.origin)))
+    }
+
+    /// Whether some node has had cause to start an epoch.
+    fn has_epochs(&self) -> bool {
+        self.conditions.has_had_fault() || !self.alarmed.is_empty()
     }
 
     /// Whether a node has lost a disk or must think so, or is a newcomer to a team that has.
     fn may_change_epoch(&self, node: NodeId) -> bool {
         self.life(node) > 0
             || self.alarmed.contains(node)
-            || node.index() >= self.founders && self.conditions.has_had_fault()
+            || node.index() >= self.founders && self.has_epochs()
     }
 
     /// How many disks `node` has lost.

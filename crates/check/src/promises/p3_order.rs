@@ -6,6 +6,7 @@
 
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
+use super::p6_deadline::DEADLINE;
 use super::pruning::{self, Progress};
 use super::{blame, living, may_be_lost};
 use crate::facts::Facts;
@@ -360,6 +361,7 @@ impl Step<'_> {
             moments.iter().any(|moment| !moment.awake.contains(node) || !moment.awake.contains(entry.origin));
         at - entry.write.called >= expiry / 2
             || restarted
+            || expiry < DEADLINE
             || facts.is_shortened(entry.kind, entry.write.called)
             || entry.write.phase != Phase::Run
             || !facts.setup.deadline_is_possible

@@ -188,7 +188,7 @@ fn judge(
         tally.received += u64::from(watch.received.contains(node));
         if arrival > watch.called + DEADLINE {
             tally.late += 1;
-            if facts.setup.deadline_is_possible {
+            if facts.setup.deadline_is_possible && facts.expiry(kind) >= Some(DEADLINE) {
                 violations.add(Promise::P6, watch.called + DEADLINE, node, || {
                     let record = facts.describe_call(origin, kind, watch.called);
                     match arrival {

@@ -29,8 +29,6 @@ pub fn deadline_is_possible(scenario: &Scenario) -> bool {
         let (Some(limits), Some(every)) = (definition.limits, load.every) else { continue };
         if definition.policy == Policy::None {
             continue;
-        } else if limits.expiry.as_secs_f64() < DEADLINE {
-            return false;
         }
         let (least, most) = (*load.bytes.start() as f64, *load.bytes.end() as f64);
         busy += load.nodes.len() as f64 / every.as_secs_f64()
