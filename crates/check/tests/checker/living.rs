@@ -107,3 +107,15 @@ fn a_gap_counts_for_a_record_without_a_receipt_that_turns_up_only_later() {
     story.deliver(&third, &[A]);
     assert_eq!(story.checker.violation_count(), 0);
 }
+
+#[test]
+fn a_teammate_that_has_it_must_pass_it_on_while_its_origin_is_away() {
+    for is_held in [false, true] {
+        let mut story = long_lived();
+        let record = story.write(A, WARNING);
+        story.deliver(&record, &[A, B][..1 + usize::from(is_held)]);
+        story.at(11.0).link(&[(B, C)]);
+        story.at(60.0).observe(Observation::CaughtUp(C));
+        assert_eq!(story.checker.violation_count(), u64::from(is_held));
+    }
+}

@@ -118,3 +118,18 @@ fn only_a_budget_that_the_receiver_may_have_filled_excuses_a_long_wait() {
         judge(story, is_right, Promise::Service, "nothing of its urgency moved");
     }
 }
+
+#[test]
+fn a_promoted_relay_gets_a_gap_only_for_what_was_written_before_the_writer_heard() {
+    for has_heard in [false, true] {
+        let mut story = beside(Relay, Setup { may_prune: true, ..setup() });
+        change_role(story.at(1.0), Member);
+        if has_heard {
+            story.observe(Observation::Keepers(A, NodeSet::all(3)));
+        }
+        let record = story.at(2.0).write(A, FINDING);
+        story.deliver(&record, &[A, C]);
+        story.gap(&record, B);
+        judge(story, !has_heard, Promise::P3, "needless gap");
+    }
+}
