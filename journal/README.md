@@ -99,7 +99,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [serial](serial.md) | How is a serial modem driven? |
 | [slow-radios](slow-radios.md) | What limits a team at 50 kbit/s and below? |
 | [simulated-restarts](simulated-restarts.md), [scenario-radios](scenario-radios.md) | How are restarts under a running program played, and several radios? |
-| [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md) | What have random teams and faults found? |
+| [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md), [swarm-0.7](swarm-0.7.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
 | [record-check](record-check.md) | What does an independent record of real teams under faults show? |
 | [figures-0.6](figures-0.6.md) | How does 0.6.0 compare with its peers, with 0.5.0 and with the first version? |

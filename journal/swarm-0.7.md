@@ -1,0 +1,55 @@
+# Making the swarm find what testers found
+
+About 68,000 seeds were nearly clean on 0.6.0, while an hour of model testers' work on processes gave over 70 failing scripts.
+
+## Why it missed them
+
+- Settling links every node to every origin, so nothing depended on a relay in the end.
+- A node that was ever a relay ran no application, and one that was ever a guest was owed nothing.
+- Long-lived records had 40 bytes, so one part. No node booted over 16 times.
+- Writes never failed, no file got an owner, and no expiry or delay ever changed.
+- Values always fitted every budget.
+
+## What changed
+
+Four new foci (`living`, `guests`, `full`, `detours`) leave the old seeds' cases as they were. `caught-up` now judges a team that is still spread out,
+and living records too. A living record is owed for most of its life, where it needed twice its age and four minutes. A promoted node is owed what its writer wrote
+after hearing of that. After `settle`, no node may owe a keeper bulk. A type that expires within 500 ms no longer switches off the deadline for the others.
+
+## Seeds on the core of 685c452a
+
+Each failing seed is put down to a kind by its faults and its violation, and was not traced. The first is kept in `crates/sim/tests`.
+
+| kind | focus | first seed | seeds that showed it |
+| --- | --- | --- | --- |
+| A relay stays silent after a lost part | `living` | 52 (66 is kept) | 4 of 300 |
+| The same with `hops` | `living` | 57 | 2 of 300 |
+| A holder withholds an earlier boot's records | `living` | 51 | 3 of 300 |
+| Many boots lose records without a gap | `living` | 800 | 1 of 900 |
+| A write error loses living records | `living` | 707 | 1 of 900 |
+| `chown` loses them | `living` | 6 | 8 of 300 |
+| An expiry that is put back repeats them | `living` | 33 | 20 of 300 |
+| A promoted relay loses what it is owed | `guests` | 14 | 2 of 150 |
+| A relay is full of values, or for an absent node | `guests` | 5 | 8 of 150 |
+| A full member stops a relay | `guests` | 17 | 13 of 150 |
+| A large record jams an observer | `guests` | 20 | 10 of 150 |
+| A newcomer keeps the team full | `full` | 1 | 5 of 30 |
+| A full node says `in_step` without a deletion | `full` | 2 | 8 of 30 |
+| A lowered expiry fills the disk | `full` | 3 | 4 of 30 |
+| A longer delay stops bulk | `detours` | 1 | 21 of 30 |
+
+Two faults were new: a held value that repeated `chown` loses (`living` 507), and a former relay's subscriber that is told of no gap (`guests` 185).
+
+## Wrong guesses
+
+- The first `living` moved its nodes often and drew its writers freely. At most 5 of 800 seeds showed a silent relay. The writer must stay at the head of the line.
+- The checker first took a `chown` for no event, and objected when held values were written again. The node cannot know that it was no restore. So it may now copy them, and still may lose none.
+- `keys` 95902064 was the checker's fault. It timed a newcomer's call from before any teammate had heard of the addition. Such a call now counts from then.
+
+## Not done
+
+- Not shown: a wiped writer that prunes for a promoted node, a cursor on a node that becomes a relay, absent observers, `--from-now`, an added or left-out type, upgrades, and dead or crossed radios.
+- The checker now objects to a time-sensitive winner that falls, but no seed has shown that.
+- A mirror that objects to a repeated value failed in 30 of 300 `contacts` seeds. That rule waits for the fix of tokens.
+- The new foci's seed ranges join CI once their open bugs are fixed. Until then only their saved cases do.
+- Stalls and slow claims still count only in calm scenarios. A slow fsync or one long backlog still switches off a case's deadline. Damage still excuses as much as a lost disk.
