@@ -41,6 +41,9 @@ def parse() -> argparse.Namespace:
     run.add_argument(
         "--mixed", action="store_true", help="add relays, an observer, a radio, wants, commands and files"
     )
+    run.add_argument(
+        "--upgrade-from", type=Path, metavar="BINARY", help="start on this release, and upgrade node by node"
+    )
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")
     init = commands.add_parser("init", help="make a team for separate machines")
     init.add_argument("dir", type=Path)
@@ -105,6 +108,7 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.budget * _MIB,
             arguments.bytes_a_second,
             arguments.mixed,
+            arguments.upgrade_from and arguments.upgrade_from.absolute(),
         )
     )
     task = asyncio.current_task()

@@ -42,6 +42,7 @@ class Settings:
     budget: int
     bytes_a_second: int
     is_mixed: bool
+    earlier_binary: Path | None
 
 
 class _Rover:
@@ -94,9 +95,12 @@ class Conductor:
         members, directory = [""] * settings.nodes, settings.directory / "team"
         port, *further = (each.port for each in self._radios)
         transport = team.emulated(port, settings.broadcast)
-        team.create(settings.binary, directory, members, transport, settings.rate, settings.budget, *further)
+        binary = settings.earlier_binary or settings.binary
+        team.create(binary, directory, members, transport, settings.rate, settings.budget, *further)
         self._founders = len(guests) + settings.nodes
         self._rovers = [_Rover(settings, *each) for each in enumerate(self._names[: self._founders])]
+        for rover in self._rovers:
+            rover.machine.binary = binary
         self._guests, self._living = self._rovers[: len(guests)], self._rovers[len(guests) :]
         self._are_clocks_right = True
 
@@ -112,6 +116,8 @@ class Conductor:
         lesser = itertools.cycle(self._random.sample(_LESSER_FAULTS, len(_LESSER_FAULTS)))
         try:
             await self._settle()
+            if self._settings.earlier_binary:
+                await self._upgrade()
             await self._add_a_rover_behind_a_cut()
             await self._settle()
             await asyncio.gather(*(self._kill(rover, "blackout", "back-up") for rover in self._living))
@@ -164,6 +170,21 @@ class Conductor:
                 if not all([await rover.is_with(self._living + self._guests) for rover in self._living]):
                     since = now()
                 await asyncio.sleep(0.25)
+
+    async def _upgrade(self) -> None:
+        """Node by node, beside other faults. Half of the nodes are killed again in their first start."""
+
+        async def upgrade(rover: _Rover) -> None:
+            rover.machine.binary = self._settings.binary
+            await self._kill(rover, self._random.choice(["terminate", "kill"]))
+            if self._random.random() < 0.5:
+                await self._wait(0, 0.2)
+                await self._kill(rover, "kill")
+
+        for rover in self._random.sample(self._rovers, len(self._rovers)):
+            async with asyncio.timeout(PATIENCE):
+                await asyncio.gather(upgrade(rover), self._play_fault(self._random.choice(_LESSER_FAULTS)))
+        await self._settle()
 
     async def _play_event(self, event: str) -> None:
         founders = [rover for rover in self._living if rover.index < self._founders]

@@ -30,7 +30,7 @@ def _catches_sigterm(pid: int) -> bool:
 class Machine:
     def __init__(self, binary: Path, directory: Path, recorder: Recorder) -> None:
         self.directory = directory
-        self._binary = binary
+        self.binary = binary
         self._recorder = recorder
         self._options: list[str] = []
         self._process: subprocess.Popen[bytes] | None = None
@@ -45,7 +45,7 @@ class Machine:
         await asyncio.to_thread(self._prepare, action)
         self._recorder.note("boot")
         with self._recorder.path.with_suffix(".log").open("ab") as output:
-            command = [str(self._binary), "node", str(self.directory), *self._options]
+            command = [str(self.binary), "node", str(self.directory), *self._options]
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
 
     def _prepare(self, action: str) -> None:
@@ -131,7 +131,7 @@ class Machine:
         self._recorder.note("inspection", held=held, gaps=gaps)
 
     def _examine(self, command: str) -> bytes:
-        result = subprocess.run([self._binary, command, self.directory], capture_output=True)
+        result = subprocess.run([self.binary, command, self.directory], capture_output=True)
         if result.returncode != 0:
             why = f"rille {command} says: {(result.stderr or result.stdout).decode()}"
             self._recorder.note("damaged" if result.returncode == _DAMAGED else "crash", why=why)
@@ -139,7 +139,7 @@ class Machine:
 
     def note_traffic(self) -> int | None:
         """Notes the bytes of records that this boot has sent, which the Python client does not tell."""
-        command = [str(self._binary), "status", "--json", "--node", str(self.directory)]
+        command = [str(self.binary), "status", "--json", "--node", str(self.directory)]
         if (result := subprocess.run(command, capture_output=True)).returncode != 0:
             return None
         counters = json.loads(result.stdout)["counters"]
