@@ -38,7 +38,7 @@ Each failing seed is put down to a kind by its faults and its violation, and was
 | A lowered expiry fills the disk | `full` | 3 | 4 of 30 |
 | A longer delay stops bulk | `detours` | 1 | 21 of 30 |
 
-Two faults were new: a held value that repeated `chown` loses (`living` 507), and a former relay's subscriber that is told of no gap (`guests` 185). Both are fixed.
+Two faults were new: a held value that repeated `chown` loses (`living` 507), and a former relay's subscriber that is told of no gap (`guests` 185). Neither case fails any more, though the second was never traced.
 
 ## Wrong guesses
 
@@ -51,6 +51,5 @@ Two faults were new: a held value that repeated `chown` loses (`living` 507), an
 - Not shown: a wiped writer that prunes for a promoted node, a cursor on a node that becomes a relay, absent observers, `--from-now`, an added or left-out type, upgrades, and dead or crossed radios.
 - The checker now objects to a time-sensitive winner that falls, but no seed has shown that.
 - A mirror that objects to a repeated value failed in 30 of 300 `contacts` seeds. That rule waits for the fix of tokens.
-- An observer now gets a gap for a record above its budget, which the checker still calls needless (`guests` 20, which is not kept).
 - The new foci's seed ranges join CI once their open bugs are fixed. Until then only their saved cases do.
 - Stalls and slow claims still count only in calm scenarios. A slow fsync or one long backlog still switches off a case's deadline. Damage still excuses as much as a lost disk.

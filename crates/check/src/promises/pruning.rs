@@ -23,6 +23,11 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
     if !setup.may_prune {
         return false;
     }
+    // Only voters' and members' budgets limit a record's size, so a guest may have no room for one.
+    let is_too_large = |budget| u64::from(entry.write.bytes) > budget / 4;
+    if setup.cast.guests.contains(node) && facts.budget(node).is_some_and(is_too_large) {
+        return true;
+    }
     let written = entry.write.called;
     let had_by = |holder: NodeId, until| world.informed(entry.origin, written, until).contains(holder);
     let held_unread = |holder: NodeId| {
