@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rille_core::{
-    CallId, DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token, Write,
+    CallId, DRIFT_DIVISOR, Event, LastTaken, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId,
+    Token, Write,
 };
 use rille_types::{NodeId, Team, Time, TypeId};
 
@@ -23,6 +24,7 @@ pub struct Command {
     pub payload: Bytes,
     /// From this instant on, it must not be handed over.
     pub deadline: Time,
+    version: u64,
 }
 
 /// What an [`Inbox`] has.
@@ -86,7 +88,7 @@ impl Inbox {
         check_server(node, self.me, self.name())?;
         node.note_uptime(now, self.expiry);
         for (caller, _) in self.handed_at.extract_if(.., |_, at| *at + self.expiry < now) {
-            node.set_last_boot(self.kind, caller, None);
+            node.set_last_taken(self.kind, caller, None);
         }
         for _ in 0..EVENTS_AT_ONCE {
             let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {
@@ -94,7 +96,7 @@ impl Inbox {
             };
             let command = match self.command_in(&event, now) {
                 None => None,
-                Some((command, age)) if !self.is_in_order(node, now, command.id, age) => None,
+                Some((command, age)) if !self.is_in_order(node, now, wall_ms, &command, age) => None,
                 Some((command, age)) => match node.remembers(now, wall_ms, age) {
                     // The neighbour that brought it is about to answer. One from the own disk would wait for that in vain.
                     None if command.id.origin != self.me || node.has_taken_back(self.kind) => {
@@ -112,15 +114,12 @@ impl Inbox {
             self.token.advance(&event);
             if let Some(command) = command {
                 self.handed_at.insert(command.id.origin, now);
-                node.set_last_boot(self.kind, command.id.origin, Some(command.id.boot));
+                let last = LastTaken { boot: command.id.boot, version: command.version, wall_ms };
+                node.set_last_taken(self.kind, command.id.origin, Some(last));
                 // A type that has no room for this record still gets its command.
                 let key = crate::taken_key(&self.team, command.id);
-                node.write(
-                    now,
-                    wall_ms,
-                    vec![Write { kind: self.kind, key, payload: Bytes::new(), after: 0 }],
-                )
-                .ok();
+                let taken = Write { kind: self.kind, key, payload: Bytes::new(), after: 0 };
+                node.write_unmetered(now, wall_ms, taken).ok();
                 return Ok(Next::Saving(node.set_cursor(now, CURSOR, Some(&self.token))?, command));
             }
         }
@@ -131,9 +130,18 @@ impl Inbox {
         &self.team.nodes[self.me.index()]
     }
 
-    /// Whether a command is known to be later than its caller's last one. A stream does not order boots across a disk fault.
-    fn is_in_order(&self, node: &Node, now: Time, id: RecordId, age: Duration) -> bool {
-        node.follows_last_boot(id) || self.handed_at.get(&id.origin).is_none_or(|at| age < now - *at)
+    /// Whether a command is later than its caller's last one. A stream does not order boots across a disk fault, and names none
+    /// whose records have expired.
+    fn is_in_order(&self, node: &Node, now: Time, wall_ms: u64, command: &Command, age: Duration) -> bool {
+        let id = command.id;
+        let Some((last, &at)) = node.last_taken(id.kind, id.origin).zip(self.handed_at.get(&id.origin))
+        else {
+            return true;
+        };
+        // Only wall clocks span this node's sleep. Both the caller's and its own must say so.
+        let clocks_agree = command.version > last.version
+            && age < Duration::from_millis(wall_ms.saturating_sub(last.wall_ms));
+        node.follows(id, last.boot) || age < now - at || at == node.started() && clocks_agree
     }
 
     /// A command for this node whose deadline lies ahead, and the most that its age can be.
@@ -143,7 +151,8 @@ impl Inbox {
         // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
         let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
         let deadline = expires - life.saturating_sub(timeout);
-        let command = Command { id: record.id, payload: record.payload.clone(), deadline };
+        let command =
+            Command { id: record.id, payload: record.payload.clone(), deadline, version: record.version };
         (now < deadline).then_some((command, life.saturating_sub(expires - now)))
     }
 }

@@ -36,7 +36,7 @@ pub use api::*;
 pub use batch::Batch;
 pub use deferred::Deferred;
 pub use link::clock::DRIFT_DIVISOR;
-pub use node::{Config, Node, Sender, Transmit};
+pub use node::{Config, LastTaken, Node, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rille_types::{BootId, NodeId, Time, TypeId};
+use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::RecordId;
@@ -12,6 +13,17 @@ use crate::wire::Greeting;
 /// The keys of its section. The others are a type's prefix, alone or with an origin.
 const UPTIME: &[u8] = &[];
 const FIRST_START: &[u8] = &[0];
+
+/// A record that has been acted on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LastTaken {
+    /// The boot that wrote it.
+    pub boot: BootId,
+    /// Its version.
+    pub version: u64,
+    /// This node's wall clock then.
+    pub wall_ms: u64,
+}
 
 impl Node {
     /// Whether no disk fault can have taken anything that this node saved within the last `span`. `None` until a teammate
@@ -74,26 +86,28 @@ impl Node {
         self.started
     }
 
-    /// Stages which of an origin's boots has last been acted on, or `None` once that record has expired.
-    pub fn set_last_boot(&mut self, kind: TypeId, origin: NodeId, boot: Option<BootId>) {
-        let key = self.last_boot_key(kind, origin);
-        match boot {
-            _ if self.store.load(Section::Uptime, &key) == boot => {}
-            Some(boot) => self.store.save(Section::Uptime, &key, &boot),
-            None => self.store.delete(Section::Uptime, &key),
+    /// Stages which of an origin's records has last been acted on, or `None` once that has expired.
+    pub fn set_last_taken(&mut self, kind: TypeId, origin: NodeId, last: Option<LastTaken>) {
+        let key = self.last_taken_key(kind, origin);
+        match last {
+            Some(last) => self.store.save(Section::Uptime, &key, &last),
+            None if self.last_taken(kind, origin).is_some() => self.store.delete(Section::Uptime, &key),
+            None => {}
         }
     }
 
-    /// Whether a living record of a time-sensitive stream is known not to be from before [that boot](Self::set_last_boot).
-    pub fn follows_last_boot(&self, id: RecordId) -> bool {
-        let last: Option<BootId> = self.store.load(Section::Uptime, &self.last_boot_key(id.kind, id.origin));
-        let earlier = self.urgent.board.posts_of(id..=id).find_map(|post| post.earlier.as_deref());
-        last.is_none_or(|last| {
-            last == id.boot || earlier.unwrap_or_default().iter().any(|(boot, _)| *boot == last)
-        })
+    /// What has been [staged](Self::set_last_taken), by this boot or an earlier one.
+    pub fn last_taken(&self, kind: TypeId, origin: NodeId) -> Option<LastTaken> {
+        self.store.load(Section::Uptime, &self.last_taken_key(kind, origin))
     }
 
-    fn last_boot_key(&self, kind: TypeId, origin: NodeId) -> Vec<u8> {
+    /// Whether a living record of a time-sensitive stream is known not to be from before `boot`.
+    pub fn follows(&self, id: RecordId, boot: BootId) -> bool {
+        let earlier = self.urgent.board.posts_of(id..=id).find_map(|post| post.earlier.as_deref());
+        boot == id.boot || earlier.unwrap_or_default().iter().any(|(named, _)| *named == boot)
+    }
+
+    fn last_taken_key(&self, kind: TypeId, origin: NodeId) -> Vec<u8> {
         [&self.store.type_prefix(kind)[..], &[origin.0]].concat()
     }
 

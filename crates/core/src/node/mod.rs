@@ -37,6 +37,7 @@ use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
+pub use self::memory::LastTaken;
 use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;

@@ -112,7 +112,7 @@ impl Commands {
         };
         let found = timeout(Duration::from_micros(request.wait_us), next).await.unwrap_or(Ok(None))?;
         let is_ready = found.is_some();
-        let command = found.flatten().map(|Command { id, payload, deadline }| proto::Command {
+        let command = found.flatten().map(|Command { id, payload, deadline, .. }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
             deadline_us: self.shared.clock.expiry_on_host(deadline),
