@@ -169,6 +169,8 @@ class _Task:
             _outcome(each) == "Granted"
             and answered(call) + self._error < each["t"]
             and each["answer"]["fence"] <= (call["fence"] or 0)
+            # A fence that the caller has not seen may be that of a grant to come.
+            and not call.get("unseen")
             for each in self._calls
         )
 

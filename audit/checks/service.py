@@ -137,6 +137,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "CatchingUp"}
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
+        case "task" | "revoke" if history.is_retired(call["node"], answered(call)):
+            return {None, _UNKNOWN}
     return {None}
 
 

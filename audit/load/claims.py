@@ -55,7 +55,9 @@ async def _take_away(application: Application) -> None:
         fences = {task.name: task.fence for task in await client.claims()}
         task = random.choice([_chore(), *(name for name in fences if name in _HOT_TASKS)])
         fence, reopen = fences.get(task, 1), random.random() < 0.5
-        call = application.recorder.call("revoke", task=task, fence=fence, reopen=reopen)
+        call = application.recorder.call(
+            "revoke", task=task, fence=fence, reopen=reopen, unseen=task not in fences
+        )
         await _answer(application, call, client.revoke(task, fence=fence, reopen=reopen))
         await application.idle(4)
 
