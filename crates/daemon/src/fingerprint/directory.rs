@@ -42,7 +42,7 @@ fn marks_in(directory: &Path, handle: &File, mount: Option<Mount>) -> io::Result
         // The upper half comes from a UUID. Some file systems have only the lower, which is then their device's number.
         let id = fstatvfs(handle)?.f_fsid >> 32;
         marks.push((Fingerprint::FILE_SYSTEM, id.to_le_bytes().into()));
-        marks.push((Fingerprint::DEVICE, device_name(found.dev()).into_bytes()));
+        marks.push((Fingerprint::DEVICE, device_name(found.dev(), &mount.source).into_bytes()));
     }
     Ok(marks)
 }
@@ -52,11 +52,16 @@ fn birth(found: &Metadata) -> u128 {
     found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_nanos()
 }
 
-/// Loop and mapper devices get a number each time that they are attached, and keep only their names.
-fn device_name(device: u64) -> String {
-    let number = format!("{}:{}", major(device), minor(device));
-    let folder = Path::new("/sys/dev/block").join(&number);
-    ["loop/backing_file", "dm/name"].into_iter().find_map(|file| text(&folder.join(file))).unwrap_or(number)
+/// Loop and mapper devices get a number each time that they are attached, and keep only their names. Btrfs makes a number up at
+/// each mount, so the mount's `source` names its device.
+fn device_name(device: u64, source: &str) -> String {
+    let (list, name) = match source.strip_prefix("/dev/").filter(|name| major(device) == 0 && *name != "fuse")
+    {
+        Some(name) => ("/sys/class/block", name.to_owned()),
+        None => ("/sys/dev/block", format!("{}:{}", major(device), minor(device))),
+    };
+    let folder = Path::new(list).join(&name);
+    ["loop/backing_file", "dm/name"].into_iter().find_map(|file| text(&folder.join(file))).unwrap_or(name)
 }
 
 /// A line of `mountinfo`. It is parsed here because the `procfs` crate takes only UTF-8, and leaves escapes in.
@@ -65,6 +70,7 @@ struct Mount {
     /// What is mounted, as a path in its file system.
     root: PathBuf,
     point: PathBuf,
+    source: String,
     /// The upper directory of an overlay.
     upper: Option<Vec<u8>>,
 }
@@ -80,9 +86,14 @@ impl Mount {
         let mut lines = table.split(|byte| *byte == b'\n');
         let line = lines.find_map(|line| line.strip_prefix(id.as_bytes())?.strip_prefix(b" "))?;
         let fields: Vec<_> = line.split(|byte| *byte == b' ').collect();
-        let [_parent, _device, root, point, .., options] = fields[..] else { return None };
+        let [_parent, _device, root, point, .., source, options] = fields[..] else { return None };
         let upper = options.split(|byte| *byte == b',').find_map(|option| option.strip_prefix(b"upperdir="));
-        Some(Self { root: unescape(root)?, point: unescape(point)?, upper: upper.map(Vec::from) })
+        Some(Self {
+            root: unescape(root)?,
+            point: unescape(point)?,
+            source: source.escape_ascii().to_string(),
+            upper: upper.map(Vec::from),
+        })
     }
 }
 
@@ -107,10 +118,11 @@ mod tests {
         let table = b"4 1 0:9 / /CL\xc9 rw - vfat stick rw\n\
             41 1 8:1 /a\\134b /rover\\040data rw shared:1 - ext4 /dev/sda1 rw\n\
             5 1 0:30 / / rw - overlay overlay rw,lowerdir=/l,upperdir=/u,workdir=/w\n";
-        let mount =
-            |root: &str, point: &str, upper| Some(Mount { root: root.into(), point: point.into(), upper });
-        assert_eq!(Mount::find(table, "41"), mount("/a\\b", "/rover data", None));
-        assert_eq!(Mount::find(table, "5"), mount("/", "/", Some(b"/u".into())));
+        let mount = |root: &str, point: &str, source: &str, upper| {
+            Some(Mount { root: root.into(), point: point.into(), source: source.into(), upper })
+        };
+        assert_eq!(Mount::find(table, "41"), mount("/a\\b", "/rover data", "/dev/sda1", None));
+        assert_eq!(Mount::find(table, "5"), mount("/", "/", "overlay", Some(b"/u".into())));
         assert_eq!(Mount::find(table, "1"), None);
     }
 
@@ -122,6 +134,7 @@ mod tests {
                 let mount = uppers[index].map(|upper| Mount {
                     root: "/".into(),
                     point: "/".into(),
+                    source: "overlay".into(),
                     upper: Some(upper.into()),
                 });
                 let marks = marks_in(Path::new("/data/log"), &File::open(&folders[index]).unwrap(), mount);
