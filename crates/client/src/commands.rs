@@ -61,14 +61,19 @@ impl Client {
     /// serve a type, each command goes to one of them.
     pub async fn serve(&self, kind: &str) -> Result<Requests> {
         let mut patient = self.separate();
-        take(patient.clone(), self.clone(), kind.into(), Duration::ZERO).await?;
+        take(patient.clone(), self.clone(), kind.into(), Some(Duration::ZERO)).await?;
         patient.connection.patience = Duration::MAX;
-        Ok(Requests { client: self.clone(), patient, kind: kind.into(), taking: None })
+        Ok(Requests { client: self.clone(), patient, kind: kind.into(), taking: None, has_more: false })
     }
 }
 
-/// Asks through `taker` for a command that `client` can reply to.
-async fn take(taker: Client, client: Client, kind: String, wait: Duration) -> Result<Option<Request>> {
+/// Asks through `taker` for a command that `client` can reply to, and whether another is there. There is no `wait` for one that is.
+async fn take(
+    taker: Client,
+    client: Client,
+    kind: String,
+    wait: Option<Duration>,
+) -> Result<(Option<Request>, bool)> {
     let ask = async |wait: Duration, peek| {
         let request = &TakeCommandRequest { kind: kind.clone(), wait_us: wait.as_micros() as u64, peek };
         taker
@@ -77,21 +82,24 @@ async fn take(taker: Client, client: Client, kind: String, wait: Duration) -> Re
             .await
     };
     // The long wait takes nothing, since it stays open when the program turns to other work.
-    if !ask(wait, true).await?.is_ready {
-        return Ok(None);
+    if let Some(wait) = wait
+        && !ask(wait, true).await?.is_ready
+    {
+        return Ok((None, false));
     }
     let taken = ask(TAKING, false).await?;
-    Ok(taken.command.map(|command| Request {
+    let request = taken.command.map(|command| Request {
         caller: command.caller,
         payload: command.payload,
         deadline: Duration::from_micros(command.deadline_us),
         kind,
         reply_key: command.reply_key,
         client,
-    }))
+    });
+    Ok((request, taken.is_ready))
 }
 
-type Taking = Pin<Box<dyn Future<Output = Result<Option<Request>>> + Send>>;
+type Taking = Pin<Box<dyn Future<Output = Result<(Option<Request>, bool)>> + Send>>;
 
 /// An open [`Client::serve`].
 pub struct Requests {
@@ -100,17 +108,22 @@ pub struct Requests {
     kind: String,
     /// It outlasts a cancelled wait, since the node may have answered it already.
     taking: Option<Taking>,
+    /// Saves a program that polls one of its rounds.
+    has_more: bool,
 }
 
 impl Requests {
     /// The next command. Cancelling this call loses nothing.
     pub async fn next(&mut self) -> Result<Request> {
         loop {
+            let wait = (!std::mem::take(&mut self.has_more)).then_some(WAIT);
             let begin =
-                || Box::pin(take(self.patient.clone(), self.client.clone(), self.kind.clone(), WAIT)) as _;
+                || Box::pin(take(self.patient.clone(), self.client.clone(), self.kind.clone(), wait)) as _;
             let taken = self.taking.get_or_insert_with(begin).await;
             self.taking = None;
-            if let Some(request) = taken?.filter(|request| clock::now() < request.deadline) {
+            let (request, has_more) = taken?;
+            self.has_more = has_more;
+            if let Some(request) = request.filter(|request| clock::now() < request.deadline) {
                 return Ok(request);
             }
         }

@@ -105,14 +105,15 @@ impl Commands {
                 None => served.insert(Served::open(&self.shared, kind)?),
             };
             if request.wait_us == 0 {
-                Ok(None)
-            } else {
-                served.next(&self.shared, request.peek).await.map(Some)
+                return Ok((None, false));
             }
+            let command = served.next(&self.shared, request.peek).await?;
+            Ok((command, request.peek || served.has_more(&self.shared)))
         };
-        let found = timeout(Duration::from_micros(request.wait_us), next).await.unwrap_or(Ok(None))?;
-        let is_ready = found.is_some();
-        let command = found.flatten().map(|Command { id, payload, deadline, .. }| proto::Command {
+        let (command, is_ready) = timeout(Duration::from_micros(request.wait_us), next)
+            .await
+            .unwrap_or(Ok::<_, Status>((None, false)))?;
+        let command = command.map(|Command { id, payload, deadline, .. }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
             deadline_us: self.shared.clock.expiry_on_host(deadline),
@@ -134,6 +135,13 @@ impl Served {
                 saving: None,
             })
         })?
+    }
+
+    fn has_more(&mut self, shared: &Shared) -> bool {
+        let next = shared.with_same_boot(self.boot, |boot, now| {
+            self.inbox.peek(&mut boot.node, now, shared.clock.wall_ms())
+        });
+        matches!(next, Ok(Ok(Next::Ready)))
     }
 
     /// Waits for a command, and takes it unless it only `peeks`. Cancelling this loses nothing.
