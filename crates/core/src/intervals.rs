@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rille_types::{Team, TeamRadio, Urgency};
 
-use crate::rate::{PACKET_HEADER_BYTES, Rate};
+use crate::rate::{FRAME_OVERHEAD, PACKET_HEADER_BYTES, Rate};
 use crate::wire::{SEAL_BYTES, TICK_MICROS, extra_set_bytes};
 
 /// About what one echo takes.
@@ -159,7 +159,7 @@ impl Intervals {
         let beacon_round = self.base_rate.airtime(SEAL_BYTES + 4 + 2 * crowd as usize) * crowd * copies;
         (self.crowd, self.beacon_round, self.answer_gap) = (crowd, beacon_round, beacon_round * 2 / copies);
         // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
-        self.fast_beacon = (beacon_round * 6).clamp(ms(125), ms(5000));
+        self.fast_beacon = self.fast_beacon_at(1.0);
         self.idle_beacon = (beacon_round * 50).clamp(ms(500), ms(5000));
         // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
         self.claims_gap = (beacon_round * if self.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
@@ -176,6 +176,13 @@ impl Intervals {
         self.claims_delay = claims_delay.clamp(SUMMARY_DELAYS[0], SUMMARY_DELAYS[1]) / CLAIMS_HASTE;
         // Summaries then come about twice as often, so this costs no frames, and one that is lost stops no sender.
         self.receiving_beacon = (self.summary_delay * 5 / 4).clamp(self.fast_beacon, self.idle_beacon);
+    }
+
+    /// The longest silence while time-sensitive records are about, on a channel that is `slowdown` times slower than these go by.
+    pub fn fast_beacon_at(&self, slowdown: f64) -> Duration {
+        let overhead = FRAME_OVERHEAD * self.crowd;
+        let round = self.beacon_round + self.beacon_round.saturating_sub(overhead).mul_f64(slowdown - 1.0);
+        (round * 6).clamp(ms(125), ms(5000))
     }
 
     /// How long news of a run may wait for a summary. Haste is cheap for a lone record, and dear for a steady flow.

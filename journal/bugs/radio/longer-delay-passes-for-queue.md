@@ -11,9 +11,10 @@ It also entered the mean wait, from which a node works out how old a denial must
 **Fix.**
 - `Plateau` takes a wait for the way's own once its low points have stayed level, which a queue does not do while bulk pauses for it. Both the lag of frames and
   the round trips of unicast follow it. The radio's latency follows such a step at once, if no neighbour is nearer.
-- For the age of denials, a sender's wait counts up to twice the median of the senders' and 150 ms more.
+- For the age of denials, a wait that is 150 ms beyond twice the median of the senders' counts as only 50 ms beyond it.
+- A far neighbour's lag no longer raises the radio's latency, with which the near ones pushed each other's slot clocks ahead.
 
-Maps now go on at 810 kbit/s of 840, and with unicast at 235 of 240. One of 1,440 warnings was late.
+Maps now go on at 810 kbit/s of 840, and with unicast at 235 of 240. None of 2,868 warnings was late in two runs.
 
 **What failed.** The same limit on the wait that paces bulk. It hid the real queue of the one node that sends bulk on a faded channel: 210 records were late
 in seven seeds of `faded-channel-is-late`, against 35 before and 20 with the fix as it is.

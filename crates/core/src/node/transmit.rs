@@ -113,6 +113,7 @@ impl Node {
             frame: both.as_ref().unwrap_or(&frame),
             stamp,
             optional_bytes,
+            record_bytes: [bytes.urgent as usize, bytes.bulk as usize],
             is_bulk,
             has_overflow: filled.has_more,
             asks,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rille_types::{NodeId, PerNode, Time};
 
 use super::Tuning;
+use crate::link::plateau::LEAST_STEP;
 
 /// How long jitter is remembered, and the most that is believed: a node that was paused finds seconds of frames at once.
 const JITTER_MEMORY: f64 = 10.0;
@@ -30,16 +31,23 @@ const MOST_FLOORS: [f64; 2] = [0.05, 0.2];
 const WITNESSES: usize = 7;
 /// A busy sender's frames may wait this much longer than the others', and so may this node's own.
 const BUSY_WAIT: f64 = 0.15;
+/// A frame was held up singly if it waited this much longer than twice those around it.
+const STRAY_WAIT: f64 = 0.1;
+/// From this share of about so many frames on, such frames are many.
+const MANY_STRAYS: f64 = 0.03;
+const STRAY_FRAMES: f64 = 256.0;
 
 pub struct Delay {
     tuning: Tuning,
     /// Whether the radio is known to carry one frame at a time for the whole team.
     pub is_serial: bool,
-    /// For each node, the wait of its last frame.
-    last_waits: PerNode<f64>,
+    /// For each node, the waits of its last frames, the newest first.
+    last_waits: PerNode<[f64; 3]>,
+    /// The share of frames that have lately been held up singly.
+    strays: f64,
     /// The last few nodes to have been heard and when, the newest first.
     senders: VecDeque<(NodeId, Time)>,
-    /// The longest wait that two frames in a row of one sender have had, since this node last reported.
+    /// The longest wait that frames in a row of one sender have had, since this node last reported.
     standing: (f64, NodeId),
     heard_at: Time,
     /// The mean wait of the last few frames, and of many.
@@ -59,11 +67,12 @@ pub struct Delay {
 
 impl Delay {
     pub fn new(tuning: Tuning, now: Time) -> Self {
-        let last_waits = PerNode::filled(0.0);
+        let last_waits = PerNode::filled([0.0; 3]);
         Self {
             tuning,
             is_serial: false,
             last_waits,
+            strays: 0.0,
             senders: VecDeque::new(),
             standing: (0.0, NodeId(0)),
             heard_at: now,
@@ -92,12 +101,22 @@ impl Delay {
         self.jitter = (self.jitter * (1.0 - elapsed.min(0.1) / JITTER_MEMORY)).max(self.bunching);
 
         // One frame that is held up on its way shows no queue.
-        let before = std::mem::replace(&mut self.last_waits[from], wait);
-        if wait.min(before) > self.standing.0 {
-            self.standing = (wait.min(before), from);
+        let [before, second, third] = self.last_waits[from];
+        self.last_waits[from] = [wait, before, second];
+        self.strays += (f64::from(before > wait.max(second) * 2.0 + STRAY_WAIT) - self.strays) / STRAY_FRAMES;
+        // Where many are, two in a row are common too.
+        let standing =
+            wait.min(if self.strays > MANY_STRAYS { before.min(second).min(third) } else { before });
+        if standing > self.standing.0 {
+            self.standing = (standing, from);
         }
         let wait = wait.min(before.max(self.wait) * 2.0 + 0.025);
-        let common = wait.min(self.median_wait(arrived, from) * 2.0 + BUSY_WAIT);
+        let median = self.median_wait(arrived, from);
+        let common = if self.last_waits[from][0] > median * 2.0 + BUSY_WAIT {
+            wait.min(median * 2.0 + LEAST_STEP.as_secs_f64())
+        } else {
+            wait
+        };
         let mean_time = if self.is_serial { SERIAL_MEAN_TIME } else { QUEUE_MEMORY };
         let gain = self.tuning.mean_frames.recip().max(elapsed / mean_time).min(1.0);
         self.wait += (wait - self.wait) * gain;
@@ -115,7 +134,7 @@ impl Delay {
         self.senders.truncate(WITNESSES - 1);
         self.senders.push_front((from, now));
         let mut waits = [0.0; WITNESSES];
-        waits.iter_mut().zip(&self.senders).for_each(|(wait, (node, _))| *wait = self.last_waits[*node]);
+        waits.iter_mut().zip(&self.senders).for_each(|(wait, (node, _))| *wait = self.last_waits[*node][0]);
         let count = self.senders.len();
         *waits[..count].select_nth_unstable_by((count - 1) / 2, f64::total_cmp).1
     }

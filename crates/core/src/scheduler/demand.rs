@@ -126,6 +126,8 @@ pub struct Sent<'a> {
     pub stamp: Time,
     /// Its bytes that could have waited.
     pub optional_bytes: usize,
+    /// Those of time-sensitive records, and of others.
+    pub record_bytes: [usize; 2],
     /// Whether it is paid for from the share of bulk.
     pub is_bulk: bool,
     /// Whether time-sensitive parts that were due did not fit.

@@ -81,7 +81,8 @@ impl Scheduler {
         if sent.is_bulk {
             outlet.last_bulk = now;
         }
-        medium.pacer.spend(air, sent.is_bulk);
+        let records = sent.record_bytes.map(|bytes| medium.airtime(rate, bytes) - medium.airtime(rate, 0));
+        medium.pacer.spend(air, records, sent.is_bulk);
     }
 
     /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
@@ -144,6 +145,8 @@ impl Medium {
         let (bytes_time, wait) = (heard.rate.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
         if now - arrived < STALE_TIME {
+            let nominal_time = self.intervals.base_rate.packet_time(bytes).as_secs_f64();
+            self.slowdown.hear_spacing(arrived, nominal_time, wait);
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
             let queued = wait - bytes_time * (self.grid.stretch() - 1.0);
             self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);

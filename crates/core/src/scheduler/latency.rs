@@ -59,9 +59,15 @@ impl Latency {
             let is_longer_way = is_settled && (measured - last) * 2 >= LEAST_STEP.as_micros() as i64;
             let nearest = neighbours.iter().filter_map(|node| self.reported.get(&node).copied()).min();
             let before = nearest.filter(|_| is_longer_way).unwrap_or(before);
+            // A far neighbour says nothing of the near ones.
+            let is_far =
+                nearest.is_some_and(|nearest| (measured - nearest) * 2 >= LEAST_STEP.as_micros() as i64);
             // With jitter few frames are quick, and a report that is higher has only missed them.
-            let rise =
-                if is_settled && jitter < 0.003 { (measured - before).max(0) / RISE_DIVISOR } else { 0 };
+            let rise = if is_settled && !is_far && jitter < 0.003 {
+                (measured - before).max(0) / RISE_DIVISOR
+            } else {
+                0
+            };
             (self.latency, self.is_settled) =
                 (Some(measured.min(before + rise)), self.is_settled || is_settled);
         }

@@ -83,9 +83,12 @@ impl Medium {
             intervals: intervals.clone(),
             tuning,
             outlets: Outlet::all(teammates, intervals.broadcast),
-            pacer: Pacer::new(tuning, now),
+            pacer: Pacer::new(tuning, intervals.full_frame, now),
             delay: Delay::new(tuning, now),
-            slowdown: Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes)),
+            slowdown: Slowdown::new(
+                intervals.base_rate.packet_time(intervals.frame_bytes),
+                intervals.broadcast,
+            ),
             flight: Latency::default(),
             gauges: vec![Gauge::new(intervals.first_rate); size],
             bulk_sender: me,
@@ -145,6 +148,8 @@ impl Medium {
                 burst: self.intervals.full_frame.as_secs_f64().max(QUEUE_UNIT[0] / 2.0) * frames,
                 has_backlog: has_backlog && !self.is_alone,
                 latency,
+                // A lone sender knows of a slow channel only from its listeners.
+                capacity: self.capacity().min(Grid::slowdown(self.slowdown.step(now)).recip()),
             },
         );
         self.delay.note_starved(starved, self.pacer.is_least());
@@ -173,7 +178,11 @@ impl Medium {
 
     /// The longest that an outlet stays silent. With home slots that is a whole number of rounds.
     pub(super) fn pace(&self, traffic: &Traffic) -> Duration {
-        let rounds = traffic.pace.div_duration_f64(self.round()).round().max(1.0);
+        let pace = match self.slowdown.coarse_factor() {
+            ..=1.0 => traffic.pace,
+            factor => traffic.pace.max(self.intervals.fast_beacon_at(factor)),
+        };
+        let rounds = pace.div_duration_f64(self.round()).round().max(1.0);
         if self.intervals.broadcast { self.round().mul_f64(rounds) } else { traffic.pace }
     }
 

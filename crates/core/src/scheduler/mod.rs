@@ -12,12 +12,13 @@
 //! | `trains` | Is unicast to one neighbour far faster than broadcast? | Its answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
+//! | `ration` | What does bulk get in spite of a queue? | Time, and the air of reports |
 //!
 //! The first three are the kinds of [`Access`]. The [`Medium`] has what they share, and `frames` tells them of each frame
 //! that is sent or heard.
 //!
 //! Invariants:
-//! - Nothing stops bulk for good: its rate is above zero, and its pauses are bounded.
+//! - Nothing stops bulk for good: no queue takes its ration, and its pauses are bounded.
 //! - No more than a bounded wait is ever taken for no queue.
 //! - Only a broadcast radio has home slots, and it has one outlet.
 
@@ -31,9 +32,11 @@ mod medium;
 mod outlet;
 mod pacer;
 mod pauses;
+mod ration;
 mod share;
 mod slotted;
 mod slowdown;
+mod spacing;
 #[cfg(test)]
 mod tests;
 mod trains;

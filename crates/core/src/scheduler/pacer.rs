@@ -11,6 +11,7 @@ use rille_types::Time;
 
 use super::Tuning;
 use super::pauses::Pauses;
+use super::ration::Ration;
 
 /// On the wire the load has this many steps for each doubling, and this one for a load of one.
 const WIRE_STEPS: f64 = 20.0;
@@ -47,6 +48,8 @@ pub struct Conditions {
     pub burst: f64,
     pub has_backlog: bool,
     pub latency: f64,
+    /// The channel's real rate, as a share of the declared one.
+    pub capacity: f64,
 }
 
 pub struct Pacer {
@@ -67,6 +70,7 @@ pub struct Pacer {
     plain_share: f64,
     updated: Time,
     pub pauses: Pauses,
+    ration: Ration,
     /// When the queue was last near its target.
     queued_at: Time,
     /// Until when the load counts as holding back this node's bulk, and that of any node in hearing.
@@ -75,7 +79,7 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(tuning: Tuning, now: Time) -> Self {
+    pub fn new(tuning: Tuning, full_frame: Duration, now: Time) -> Self {
         Self {
             tuning,
             load: 0.0,
@@ -88,6 +92,7 @@ impl Pacer {
             plain_share: 0.0,
             updated: now,
             pauses: Pauses::new(now),
+            ration: Ration::new(full_frame),
             queued_at: Time::ZERO,
             limited_until: now,
             any_limited_until: now,
@@ -102,6 +107,7 @@ impl Pacer {
             "a rate of {rate}, with credit {credit}"
         );
         self.pauses.check_invariants();
+        self.ration.check_invariants();
     }
 
     /// The share of the nominal channel that this node's bulk may take.
@@ -156,6 +162,7 @@ impl Pacer {
         let (wanted, safe) = (around.share * total, 0.8 / around.team_size as f64);
         self.slow_start = (self.slow_start * doublings.exp2()).min(wanted.min(1.0) * 2.0).max(safe);
         self.rate = wanted.min(self.slow_start).max(1e-4);
+        self.ration.advance(elapsed, around.share.min(1.0) * known * around.capacity * self.tuning.ration);
         if total < STARVED { learnt } else { 0.0 }
     }
 
@@ -180,16 +187,25 @@ impl Pacer {
         self.load < LEAST_LOAD + 0.5
     }
 
-    /// When no more than `debt` of airtime is owed.
+    /// When no more than `debt` of airtime is owed, or the ration allows a frame.
     pub fn ready_at(&self, debt: f64) -> Time {
-        self.updated.max(self.pauses.until())
-            + Duration::from_secs_f64((-self.credit - debt).max(0.0) / self.rate)
+        let paid_at = self.updated.max(self.pauses.until())
+            + Duration::from_secs_f64((-self.credit - debt).max(0.0) / self.rate);
+        paid_at.min((self.updated + self.ration.wait()).max(self.pauses.strict_until()))
     }
 
-    /// Notes a frame that has left.
-    pub fn spend(&mut self, airtime: Duration, is_bulk: bool) {
+    /// Notes a frame that has left. Of its `airtime`, time-sensitive records take `urgent` and others `bulk`.
+    pub fn spend(&mut self, airtime: Duration, [urgent, bulk]: [Duration; 2], is_bulk: bool) {
+        let is_rationed = self.ration.wait().is_zero();
         if is_bulk {
-            self.credit -= airtime.as_secs_f64();
+            self.ration.spend(airtime.saturating_sub(urgent));
+        } else {
+            self.ration.earn(airtime.saturating_sub(urgent + bulk).mul_f64(self.tuning.report_ration));
+        }
+        if is_bulk {
+            // Or the ration would run up a debt that outlasts the queue.
+            let credit = if is_rationed { self.credit.max(0.0) } else { self.credit };
+            self.credit = credit - airtime.as_secs_f64();
         } else {
             self.plain_share += airtime.as_secs_f64();
         }

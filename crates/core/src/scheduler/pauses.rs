@@ -23,6 +23,10 @@ const QUEUE_DISCOUNT: u32 = 5;
 
 pub struct Pauses {
     until: Time,
+    /// The same without those for a queue.
+    way_until: Time,
+    /// Since when pauses have followed each other without a gap.
+    since: Time,
     /// How much of [`LONGEST`] will be used by then.
     used: Duration,
     /// The last poll that found no pause.
@@ -31,7 +35,7 @@ pub struct Pauses {
 
 impl Pauses {
     pub fn new(now: Time) -> Self {
-        Self { until: now, used: Duration::ZERO, free_at: now }
+        Self { until: now, way_until: now, since: now, used: Duration::ZERO, free_at: now }
     }
 
     pub fn check_invariants(&self) {
@@ -41,6 +45,11 @@ impl Pauses {
     /// When the last pause ends.
     pub fn until(&self) -> Time {
         self.until
+    }
+
+    /// Until when even the [ration](super::ration) waits. A queue that lasts longer is not cured by waiting.
+    pub fn strict_until(&self) -> Time {
+        self.way_until.max(self.until.min(self.since + LONGEST))
     }
 
     /// Notes a poll, once it has renewed the pauses that it will.
@@ -53,6 +62,7 @@ impl Pauses {
     /// Pauses for `time` from now, as far as that is allowed.
     pub fn pause(&mut self, now: Time, time: Duration) {
         self.extend(now, time, 1);
+        self.way_until = self.way_until.max(self.until.min(now + time));
     }
 
     /// The same, so that a queue in the radios can drain.
@@ -63,6 +73,9 @@ impl Pauses {
     fn extend(&mut self, now: Time, time: Duration, discount: u32) {
         if time.is_zero() || self.used == LONGEST && now < self.until + TURN {
             return;
+        }
+        if now > self.until {
+            self.since = now;
         }
         let free = if self.used == LONGEST { TURN } else { self.free_at - self.until };
         self.used = self.used.saturating_sub(free.mul_f64(LONGEST.div_duration_f64(TURN)));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rille_types::{NodeId, PerNode, Time};
 
 use super::slotted::grid::Grid;
+use super::spacing::Spacing;
 
 /// An estimate rests on this many large frames at least. It is believed once this many small ones among them have
 /// found the channel free, since a large one then will have too.
@@ -41,6 +42,8 @@ pub struct Slowdown {
     /// For the last of the large ones, the most slowdown that the time since the frame before allows.
     spacings: VecDeque<f64>,
     factor: f64,
+    /// A coarser measure, for a radio on which all frames are heard.
+    spacing: Option<Spacing>,
     /// When that was estimated, and when a frame was last heard.
     estimated_at: Time,
     heard_at: Time,
@@ -49,7 +52,7 @@ pub struct Slowdown {
 }
 
 impl Slowdown {
-    pub fn new(full_frame: Duration) -> Self {
+    pub fn new(full_frame: Duration, broadcast: bool) -> Self {
         let small = full_frame.as_secs_f64() * SMALL_SHARE;
         Self {
             small,
@@ -59,6 +62,7 @@ impl Slowdown {
             prompt: 0,
             spacings: VecDeque::new(),
             factor: 1.0,
+            spacing: broadcast.then(Spacing::default),
             estimated_at: Time::ZERO,
             heard_at: Time::ZERO,
             told_until: Default::default(),
@@ -90,10 +94,19 @@ impl Slowdown {
         }
     }
 
+    /// Notes the same frame for the coarser measure, first. Here `bytes_time` is at the nominal rate, whatever has been measured.
+    pub fn hear_spacing(&mut self, now: Time, bytes_time: f64, wait: f64) {
+        let gap = (now - self.heard_at).as_secs_f64();
+        self.spacing.iter_mut().for_each(|spacing| spacing.hear(gap, bytes_time, wait));
+        if self.coarse_factor() > 1.0 {
+            self.hear_step(now, self.own_step());
+        }
+    }
+
     /// The slowness of the grid that this node's own estimate calls for.
     pub fn own_step(&self) -> u8 {
         (0..Grid::SLOWEST)
-            .find(|step| self.factor < Grid::slowdown(*step) * BOUNDS[0])
+            .find(|step| self.factor.max(self.coarse_factor()) < Grid::slowdown(*step) * BOUNDS[0])
             .unwrap_or(Grid::SLOWEST)
     }
 
@@ -109,6 +122,12 @@ impl Slowdown {
 
     /// The estimate, or one if no frames have renewed it for long.
     pub fn factor(&self) -> f64 {
-        if self.heard_at < self.estimated_at + STEP_MEMORY * 3 { self.factor } else { 1.0 }
+        let fine = if self.heard_at < self.estimated_at + STEP_MEMORY * 3 { self.factor } else { 1.0 };
+        fine.max(self.coarse_factor())
+    }
+
+    /// What the [spacing](Spacing) of frames alone shows.
+    pub fn coarse_factor(&self) -> f64 {
+        self.spacing.as_ref().map_or(1.0, Spacing::factor).min(BOUNDS[1])
     }
 }

@@ -6,6 +6,7 @@ use rille_types::{BootId, NodeId, NodeSet, Radio, Team, Time};
 
 use super::delay::Delay;
 use super::latency::Latency;
+use super::pacer::{Conditions, Pacer};
 use super::slotted::choice::better_slot;
 use super::slotted::clock::SlotClock;
 use super::slotted::election::Election;
@@ -14,6 +15,7 @@ use super::slotted::plan::{Plan, Round};
 use super::slotted::slots::Slots;
 use super::slotted::table::{Entry, Table};
 use super::slowdown::Slowdown;
+use super::spacing::Spacing;
 use super::{Demand, Scheduler, Traffic, Tuning, share};
 use crate::intervals::ms;
 use crate::link::Links;
@@ -165,7 +167,7 @@ fn frames_that_are_handed_over_in_bunches_show_no_queue_and_frames_that_wait_do(
 #[test]
 fn a_slow_channel_is_told_from_a_queue() {
     let factor = |wait: fn(u32, f64) -> f64| {
-        let mut slowdown = Slowdown::new(ms(12));
+        let mut slowdown = Slowdown::new(ms(12), false);
         for frame in 0..600 {
             let bytes_time = if frame % 2 == 0 { 0.0012 } else { 0.012 };
             slowdown.hear(
@@ -273,4 +275,60 @@ fn a_jump_of_the_clock_costs_no_home_slot() {
         let later = slots.clock.read(slots.next_home(home + ms(1)));
         assert_eq!(later, slots.grid.next_home(NodeId(3), later), "{lead}");
     }
+}
+
+#[test]
+fn bulk_keeps_its_ration_though_a_long_queue_is_reported_for_good() {
+    let (mut pacer, mut sent) = (Pacer::new(*TUNING, ms(12), Time::ZERO), Duration::ZERO);
+    let around = Conditions {
+        share: 1.0,
+        known: 2,
+        team_size: 2,
+        has_slots: true,
+        has_reuse: false,
+        queue: 10.0,
+        contention: 0.0,
+        burst: 0.036,
+        has_backlog: true,
+        latency: 0.02,
+        capacity: 1.0,
+    };
+    for now in (0..10_000).map(|step| Time::ZERO + ms(step * 10)) {
+        pacer.pauses.drain(now, ms(300));
+        pacer.pauses.note_poll(now);
+        pacer.advance(now, &around);
+        if pacer.ready_at(0.0) <= now {
+            pacer.spend(ms(12), [ms(0), ms(11)], true);
+            sent += ms(12);
+        }
+        pacer.check_invariants();
+    }
+    assert!(sent > ms(1500), "{sent:?} of 100 s");
+}
+
+#[test]
+fn evenly_spaced_frames_that_have_queued_show_a_slow_channel_until_a_long_one_comes_soon() {
+    let after = |gap: fn(u32) -> f64| {
+        let mut spacing = Spacing::default();
+        (0..24).for_each(|frame| spacing.hear(gap(frame), 0.001, 0.5));
+        spacing
+    };
+    assert_eq!(after(|frame| 0.0158 * f64::from(frame % 3 + 1)).factor(), 1.0);
+    let mut spacing = after(|_| 0.0158);
+    assert!((spacing.factor() - 15.0).abs() < 0.1);
+    spacing.hear(0.1, 0.004, 0.001);
+    assert_eq!(spacing.factor(), 1.0);
+}
+
+#[test]
+fn where_many_frames_are_held_up_singly_it_takes_four_in_a_row_to_show_a_queue() {
+    let standing = |row: u64| {
+        let mut delay = Delay::new(*TUNING, Time::ZERO);
+        for frame in 0..600 + row {
+            let wait = if frame % 6 == 3 || frame >= 600 { 0.4 } else { 0.0 };
+            delay.hear(Time::ZERO + ms(1000 + frame * 500), NodeId(1), wait, 0.001, 0.0);
+        }
+        delay.report().1.0
+    };
+    assert_eq!([standing(3), standing(4)], [0.0, 0.4]);
 }

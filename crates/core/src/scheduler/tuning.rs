@@ -100,6 +100,10 @@ tuning! {
     pause_at = 1.8,
     /// It does so for this multiple of the excess.
     pause_gain = 1.5,
+    /// The share that the team's bulk keeps whatever the queue is.
+    ration = 0.02,
+    /// It also keeps this much air for each second that the team's frames take beside their records.
+    report_ration = 0.25,
     /// Each frame moves a listener's load by this share towards its sender's.
     consensus = 0.05,
     /// A node's rate doubles in this time, and the latency, at the most.

@@ -87,8 +87,8 @@ fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
 }
 
 #[test]
-fn a_large_team_still_jams_a_slow_radio() {
-    expect_break(Promise::P4, "large-team-jams-slow-radio");
+fn a_slow_radio_whose_rate_is_not_declared_is_still_late() {
+    expect_break(Promise::P6, "slow-radio-on-auto");
 }
 
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
