@@ -17,7 +17,7 @@ restore that is followed by `chown` is still noticed. Comparing only the witness
 **What is left.** A killed node leaves no list. `chown -R` then leaves the same files as `cp -a` of a backup from that boot,
 taken before the last commits. After a real fault, a sleeper that has not heard of it still stamps the old epoch. Lifting its unsent
 writes when it hears would let them beat later ones that were made before the fault, so it needs each epoch's starting time, from the
-clock of the node that has just lost its disk. That was built later: see `earlier-write-beats-sleepers.md`.
+clock of the node that has just lost its disk. That was built later, and taken out again: see `earlier-write-beats-sleepers.md`.
 
 **Cost.** One more file in the node's directory. It takes a file system with birth times, and an entry that is added to the
 parent directory meanwhile brings the false alarm back.

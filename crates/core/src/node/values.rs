@@ -113,7 +113,7 @@ impl Node {
 
     /// Acts on a hold's beginning, its next stage or its end.
     pub(super) fn follow_hold(&mut self, now: Time) {
-        if matches!(self.store.hold_stage(), Some(Stage::Start | Stage::Alone)) {
+        if self.store.hold_stage() == Some(Stage::Start) {
             return;
         }
         self.commits.within(now, Duration::ZERO);

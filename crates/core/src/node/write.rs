@@ -339,9 +339,6 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            if self.links.neighbours.is_empty() && self.schema.is_bulk_latest(kind) {
-                store.hold_while_alone();
-            }
             let stamp = (is_urgent && def.policy != Policy::None)
                 .then(|| store.stamp_urgent(kind, &key, after, wall_ms));
             let version = if self.schema.is_tabled(kind) {

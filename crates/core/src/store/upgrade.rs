@@ -96,10 +96,10 @@ impl Store {
                 table::save(&mut self.log, &key, &place);
             }
             self.versions
-                .learn(Standing { epoch: value.version.number() / OLD_EPOCH_SPAN, ..Standing::default() });
+                .learn(Standing { epoch: value.version.number() / OLD_EPOCH_SPAN, met: NodeSet::EMPTY });
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
-        self.versions.learn(Standing { met, ..Standing::default() });
+        self.versions.learn(Standing { epoch: 0, met });
         if let Some(version) = table::load(&self.log, &[FIRST_LOSS]) {
             self.protect_writes_above(version);
         }

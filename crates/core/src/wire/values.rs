@@ -37,22 +37,6 @@ pub struct Standing {
     pub epoch: u64,
     /// The nodes that have been answered by a teammate, and so may have sent values.
     pub met: NodeSet,
-    /// When this epoch and those before it began, in Unix milliseconds. Zero if that is not known. The disk has them apart.
-    #[serde(skip)]
-    pub dates: [u64; DATED_EPOCHS],
-}
-
-/// A node may sleep through so many faults, and still find the epoch of each write.
-const DATED_EPOCHS: usize = 8;
-
-impl Standing {
-    fn decode(input: &mut Take) -> Option<Self> {
-        let mut standing = Self { epoch: input.varint()?, met: take_nodes(input)?, ..Self::default() };
-        for (date, _) in standing.dates.iter_mut().zip(0..standing.epoch) {
-            *date = input.varint()?;
-        }
-        Some(standing)
-    }
 }
 
 /// What a neighbour says to a node in a hold.
@@ -122,7 +106,6 @@ impl ValueItem {
                 out.push(ItemKind::Standing.tag(&[*asks]));
                 out.put_varint(standing.epoch);
                 put_nodes(out, standing.met);
-                standing.dates.iter().zip(0..standing.epoch).for_each(|(date, _)| out.put_varint(*date));
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -162,7 +145,10 @@ impl ValueItem {
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
-            ItemKind::Standing => Self::Standing { standing: Standing::decode(input)?, asks: flags[0] },
+            ItemKind::Standing => Self::Standing {
+                standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
+                asks: flags[0],
+            },
             ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
@@ -280,7 +266,7 @@ mod tests {
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
         let (node, kind, scope) = (NodeId(127), TypeId(99), Scope::Tombstones);
-        let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY, dates: [1 << 41; DATED_EPOCHS] };
+        let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
         let mut items = vec![
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),

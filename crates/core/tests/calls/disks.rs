@@ -80,18 +80,15 @@ fn a_new_value_beats_one_from_the_lost_past_that_its_origin_is_never_shown() {
 
 #[test]
 fn a_value_that_is_written_again_rises_no_higher_than_it_must() {
-    let mut team = Script::new(3, None);
+    let mut team = Script::new(2, None);
     team.run(2);
-    team.in_range[2] = false;
     let backup = team.disks[0].snapshot();
     let lost = team.write_all(0, LATEST, &[("key", &b"old"[..]); 10]).unwrap().remove(9);
     team.run(2);
     team.in_range[1] = false;
     team.replace_disk(0, backup);
     team.write_all(0, LATEST, &[("other", &b""[..]); 100]).unwrap();
-    team.in_range[2] = true;
-    team.run(2);
-    // The backup has sent higher versions by now, so the teammate's answer does not show that it is old.
+    // The backup has given out higher versions by now, so the teammate's answer does not show that it is old.
     team.restart(0);
     team.write(0, LATEST, "key", b"new");
     team.in_range[1] = true;

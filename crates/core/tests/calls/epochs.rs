@@ -856,53 +856,6 @@ fn repair_brings_back_each_of_many_values_whose_successors_are_lost() {
     }
 }
 
-/// Lets time pass on the wall clocks too.
-fn pass(team: &mut Script, seconds: u64) {
-    for _ in 0..seconds {
-        team.wall_ms = TODAY_MS + team.now.0 / 1000;
-        team.run(1);
-    }
-}
-
-#[test]
-fn a_lone_write_wins_by_its_time_though_its_node_has_missed_faults() {
-    for (fault, (wakes, sleeps)) in
-        KNOWN_FAULTS.into_iter().zip([(true, false), (true, true), (false, true), (false, false)])
-    {
-        let (mut team, backup) = met(3);
-        team.group(&[0, 1]);
-        let write = |team: &mut Script, node, keys: &[&str]| {
-            pass(team, 20);
-            keys.iter().for_each(|key| drop(team.write(node, LATEST, key, &[node as u8])));
-            pass(team, 6);
-        };
-        write(&mut team, 2, &["before"]);
-        write(&mut team, 1, &["before"]);
-        strike(&mut team, fault, &backup);
-        write(&mut team, 0, &["between", "deleted"]);
-        if wakes {
-            team.restart(2);
-        }
-        write(&mut team, 2, &["between", "replaced"]);
-        let call = team.nodes[2].delete(team.now, team.wall_ms, LATEST, "deleted", 0).unwrap();
-        team.receipts(2, call);
-        write(&mut team, 1, &["replaced"]);
-        strike(&mut team, Fault::Emptied, &backup);
-        write(&mut team, 1, &["after"]);
-        write(&mut team, 2, &["after"]);
-        if sleeps {
-            team.restart(2);
-        }
-        team.group(&[0, 1, 2]);
-        pass(&mut team, 20);
-        for node in 0..3 {
-            let keys = ["before", "between", "deleted", "replaced", "after"];
-            let winners = keys.map(|key| team.get(node, LATEST, key).map(|payload| payload[0]));
-            assert_eq!(winners, [Some(1), Some(2), None, Some(1), Some(2)], "{fault:?} on node {node}");
-        }
-    }
-}
-
 #[test]
 fn a_read_that_withholds_a_value_below_its_floor_is_not_in_step() {
     let mut team = Script::new(2, None);

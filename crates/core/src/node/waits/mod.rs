@@ -13,7 +13,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time, Version};
 
 use self::probing::{Question, value_subject};
 use super::Node;
-use crate::store::{Current, Presence, Stage, Store, epoch_of};
+use crate::store::{Current, Presence, Store, epoch_of};
 use crate::wire::{Ack, RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
@@ -287,8 +287,7 @@ impl Node {
         let (version, is_named) = (&Version::from(*version), self.waits.named.contains_key(&call));
         let (store, RecordId { kind, origin, .. }) = (&mut self.store, *id);
         // Until the lost past is in the table, nothing says whether it has overtaken the value.
-        let is_known = !self.bulk.level.awaits_past(kind)
-            && store.hold_stage().is_none_or(|stage| stage == Stage::Alone);
+        let is_known = !self.bulk.level.awaits_past(kind) && store.hold_stage().is_none();
         let Some(is_whole) = store.is_whole(no, end).filter(|_| is_known) else { return Verdict::Open };
         let written = store.locate(*id).unwrap_or((no, end));
         let own = store.current(kind, key, origin).filter(|value| value.version >= *version);

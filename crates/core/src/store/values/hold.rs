@@ -4,9 +4,6 @@
 //! a neighbour's [`Answer`]. If the node turns out to be behind, it starts a new epoch and copies the held writes into
 //! it. A node that has just been added copies them into the team's present epoch. Otherwise they are sent as they are.
 //!
-//! A node that is alone cannot know the team's epoch either, so it holds its writes too. Those that it has made after an epoch began
-//! are *lifted*: copied into that epoch, or earlier writes of teammates would beat them.
-//!
 //! Invariants:
 //! - No held byte is sent, so no teammate ever sees a version that is then replaced.
 //! - Nothing supersedes a held write by its provisional version. The node's other records, and teammates' tombstones for
@@ -24,7 +21,6 @@ use serde::{Deserialize, Serialize};
 
 use self::copying::CopyLap;
 use super::tombstone::{deleted_key, tombstone_key};
-use super::versions::time_of;
 use crate::MAX_VERSION;
 use crate::store::table;
 use crate::store::{Store, StoreEvent};
@@ -32,7 +28,7 @@ use crate::wire::{Answer, Greeting, RunName, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// The disk looks intact.
+    /// The disk looks intact. This stage is not saved.
     Start,
     /// The log has never met a teammate, and may stand in for one that has.
     NewLog,
@@ -46,18 +42,9 @@ pub enum Stage {
     Committing,
     /// The log is that of a node that has just been added. It has no past of its own, and knows none of the team's.
     Newcomer,
-    /// This boot has been answered, and has written since with nobody in range.
-    Alone,
-    /// The held writes are being copied to the epochs that the node had not heard of.
-    Lifting,
 }
 
 impl Stage {
-    /// Whether nothing is known to be wrong with the disk.
-    fn is_intact(self) -> bool {
-        matches!(self, Self::Start | Self::Alone | Self::Lifting)
-    }
-
     /// Whether the node's word on the team's past counts for nothing.
     fn lacks_past(self) -> bool {
         matches!(self, Self::Behind | Self::Newcomer)
@@ -82,9 +69,6 @@ pub struct Hold {
     epoch: Option<u64>,
     #[serde(skip)]
     lap: Option<CopyLap>,
-    /// The team's epoch when it began. The disk has it after the rest.
-    #[serde(skip)]
-    first_epoch: u64,
 }
 
 /// Stages the hold of a node that has just been added. Like one that is behind, it catches up before it is read.
@@ -103,18 +87,11 @@ impl Hold {
             answered: NodeSet::EMPTY,
             epoch: None,
             lap: None,
-            first_epoch: 0,
         }
     }
 
-    /// The saved hold, unless it is that of an intact disk, which only an intact disk [takes up](Store::start_hold).
     pub(in crate::store) fn load(log: &Log) -> Option<Self> {
-        Self::saved(log).filter(|hold| !hold.stage.is_intact())
-    }
-
-    fn saved(log: &Log) -> Option<Self> {
-        let (hold, first_epoch) = log.get(&[table::HOLD]).map(table::decode_extended)?;
-        Some(Self { first_epoch, ..hold })
+        table::load(log, &[table::HOLD])
     }
 }
 
@@ -128,12 +105,6 @@ impl Store {
                     self.set_stage(Stage::Behind);
                 }
                 self.fall_behind();
-            }
-            Some(Stage::Start)
-                if self.hold.is_none()
-                    && let Some(saved) = Hold::saved(&self.log) =>
-            {
-                self.hold = Some(Hold { stage: Stage::Start, ..saved });
             }
             Some(stage) if self.hold.is_none() => self.begin_hold(stage),
             _ => {}
@@ -156,16 +127,8 @@ impl Store {
         self.note_lost_past();
     }
 
-    /// Holds the writes from now on, since nobody is in range.
-    pub fn hold_while_alone(&mut self) {
-        if self.hold.is_none() {
-            self.begin_hold(Stage::Alone);
-        }
-    }
-
     fn begin_hold(&mut self, stage: Stage) {
-        let first_epoch = self.versions.standing().epoch;
-        self.hold = Some(Hold { first_epoch, ..Hold::new(stage, self.versions.top(self.me)) });
+        self.hold = Some(Hold::new(stage, self.versions.top(self.me)));
         self.set_stage(stage);
     }
 
@@ -193,11 +156,10 @@ impl Store {
 
     fn save_hold(&mut self) {
         match &self.hold {
-            None | Some(Hold { stage: Stage::Ending | Stage::Committing, .. }) => {
+            None | Some(Hold { stage: Stage::Start | Stage::Ending | Stage::Committing, .. }) => {
                 self.log.delete(&[table::HOLD])
             }
-            Some(hold) if hold.stage.is_intact() && hold.from.is_empty() => self.log.delete(&[table::HOLD]),
-            Some(hold) => table::save(&mut self.log, &[table::HOLD], &(hold, hold.first_epoch)),
+            Some(hold) => table::save(&mut self.log, &[table::HOLD], hold),
         }
     }
 
@@ -242,9 +204,8 @@ impl Store {
 
     /// If the hold waits for an answer, the boot to ask about.
     pub fn hold_question(&self) -> Option<Option<BootId>> {
-        let asks = |hold: &&Hold| {
-            matches!(hold.stage, Stage::Start | Stage::Alone | Stage::NewLog) || hold.stage.lacks_past()
-        };
+        let asks =
+            |hold: &&Hold| matches!(hold.stage, Stage::Start | Stage::NewLog) || hold.stage.lacks_past();
         self.hold.as_ref().filter(asks).map(|hold| hold.first_boot.filter(|boot| *boot != self.boot))
     }
 
@@ -272,7 +233,7 @@ impl Store {
 
     /// What an echo tells a node, from which `top` is the highest time-sensitive value.
     pub fn greeting(&self, node: NodeId, top: u64) -> Greeting {
-        let Standing { epoch, met, .. } = self.versions.standing();
+        let Standing { epoch, met } = self.versions.standing();
         Greeting {
             top,
             taken: 0,
@@ -289,7 +250,7 @@ impl Store {
     /// Returns whether the disk is behind.
     pub fn take_first_greeting(&mut self, from: NodeId, greeting: Greeting, has_more: bool) -> bool {
         let met = if greeting.has_met { NodeSet::of(self.me) } else { NodeSet::EMPTY };
-        self.versions.learn(Standing { epoch: greeting.epoch, met, ..Standing::default() });
+        self.versions.learn(Standing { epoch: greeting.epoch, met });
         self.suspect_past(has_more);
         let is_behind = self.hold_stage() == Some(Stage::Behind);
         if is_behind && self.is_sound(from, greeting) {
@@ -310,22 +271,11 @@ impl Store {
         let has_met = self.versions.standing().met.contains(self.me);
         if is_new && (has_more || has_met) {
             self.take_held_writes_for_fresh();
-        } else if has_more && self.hold_stage() == Some(Stage::Start) {
-            self.release_earlier_boots();
-        } else {
+        } else if !has_more || self.hold_stage() != Some(Stage::Start) {
             return;
         }
         self.set_stage(Stage::Behind);
         self.note_lost_past();
-    }
-
-    /// Holds only this boot's writes. The others have had their turn, and may have been replaced since.
-    fn release_earlier_boots(&mut self) {
-        let Some(mut hold) = self.hold.take() else { return };
-        hold.from.retain(|no, _| self.get(*no).is_some() && self.is_current(*no));
-        hold.from.iter_mut().for_each(|(no, from)| *from = self[*no].last_span().start.max(*from));
-        hold.first_boot = hold.first_boot.filter(|boot| *boot == self.boot);
-        self.hold = Some(hold);
     }
 
     /// Starts the hold's epoch, unless the team is still in one that this boot has started for it. Returns its first version.
@@ -344,45 +294,37 @@ impl Store {
     /// Takes a neighbour's answer, after its [`Standing`].
     pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
         self.suspect_past(self.hold.as_ref().is_some_and(|hold| answer.top > hold.top));
-        let has_missed_epoch = self.hold.as_ref().is_some_and(|hold| {
-            !hold.from.is_empty() && hold.first_epoch < self.versions.standing().epoch && !answer.knows_boot
-        });
         match self.hold_stage() {
-            Some(Stage::Start | Stage::Alone | Stage::NewLog) => {
-                return self.set_stage(if has_missed_epoch { Stage::Lifting } else { Stage::Ending });
-            }
+            Some(Stage::Start | Stage::NewLog) => return self.set_stage(Stage::Ending),
             Some(Stage::Behind | Stage::Newcomer) => {}
             _ => return,
         }
         // No epoch is above a time-sensitive version that a client has made up.
         self.clock.outrank(answer.clock.min(MAX_VERSION));
-        if answer.knows_boot {
-            self.release_earlier_boots();
-        }
         let (teammates, Some(mut hold)) = (self.teammates(), self.hold.take()) else { return };
+        if answer.knows_boot {
+            // The earlier boots' writes have had their turn, and may have been replaced since.
+            hold.from.retain(|no, _| self.get(*no).is_some() && self.is_current(*no));
+            hold.from.iter_mut().for_each(|(no, from)| *from = self[*no].last_span().start.max(*from));
+            hold.first_boot = None;
+        }
         hold.answered.insert(from);
         // A retired node has been in none of the team's meetings since, so it may know an old epoch.
         let is_enough = !answer.is_behind && teammates.contains(from) || hold.answered.covers(self.awaited());
         self.hold = Some(hold);
         match is_enough {
-            // The clock may have gone with the disk, and too early a date would lift writes from before the fault.
-            true => drop(self.release_hold_at(self.wall_ms.max(time_of(answer.clock.into())))),
+            true => drop(self.release_hold()),
             false => self.save_hold(),
         }
     }
 
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.
     pub fn release_hold(&mut self) -> bool {
-        self.release_hold_at(self.wall_ms)
-    }
-
-    fn release_hold_at(&mut self, wall_ms: u64) -> bool {
         let start = match self.hold_stage() {
             Some(Stage::Behind) => self.start_epoch(),
             Some(Stage::Newcomer) => self.versions.at(0),
             _ => return false,
         };
-        self.versions.date_epoch(wall_ms);
         self.set_stage(Stage::Copying(start));
         true
     }
@@ -433,7 +375,7 @@ impl Store {
 
     pub(in crate::store) fn finish_hold_commit(&mut self) {
         if self.hold.take_if(|hold| hold.stage == Stage::Committing).is_some() {
-            self.versions.learn(Standing { met: NodeSet::of(self.me), ..Standing::default() });
+            self.versions.learn(Standing { epoch: 0, met: NodeSet::of(self.me) });
             self.events.insert(StoreEvent::HoldMoved);
         }
     }

@@ -9,9 +9,7 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{
-    FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, version_at,
-};
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
@@ -25,31 +23,14 @@ pub(super) const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
 
 impl Standing {
     pub fn join(self, other: Self) -> Self {
-        let epoch = self.epoch.max(other.epoch).min(LAST_EPOCH);
-        // Nodes that are apart may each begin the same epoch.
-        let dates = std::array::from_fn(|age| {
-            let known = self.dated().chain(other.dated()).filter(|(dated, _)| dated + age as u64 == epoch);
-            known.map(|(_, date)| date).min().unwrap_or(0)
-        });
-        Self { epoch, met: self.met | other.met, dates }
-    }
-
-    /// The epochs whose dates are known, the last first.
-    fn dated(self) -> impl Iterator<Item = (u64, u64)> {
-        (1..=self.epoch).rev().zip(self.dates).filter(|(_, date)| *date > 0)
-    }
-
-    /// The first version of the epoch that the team was in at the time of a version, if its writer had not heard of that.
-    pub fn missed_by(self, version: Version) -> Option<u64> {
-        let mut later = self.dated().take_while(|(epoch, _)| *epoch > epoch_of(version));
-        later.find(|(_, date)| *date <= time_of(version)).map(|(epoch, _)| version_at(epoch, 0))
+        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
     }
 }
 
 pub struct Versions {
     standing: Standing,
-    /// That of the last commit that was begun.
-    saved: Standing,
+    /// The epoch in the last commit that was begun.
+    saved_epoch: u64,
     /// For each origin, the highest version heard from it, [refined].
     tops: Vec<u64>,
     /// The teammates whose tops have risen since the last commit began.
@@ -65,16 +46,14 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let ((standing, own_top), dates) =
-            log.get(&[table::STANDING]).map(table::decode_extended).unwrap_or_default();
-        let standing = Standing { dates, ..standing };
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
         tops[me.index()] = own_top;
         Self {
             standing,
-            saved: standing,
+            saved_epoch: standing.epoch,
             tops: tops.into_iter().map(refined).collect(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
@@ -84,8 +63,8 @@ impl Versions {
     }
 
     pub fn save(&mut self, log: &mut Log, me: NodeId) {
-        table::save(log, &[table::STANDING], &(self.standing, self.top(me), self.standing.dates));
-        self.saved = self.standing;
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.saved_epoch = self.standing.epoch;
         for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
             table::save(log, &[table::STANDING, node.0], &self.top(node));
         }
@@ -93,7 +72,7 @@ impl Versions {
 
     /// Whether a sleep would forget an epoch.
     pub(in crate::store) fn is_unsaved(&self) -> bool {
-        (self.saved.epoch, self.saved.dates) != (self.standing.epoch, self.standing.dates)
+        self.saved_epoch != self.standing.epoch
     }
 
     pub fn standing(&self) -> Standing {
@@ -134,15 +113,8 @@ impl Versions {
 
     /// Starts an epoch above all that have been heard of.
     pub(super) fn start_epoch(&mut self, me: NodeId) {
-        self.learn(Standing { epoch: self.standing.epoch + 1, ..Standing::default() });
+        self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
         self.hear(me, self.at(0).into());
-    }
-
-    /// Notes when the present epoch began.
-    pub(super) fn date_epoch(&mut self, wall_ms: u64) {
-        let mut dated = Standing { epoch: self.standing.epoch, ..Standing::default() };
-        dated.dates[0] = time_of(self.at(wall_ms).into());
-        self.learn(dated);
     }
 
     /// Whether a write or a deletion of the key is on its way to the table.
@@ -159,8 +131,8 @@ impl Versions {
         self.pending[kind.index()].contains_key(&tombstone_key(key))
     }
 
-    pub(super) fn all_pending(&self) -> impl Iterator<Item = Version> {
-        self.pending.iter().flat_map(FxHashMap::values).map(|pending| Version::from(*pending))
+    pub(super) fn has_pending_below(&self, version: u64) -> bool {
+        self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
     }
 
     /// Notes that a write of this boot is in the table.
@@ -188,11 +160,6 @@ pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
     start + version.refined().saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
 }
 
-/// In Unix milliseconds.
-pub(super) fn time_of(version: Version) -> u64 {
-    moved_to_epoch(version, 0) / VERSIONS_PER_MS
-}
-
 /// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
 /// coarse, and on the air it would look like the mark of a survivor.
 fn floor_of(after: u64) -> u64 {
@@ -205,12 +172,6 @@ impl Store {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
         let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
-        // The client may have seen a held write on another node, which is yet to be lifted.
-        let after = self
-            .versions
-            .standing
-            .missed_by(after.into())
-            .map_or(after, |start| moved_to_epoch(after.into(), start));
         let seen = known.fold(floor_of(after), u64::max);
         let version = self.versions.at(wall_ms).max(seen + 1);
         self.begin_write(kind, key, version);

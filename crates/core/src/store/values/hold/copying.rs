@@ -2,7 +2,7 @@
 //!
 //! Invariant: the hold ends only after a whole lap in which no value was due, and none was on its way to the table.
 
-use rille_types::{TypeId, Version};
+use rille_types::TypeId;
 
 use super::Stage;
 use crate::store::values::coarse::refined;
@@ -32,17 +32,15 @@ impl Store {
     /// The next held values that are ready to be written again. One that has followed a held deletion comes in a batch with that.
     /// Ends the hold once none is left.
     pub fn values_to_copy(&mut self) -> Vec<CopyBatch> {
-        let (Some(stage @ (Stage::Copying(_) | Stage::Lifting)), Some(hold)) =
-            (self.hold_stage(), &mut self.hold)
-        else {
+        let (Some(Stage::Copying(start)), Some(hold)) = (self.hold_stage(), &mut self.hold) else {
             return Vec::new();
         };
         let CopyLap { next: (first_kind, first_key), mut has_found } =
             hold.lap.take().unwrap_or(CopyLap { next: (TypeId(0), String::new()), has_found: false });
-        let (mut ready, mut next) = (Vec::new(), None);
+        let (start, mut ready, mut next) = (refined(start), Vec::new(), None);
         let kinds = || self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
-        has_found |= self.versions.all_pending().any(|version| self.new_version(version).is_some())
-            || kinds().any(|kind| self.has_unentered_held(kind));
+        has_found |=
+            self.versions.has_pending_below(start) || kinds().any(|kind| self.has_unentered_held(kind));
         let entries = kinds().filter(|kind| *kind >= first_kind).flat_map(|kind| {
             self.entries(kind, if kind == first_kind { &first_key } else { "" })
                 .map(move |entry| (kind, entry))
@@ -51,22 +49,18 @@ impl Store {
             if count == STEP_ENTRIES || ready.len() == STEP_COPIES {
                 next = Some((kind, plain_key(key).to_owned()));
                 break;
-            } else if origin == self.me
-                && let Some(version) = self.due_version(value)
-            {
+            } else if origin == self.me && self.is_due(value, start) {
                 // A value that is not held gets no copy, so its tombstone must not wait for one.
                 let is_final = |later: Current| {
-                    self.new_version(later.version).is_none() || later.start < self.held_from(later.run)
+                    later.version.refined() >= start || later.start < self.held_from(later.run)
                 };
                 let is_outlived = self.written_after(kind, key).is_some_and(is_final);
                 has_found |= !is_outlived;
-                ready.extend(self.batch_of(kind, key, value, version));
+                ready.extend(self.batch_of(kind, key, value, start));
             }
         }
         if next.is_none() && !has_found {
-            if let Stage::Copying(start) = stage {
-                self.shelve_left_out_writes(refined(start));
-            }
+            self.shelve_left_out_writes(start);
             self.set_stage(Stage::Ending);
         }
         self.hold.as_mut().expect("it is still there").lap = next.map(|next| CopyLap { next, has_found });
@@ -74,19 +68,9 @@ impl Store {
         ready
     }
 
-    /// What a held write's version is to become, if it must change.
-    fn new_version(&self, version: Version) -> Option<u64> {
-        let start = match self.hold_stage()? {
-            Stage::Copying(start) => Some(refined(start)).filter(|start| version.refined() < *start),
-            _ => self.versions.standing().missed_by(version),
-        };
-        start.map(|start| moved_to_epoch(version, start))
-    }
-
-    /// The version of an own value's copy, if it has yet to get one.
-    fn due_version(&self, value: Current) -> Option<u64> {
-        let is_held = value.start >= self.held_from(value.run);
-        self.new_version(value.version).filter(|_| is_held && self.is_intact(value))
+    /// Whether an own value has yet to be copied to the epoch that begins at `start`.
+    fn is_due(&self, value: Current, start: u64) -> bool {
+        value.version.refined() < start && value.start >= self.held_from(value.run) && self.is_intact(value)
     }
 
     /// If a record's key is a tombstone's, the own value that has followed it.
@@ -95,15 +79,16 @@ impl Store {
     }
 
     /// `None` while another write of its key must be entered first.
-    fn batch_of(&self, kind: TypeId, key: &str, value: Current, version: u64) -> Option<CopyBatch> {
+    fn batch_of(&self, kind: TypeId, key: &str, value: Current, start: u64) -> Option<CopyBatch> {
+        let version = moved_to_epoch(value.version, start);
         if let Some(later) = self.written_after(kind, key) {
             // Alone, a copy of a tombstone would delete a later write that has yet to be copied.
-            let is_ready = self.new_version(later.version).is_none()
-                && !self.versions.is_deletion_pending(kind, plain_key(key));
+            let is_ready =
+                later.version.refined() >= start && !self.versions.is_deletion_pending(kind, plain_key(key));
             return is_ready.then(|| vec![(value, version.min(later.version.refined()))]);
         }
-        let tombstone = self.current(kind, &tombstone_key(key), self.me);
-        let deletion = tombstone.and_then(|it| Some((it, self.due_version(it)?.min(version))));
+        let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(|it| self.is_due(*it, start));
+        let deletion = tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));
         (!self.versions.is_pending(kind, key))
             .then(|| deletion.into_iter().chain([(value, version)]).collect())
     }
