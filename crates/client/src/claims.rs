@@ -226,6 +226,9 @@ async fn repeated<T, F: Future<Output = Result<T>>>(
     };
     match call(Repeat::Safe).await {
         Err(refusal @ (Error::Invalid(_) | Error::Retired(_))) if !is_final(&refusal) => Err(doubt),
+        Err(Error::NodeDown { socket, cause }) => {
+            Err(Error::NodeDown { socket, cause: format!("{cause}; before that, {doubt}") })
+        }
         answer => answer,
     }
 }
