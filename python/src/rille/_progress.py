@@ -4,6 +4,7 @@ Both are stored as a tag, which names the content and the format's version, and 
 Rust client uses the same bytes.
 """
 
+import os
 import threading
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -22,6 +23,10 @@ KEYS_IN_REQUEST = 1024
 
 _TOKEN_TAG = b"RT1"
 _FLOORS_TAG = b"RF1"
+
+# Guards all floors. A fork waits for it, since the child would lack the thread that has it.
+_lock = threading.RLock()
+os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
 M = TypeVar("M", bound=Message)
 
@@ -82,7 +87,6 @@ class Floors:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()
         # By type, origin and key: a few large tables take far less memory than a small one for each key.
         self._versions: defaultdict[str, defaultdict[str, dict[str, int]]] = defaultdict(
             lambda: defaultdict(dict)
@@ -95,7 +99,7 @@ class Floors:
 
     def lift(self, kind: str, key: str, origin: str, version: int) -> bool:
         """Notes a version. Returns False if it is below the floor."""
-        with self._lock:
+        with _lock:
             if version < self._deletions[kind].get(key, 0):
                 return False
             versions = self._versions[kind][origin]
@@ -112,48 +116,48 @@ class Floors:
         self._bar(kind, key, version)
 
     def _bar(self, kind: str, key: str, version: int) -> None:
-        with self._lock:
+        with _lock:
             self._deletions[kind][key] = max(version, self._deletions[kind].get(key, 0))
 
     def has_any(self, kind: str) -> bool:
-        with self._lock:
+        with _lock:
             return bool(self._versions[kind])
 
     def highest(self, kind: str, key: str) -> int:
         """The highest version of a key from any origin, or zero."""
         highest = 0
-        with self._lock:
+        with _lock:
             for versions in [*self._versions[kind].values()]:
                 highest = max(highest, versions.get(key, 0))
         return highest
 
     def lacks(self, kind: str, origin: str, keys: Iterable[str]) -> list[str]:
         """Those of `keys` that have no floor for an origin."""
-        with self._lock:
+        with _lock:
             versions = self._versions[kind][origin]
             return [key for key in keys if key not in versions]
 
     def above(self, kind: str, key: str, version: int) -> list[tuple[str, int]]:
         """The origins whose floors of a key are above a version, each with its floor."""
-        with self._lock:
+        with _lock:
             origins = [*self._versions[kind].items()]
             return [(origin, floor) for origin, keys in origins if (floor := keys.get(key, 0)) > version]
 
     def of_key(self, kind: str, key: str) -> list[proto.Floor]:
-        with self._lock:
+        with _lock:
             return self._messages(kind, [key])
 
     def of_page(
         self, kind: str, prefix: str, start: str, most: int = KEYS_IN_REQUEST
     ) -> tuple[list[proto.Floor], str | None]:
         """The floors of the first `most` keys from `start` that have `prefix`, and the first key left out."""
-        with self._lock:
+        with _lock:
             keys = list(islice(self._with_prefix(kind, prefix, start), most + 1))
             unchecked = keys.pop() if len(keys) > most else None
             return self._messages(kind, keys), unchecked
 
     def forget(self, kind: str, prefix: str) -> None:
-        with self._lock:
+        with _lock:
             for key in list(self._with_prefix(kind, prefix, "")):
                 self._sorted[kind].remove(key)
                 self._deletions[kind].pop(key, None)
@@ -161,7 +165,7 @@ class Floors:
                     versions.pop(key, None)
 
     def to_bytes(self) -> bytes:
-        with self._lock:
+        with _lock:
             floors = [
                 floor for kind in [*self._versions] for floor in self._messages(kind, [*self._keys(kind)])
             ]

@@ -118,6 +118,12 @@ impl Catalog {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
     }
 
+    /// The teammates that a file is for, whatever their roles.
+    pub fn addressees(&self, file: &Manifest) -> impl Iterator<Item = &str> {
+        let to = self.file_type(&file.kind).and_then(|def| def.to).unwrap_or(self.team.everyone());
+        to.iter().map(|node| self.team.nodes[node.index()].as_str()).filter(|name| *name != self.me)
+    }
+
     /// `everyone`: the recipients of a type without a `to`.
     fn recipients_among<'a>(
         &'a self,

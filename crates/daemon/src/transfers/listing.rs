@@ -28,13 +28,29 @@ impl Worker {
 
     /// Oldest first.
     pub fn list(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
+        let mut files = self.list_all(is_chosen);
+        files.retain(|file| self.is_listed(file));
+        files
+    }
+
+    /// The same with those that are cancelled and gone.
+    pub fn list_all(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
         let mut files: Vec<_> =
-            self.in_order(is_chosen).into_iter().filter_map(|id| self.list_one(id)).collect();
+            self.in_order(is_chosen).into_iter().filter_map(|id| self.describe(id)).collect();
         self.find_superseded(&mut files);
         files
     }
 
-    /// The same with those that are not listed, such as cancelled ones.
+    fn is_listed(&self, file: &Transfer) -> bool {
+        file.state() != State::Removed || file.origin != self.catalog.me && !self.is_cancelled(file.id)
+    }
+
+    pub fn is_cancelled(&self, id: FileId) -> bool {
+        self.catalog.source(id) == Some(Source::Cancelled)
+            || self.receiver.files.get(&id).is_some_and(|it| it.is_cancelled)
+    }
+
+    /// Oldest first.
     pub fn in_order(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<FileId> {
         let mut chosen: Vec<_> =
             self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id, it)).collect();
@@ -52,7 +68,7 @@ impl Worker {
 
     /// `None` unless this node is the file's origin or a recipient. A cancelled file is listed only where it has all arrived.
     pub fn list_one(&self, id: FileId) -> Option<Transfer> {
-        self.describe(id).filter(|file| file.origin != self.catalog.me || file.state() != State::Removed)
+        self.describe(id).filter(|file| self.is_listed(file))
     }
 
     /// The same, and a file that this node has cancelled too.
@@ -98,9 +114,9 @@ impl Worker {
                     (State::Lost, file.bytes())
                 }
                 (Some(file), _) => (file.stage.state(), file.bytes()),
-                (None, _) if source == Some(Source::Cancelled) => return None,
                 (None, _) if !catalog.is_for_me(manifest) => return None,
                 (None, removed @ (State::Removed, _)) => removed,
+                (None, _) if source == Some(Source::Cancelled) => return None,
                 (None, _) if source == Some(Source::Delivered) => (State::Delivered, 0),
                 (None, _) => (if is_gone { State::Lost } else { unheard }, 0),
             }

@@ -10,14 +10,14 @@ use anyhow::Result;
 use rille_client::Transfer;
 use rille_client::proto::transfer::State;
 
-use super::notes::{FileId, Source};
+use super::notes::FileId;
 use super::worker::Worker;
 
 impl Worker {
     /// Sets `superseded` in a list that has all files of its names, oldest first.
     pub fn find_superseded(&self, files: &mut [Transfer]) {
         let name = |file: &Transfer| (file.kind.clone(), file.name.clone());
-        let is_cancelled = |file: &Transfer| self.catalog.source(file.id) == Some(Source::Cancelled);
+        let is_cancelled = |file: &Transfer| self.is_cancelled(file.id);
         let files: Vec<_> = files.iter_mut().filter(|file| file.origin != self.catalog.me).collect();
         let uncancelled: BTreeSet<_> =
             files.iter().filter(|file| !is_cancelled(file)).map(|file| name(file)).collect();
@@ -41,8 +41,9 @@ impl Worker {
     /// Saves which files of the same name as `id` have lost it for good, since the origin will forget the later one.
     pub fn mark_superseded(&mut self, id: FileId) -> Result<()> {
         let Some(named) = self.manifest(id) else { return Ok(()) };
-        let files = self.list(|it| it.has_name_of(named));
-        let last_taken = files.iter().rposition(|file| self.is_taken(file)).unwrap_or(0);
+        let files = self.list_all(|it| it.has_name_of(named));
+        let last_taken =
+            files.iter().rposition(|file| file.origin != self.catalog.me && self.is_taken(file)).unwrap_or(0);
         files[..last_taken].iter().try_for_each(|file| self.receiver.supersede(&self.shelf, file.id))
     }
 

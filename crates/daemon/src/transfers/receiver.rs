@@ -31,6 +31,8 @@ pub struct Incoming {
     pub is_superseded: bool,
     /// Whether a program has begun to read it.
     pub is_handed_over: bool,
+    /// Its origin will forget that.
+    pub is_cancelled: bool,
     #[serde(skip)]
     is_unsaved: bool,
     #[serde(skip)]
@@ -111,7 +113,12 @@ impl Receiver {
     pub fn note_manifest(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
         match catalog.manifests.get(&id) {
             Some((_, Source::Kept)) => self.expect(catalog, shelf, id),
-            Some((_, Source::Cancelled)) => self.drop_unless_whole(shelf, id)?,
+            Some((_, Source::Cancelled)) => {
+                self.drop_unless_whole(shelf, id)?;
+                self.files
+                    .entry(id)
+                    .and_modify(|file| file.is_unsaved |= !std::mem::replace(&mut file.is_cancelled, true));
+            }
             _ => {}
         }
         Ok(())
@@ -144,6 +151,7 @@ impl Receiver {
             has_failed_check: false,
             is_superseded: false,
             is_handed_over: false,
+            is_cancelled: false,
             is_unsaved: true,
             is_being_checked: false,
             told_at: Instant::now(),

@@ -365,7 +365,7 @@ fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
     let is_done = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
     // Nobody is awaited if the recipients are observers, or have been retired.
     !file.offered
-        && catalog.knows_roles
+        && (catalog.knows_roles || catalog.addressees(file).filter(is_unretired).all(is_done))
         && catalog.recipients(&file.kind, &file.origin).filter(is_unretired).any(is_done)
         && catalog.awaited(file).filter(is_unretired).all(is_done)
 }

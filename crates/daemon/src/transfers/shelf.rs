@@ -142,8 +142,8 @@ fn remove(path: PathBuf) -> Result<bool> {
 
 fn decode(checked: &[u8]) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
-    // A state of 0.6.0 lacks the last flag of an incoming file. What is left over is ignored.
-    postcard::from_bytes(&[state, &[0]].concat())
+    // A state of 0.6.0 lacks the last two flags of an incoming file. What is left over is ignored.
+    postcard::from_bytes(&[state, &[0; 2]].concat())
         .ok()
         .filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))
 }
