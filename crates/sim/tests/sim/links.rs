@@ -142,7 +142,7 @@ fn acknowledgements_cross_a_hub_as_fast_without_broadcast() {
 }
 
 #[test]
-fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pruned() {
+fn an_emptied_node_gets_from_a_faint_neighbour_what_the_others_have_pruned() {
     // Their notes make a and b prune the findings. c keeps them, and leaves d to those two, whom d hears better.
     let text = r#"
         name = "faint-holder"
@@ -162,15 +162,16 @@ fn an_emptied_node_goes_on_if_only_a_faint_neighbour_has_what_the_others_have_pr
           { type = "note", nodes = ["a", "b"], every = "250ms", bytes = 40000, keys = 1, until = "35s" },
         ]
         fault = [{ at = "40s", node = "d", kind = "wipe", for = "1s" }]"#;
-    // In some seeds c has sent all the findings before the new boot knows the link for faint.
-    let has_gap = |&seed: &u64| {
+    let has_gap = |text: &str, seed: u64| {
         let outcome =
             start(&rille_scenario::Scenario { seed, ..rille_scenario::Scenario::parse(text).unwrap() })
                 .finish();
         assert!(outcome.report.violations.is_empty(), "{}", outcome.report);
         outcome.paths.contains_key(&rille_sim::Path::GapInBulkStream)
     };
-    assert!((1..=6).filter(has_gap).count() > 0, "nothing was pruned");
+    (1..=6).for_each(|seed| assert!(!has_gap(text, seed), "seed {seed}: d skipped what c holds"));
+    // With notes of its own, c prunes them too.
+    assert!(has_gap(&text.replace(r#"["a", "b"]"#, r#"["a", "b", "c"]"#), 1), "nothing was pruned");
 }
 
 /// Until its greeting is answered, `c` can use none of `a`'s frames. On a lossy link that can take longer than the deadline.
