@@ -386,6 +386,21 @@ fn a_newcomer_gets_a_record_through_the_nodes_that_have_pruned_it() {
 }
 
 #[test]
+fn an_origin_that_carries_its_own_pruned_record_tells_of_no_unwritten_byte() {
+    let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);
+    team.write(1, finding, "", b"later");
+    team.group(&[0, 1, 2, 3]);
+    team.line_up();
+    team.run(30);
+    assert!(team.nodes.iter().flat_map(|node| node.status(team.now).peers).all(|peer| peer.missing == 0));
+    team.restart(1);
+    team.run(30);
+    team.write(1, finding, "", b"last");
+    team.run(5);
+    assert_eq!(team.history(3, finding), records(["basalt", "later", "last"]));
+}
+
+#[test]
 fn a_new_or_emptied_node_skips_nothing_until_each_member_has_answered_or_is_retired() {
     for (node, is_retired) in [(3, false), (3, true), (2, false)] {
         let (mut team, finding) = newcomer_beside_pruned_finding(1, &[]);

@@ -323,7 +323,9 @@ impl Bulk {
         let (prefix, end) = if cx.store.is_current(no) {
             ranges.retain(|range| range.end <= run.sent);
             // Damage may take bytes that were never sent, and the writer must then not seem to have everything.
-            let hole_end = if prefix < cx.store.known_end(no) { run.durable() + 1 } else { 0 };
+            // Recalled bytes are no such hole: they stay durable, and the byte after those may never be written.
+            let is_damaged = run.done.gaps(&(run.durable()..cx.store.known_end(no))).next().is_some();
+            let hole_end = if is_damaged { run.durable() + 1 } else { 0 };
             (run.durable().min(prefix), run.durable().max(run.sent).max(hole_end))
         } else {
             (prefix, run.end)
