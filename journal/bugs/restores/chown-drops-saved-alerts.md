@@ -16,3 +16,6 @@
 **Cost.** After a false alarm there is a gap for nothing, as before, and a lone node does not read its own earlier values.
 
 **Tests.** The last two of `urgent/air/boots.rs`, and `chown-drops-saved-alerts.py`. `a_token_without_marks_is_told_of_the_records_that_a_fault_has_taken` relied on this loss, and now puts a real backup back.
+
+**What a model tester then found.** Values written after the suspicion were lost at a second restart, which this fix had caused (`restart-after-chown-loses-new-values.py`; [its fix](../values/repeated-chown-loses-held-value.md)).
+And a passing read error during the late revival dropped them all. A revival of any type now waits until the read works or has become damage (`read-error-at-meeting-loses-living-values.py`).

@@ -13,3 +13,5 @@ The boots that 0.6.0 had dropped are listed again from their survivors (`living-
 **Cost.** That refusal goes by the sum of the uptimes, so it can outlast the records on a node that is mostly off. The list takes up to 5 kB, and is now saved once for a commit, not for each record.
 
 **Tests.** The first two of `urgent/air/boots.rs`, and `ledger-14-many-boots-lose-records.py`.
+
+**What a model tester then found.** The refusal outlasted an idle boot that was killed, since no commit had saved its uptime. With over 32 listed boots that is now saved every few seconds (`idle-boots-refuse-alerts.py`).

@@ -1,10 +1,14 @@
 #!/usr/bin/env python3
 """In the line n0 - n1 - n2, n1's confirmed, living alerts never reach n2 once n1 has lost its disk, though n0 has them.
 
+--writes: n1 writes one more before it meets them.
 --control: n1 keeps its disk.
 """
 
+# Open variants: --writes
+
 import shutil
+import sys
 import time
 
 import rille
@@ -23,10 +27,14 @@ for number in range(10):
 team.kill("n1")
 if not lab.CONTROL:
     shutil.rmtree(team.dir("n1") / "log")
-team.groups(["n0", "n1"], ["n1", "n2"])
+team.groups()
 team.start("n1")
-count = lambda events: sum(isinstance(e, rille.Record) for e in events)
+if "--writes" in sys.argv:
+    team.client("n1").write("alert", "", b"new")
+team.groups(["n0", "n1"], ["n1", "n2"])
+count = lambda events: sum(isinstance(e, rille.Record) and e.payload != b"new" for e in events)
 got, held = lab.drain(alerts, 30), count(team.client("n0").subscribe("alert", follow=False))
 lab.verdict(
-    count(got) == 10, f"n2 has {count(got)} of 10 alerts and {len(got) - count(got)} gaps; n0 gives {held}"
+    count(got) == 10,
+    f"n2 has {count(got)} of 10 alerts and {len(got) - count(got)} other events; n0 gives {held}",
 )

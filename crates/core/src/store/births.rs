@@ -76,8 +76,12 @@ pub struct UnreadSurvivors {
     age: SurvivorAge,
 }
 
-/// Bytes that may hold a newer value cannot be read, so none of its type survives.
-pub struct UnreadValue;
+pub enum UnreadSurvivor {
+    /// The disk fails to read it, and may yet recover.
+    ForNow,
+    /// Bytes that may hold a newer value are lost, so none of its type survives.
+    LostValue,
+}
 
 impl Store {
     /// Notes the birth of an own time-sensitive record that starts at `start` of a run.
@@ -234,7 +238,7 @@ impl Store {
         &mut self,
         unread: &mut VecDeque<UnreadSurvivors>,
         reader: &mut Reader,
-    ) -> Result<Option<Survivor>, UnreadValue> {
+    ) -> Result<Option<Survivor>, UnreadSurvivor> {
         while let Some(UnreadSurvivors { next, run, bytes, age }) = unread.front_mut() {
             if bytes.is_empty() || self.get(*run).is_none() {
                 unread.pop_front();
@@ -255,9 +259,10 @@ impl Store {
                 }
                 // Superseded values have been dropped here.
                 Step::Gap { end } if is_latest => bytes.start = end,
+                Step::Wait { .. } if self.has_failed_reads(*run) => return Err(UnreadSurvivor::ForNow),
                 Step::Wait { .. } if is_latest => {
                     self.forget_births(next.kind);
-                    return Err(UnreadValue);
+                    return Err(UnreadSurvivor::LostValue);
                 }
                 // Only the next note tells how many records are missing.
                 _ => bytes.start = bytes.end,

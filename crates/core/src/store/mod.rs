@@ -29,7 +29,7 @@ use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
 pub use self::early::ValueName;
 pub use access::Section;
-pub use births::{Survivor, SurvivorAge, UnreadSurvivors, UnreadValue};
+pub use births::{Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
 pub use deltas::join::Place;
 pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};

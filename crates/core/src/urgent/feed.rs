@@ -46,8 +46,8 @@ pub struct Feed {
     /// It is then only acknowledged, since a neighbour may have more of it.
     pub is_lasting: bool,
     pub has_survived: bool,
-    /// Whether it is of a stream whose current feed has any survivors.
-    pub has_heir: bool,
+    /// The boot of a stream's current feed, if that has survivors and follows some of this one's records.
+    pub heir: Option<BootId>,
     /// The nodes that [can fill none of its holes](super::inquiries), and whether those are given up.
     pub drained: NodeSet,
     pub has_ended: bool,
@@ -178,7 +178,7 @@ impl Feed {
             has_spoken: false,
             is_lasting: schema.is_lasting(kind),
             has_survived: false,
-            has_heir: false,
+            heir: None,
             drained: NodeSet::EMPTY,
             has_ended: false,
             follows: BTreeSet::new(),
@@ -244,7 +244,9 @@ impl Feed {
     pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
         !self.has_survived
             && (node != self.origin
-                || self.is_lasting && !self.has_heir && links.session(node).boot != self.boot)
+                || self.is_lasting
+                    && self.heir != Some(links.session(node).boot)
+                    && links.session(node).boot != self.boot)
             && self.is_within_hops(links, node)
     }
 

@@ -27,6 +27,8 @@ use crate::store::{Section, Stage, Store};
 pub const MOST_BOOTS: usize = 32;
 /// The most boots of a stream that may have living records. A token needs a mark for each.
 pub const MOST_LIVING_BOOTS: usize = 256;
+/// With more boots than a record names, the running time is staged this often.
+const CROWDED_GAP: Duration = Duration::from_secs(1);
 /// The key of the running time. The keys of two bytes in its section are type numbers. Each has its boots, and whether a fault
 /// has followed them.
 const RUNNING_TIME: &[u8] = &[];
@@ -187,8 +189,15 @@ impl OwnBoots {
     }
 
     /// Stages that the last deadline has passed. A node that then stays idle until its power is cut would wait for it again.
+    /// Where boots pile up, idle time is saved as it passes.
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
-        if self.has_deadlines() && self.running_time(now) >= self.last_deadline {
+        let is_crowded = self.writers.values().any(|writers| writers.len() > MOST_BOOTS);
+        let due = self.last_deadline.min(if is_crowded {
+            self.saved_running_time + CROWDED_GAP
+        } else {
+            Duration::MAX
+        });
+        if self.has_deadlines() && self.running_time(now) >= due {
             self.save_running_time(now, store);
         }
     }

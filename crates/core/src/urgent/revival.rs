@@ -20,7 +20,7 @@ use super::{Coder, Post, Urgent, Whole, assemble};
 use crate::Record;
 use crate::intervals::ms;
 use crate::store::runs::reader::Reader;
-use crate::store::{Section, Stage, Store, Survivor, SurvivorAge, UnreadSurvivors, UnreadValue};
+use crate::store::{Section, Stage, Store, Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
 
 /// The records that one step reads or publishes, over all types, which takes a few milliseconds.
 const STEP_RECORDS: usize = 4096;
@@ -54,6 +54,8 @@ struct Revival {
     put_off: VecDeque<(Time, Outgoing)>,
     /// Whether a better date has come since it began.
     is_outdated: bool,
+    /// Whether a read has just failed, which the next step tries again.
+    awaits_disk: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -143,6 +145,7 @@ impl Urgent {
                 work::count(1);
                 match self.revive_one(now, store, kind, &mut revival) {
                     Some(bytes) => left = left.saturating_sub(1 + bytes / RECORD_BYTES),
+                    None if std::mem::take(&mut revival.awaits_disk) => break,
                     None => revival.stage = self.end_stage(now, kind, &revival),
                 }
             }
@@ -233,7 +236,11 @@ impl Urgent {
 
     fn read_survivor(&mut self, now: Time, store: &mut Store, revival: &mut Revival) -> Option<usize> {
         let next = store.next_survivor(&mut revival.unread, &mut revival.reader);
-        let Survivor { mut record, age } = next.inspect_err(|UnreadValue| revival.living.clear()).ok()??;
+        let next = next.inspect_err(|unread| match unread {
+            UnreadSurvivor::ForNow => revival.awaits_disk = true,
+            UnreadSurvivor::LostValue => revival.living.clear(),
+        });
+        let Survivor { mut record, age } = next.ok()??;
         let (kind, bytes) = (record.id.kind, record.payload.len());
         match self.schema[kind].policy {
             Policy::None => store.versions.raise_local(record.version),

@@ -24,6 +24,12 @@ impl Feed {
         self.follows.insert(boot);
     }
 
+    /// Whether it has survivors from the disk that wrote an earlier feed.
+    fn is_heir_of(&self, past: &Feed) -> bool {
+        self.survivors_end > 0
+            && past.follows.iter().chain([&past.boot]).any(|boot| self.follows.contains(boot))
+    }
+
     /// Whether it has each living record of an earlier feed, behind no hole, and with no more than `margin` less life.
     fn has_inherited(&self, now: Time, past: &Feed, margin: Duration) -> bool {
         let end = self.position(self.frontier().min(self.survivors_end));
@@ -48,7 +54,8 @@ impl Urgent {
             let (heir, margin) =
                 (feeds.iter().position(|feed| feed.is_current), self.date_margin(feeds[0].kind));
             for past in 0..feeds.len() {
-                feeds[past].has_heir = heir.is_some_and(|heir| heir != past && feeds[heir].survivors_end > 0);
+                let current = heir.map(|heir| &feeds[heir]);
+                feeds[past].heir = current.filter(|it| it.is_heir_of(&feeds[past])).map(|it| it.boot);
                 feeds[past].has_survived = heir
                     .is_some_and(|heir| heir != past && feeds[heir].has_inherited(now, &feeds[past], margin));
             }
