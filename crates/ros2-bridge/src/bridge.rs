@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join, try_join_all, try_join3};
+use itertools::Itertools;
 use rille_client::{Client, Policy};
 use tokio::sync::{Notify, RwLock, RwLockWriteGuard, watch};
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,7 @@ use crate::ros::{DISCOVERY, Ros};
 use crate::routes::Route;
 use crate::shared_memory;
 use crate::shares::Shares;
+use crate::spooler::Spooler;
 use crate::state::State;
 
 /// How long a stop waits for subscribers to acknowledge their messages, and then for the node to save the robot's.
@@ -58,10 +60,21 @@ impl Bridge {
         let shares: HashMap<_, _> =
             rates.map(|(kind, rate)| (kind, RefCell::new(Shares::new(rate)))).collect();
         let routes = self.routes.iter().filter(|route| ros.can_carry(route));
-        let open =
-            routes.map(|it| Outbound::open(&self.client, it, &self.me, &self.state, shares.get(&it.kind)));
+        let open = async {
+            // In one order, or two bridges could each wait for the other.
+            let mut spoolers = Vec::new();
+            for route in routes.sorted_by_key(|route| &route.topic) {
+                spoolers.push((route, Spooler::open(route, &self.state).await?));
+            }
+            // The state is read only now, as a bridge that had a spool has gone on changing it.
+            self.delivered.values().for_each(Delivered::reload);
+            try_join_all(spoolers.into_iter().map(|(route, spooler)| {
+                Outbound::open(&self.client, route, &self.me, &self.state, spooler, shares.get(&route.kind))
+            }))
+            .await
+        };
         let (outbound, ledgers): (Vec<_>, Vec<_>) = tokio::select! {
-            opened = try_join_all(open) => opened?.into_iter().unzip(),
+            opened = open => opened?.into_iter().unzip(),
             () = &mut stop => return Ok(()),
         };
         let mut saving = pin!(try_join_all(outbound.iter().zip(ledgers).map(|(it, ledger)| it.save(ledger))));

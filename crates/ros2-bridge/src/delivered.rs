@@ -28,11 +28,15 @@ impl Delivered {
 
     /// What a backlog's best-effort subscribers have had.
     pub fn shown(state: &State, topic: &str, route: &Route) -> Self {
-        Self::load(state.file_of_type(topic, &route.kind, "shown"))
+        Self::load(state.file_of_type(topic, &route.kind, "shown.delivered"))
     }
 
     fn load(file: StateFile) -> Self {
         Self { boots: RefCell::new(file.load()), file, changed: Notify::new() }
+    }
+
+    pub fn reload(&self) {
+        self.boots.replace(self.file.load());
     }
 
     pub fn contains(&self, id: &RecordId) -> bool {

@@ -35,7 +35,7 @@ impl Drops {
 
     pub fn note_refusal(&self, topic: &str, cause: impl Display) {
         if is_due(&self.told_of_refusal) {
-            tracing::warn!("the bridge takes the messages of {topic} only as fast as the node does: {cause}");
+            tracing::warn!("the messages of {topic} wait only in memory, and end with the bridge: {cause}");
         }
     }
 

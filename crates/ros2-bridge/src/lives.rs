@@ -52,7 +52,13 @@ impl Lives {
         let has_ended = held.is_some_and(|held| mark.number <= held || is_past);
         let mut messages = if has_ended { self.settle(publisher, false) } else { Vec::new() };
         let is_same = self.is_same(publisher, mark, is_hand_over);
-        self.doubts.entry(publisher).or_default().messages.push(message);
+        let looks_old = self.looks_old(&message);
+        let doubt = self.doubts.entry(publisher).or_default();
+        doubt.messages.push(message);
+        if looks_old {
+            // A history may take any time to come.
+            doubt.ticks = 0;
+        }
         if let Some(is_same) = is_same {
             messages.extend(self.settle(publisher, is_same));
         }
@@ -82,6 +88,12 @@ impl Lives {
         (!self.has_history).then_some(false)
     }
 
+    /// Whether it was stamped during the known life of its id. That is no proof, but a reason to wait for one.
+    fn looks_old(&self, message: &Message) -> bool {
+        let (known, mark) = (self.known.get(message.position.publisher), message.position.life.last);
+        known.is_some_and(|it| (it.life.first.stamp..=it.life.last.stamp).contains(&mark.stamp))
+    }
+
     fn settle(&mut self, publisher: PublisherId, is_same: bool) -> Vec<Message> {
         let mut messages = self.doubts.remove(&publisher).unwrap_or_default().messages;
         let mut life = self.known.get(publisher).filter(|_| is_same).map(|it| it.life);
@@ -106,8 +118,11 @@ impl Lives {
         self.release(DOUBT_TICKS)
     }
 
-    /// Gives all messages that are in doubt.
+    /// Gives all messages that are in doubt, but for histories that look old. Their publishers offer those to the next run.
     pub fn finish(&mut self) -> Vec<Message> {
+        let mut doubts = std::mem::take(&mut self.doubts);
+        doubts.retain(|_, doubt| !doubt.messages.iter().all(|it| self.looks_old(it)));
+        self.doubts = doubts;
         self.release(0)
     }
 

@@ -1,6 +1,7 @@
 //! Whose a state directory is, so that it follows a node whose own directory moves.
 //!
 //! Names prove nothing, as another team on the host may have the same. Boots are random, so one that both know does.
+//! So does the team's key, which is all that a node on a new disk has.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -8,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rille_client::{Client, Error, Start, proto};
+use rille_types::NodeDir;
+use sha2::{Digest, Sha256};
 use tokio::time::{sleep, timeout};
 
 use crate::routes::Route;
@@ -21,15 +24,23 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Owner {
     client: Client,
     kinds: BTreeSet<String>,
+    /// It is noted among the boots.
+    key_hash: Option<u64>,
     file: StateFile,
     noted: RefCell<BTreeSet<u64>>,
 }
 
 impl Owner {
     /// If `state` has no directory yet, it gets that which the node had at another path.
-    pub async fn claim(client: &Client, routes: &[Route], state: &State) -> Result<Self> {
+    pub async fn claim(client: &Client, node: &NodeDir, routes: &[Route], state: &State) -> Result<Self> {
         let kinds = routes.iter().map(|route| route.kind.clone()).collect();
-        let owner = Self { client: client.clone(), kinds, file: file(state), noted: RefCell::default() };
+        let owner = Self {
+            client: client.clone(),
+            kinds,
+            key_hash: key_hash(node),
+            file: file(state),
+            noted: RefCell::default(),
+        };
         for other in state.namesakes() {
             if !owner.boots().await?.is_disjoint(&file(&other).load()) {
                 state.take_over(&other)?;
@@ -56,13 +67,25 @@ impl Owner {
         }
     }
 
-    /// Those in which the records of the bridged types were written.
+    /// Those in which the records of the bridged types were written, and the hash of the key.
     async fn boots(&self) -> Result<BTreeSet<u64>, Error> {
         let events = self.client.replay(&self.kinds, Start::Now).await?;
         let marks = proto::Token::from(events.token()).marks;
         // The others are the node's own notes.
-        Ok(marks.iter().filter(|mark| mark.boot > 0 && mark.seq > 0).map(|mark| mark.boot).collect())
+        Ok(marks
+            .iter()
+            .filter(|mark| mark.boot > 0 && mark.seq > 0)
+            .map(|mark| mark.boot)
+            .chain(self.key_hash)
+            .collect())
     }
+}
+
+/// There is none if the bridge's user may not read the key.
+fn key_hash(node: &NodeDir) -> Option<u64> {
+    let mut digits = std::fs::read(node.key_file()).ok()?.to_ascii_lowercase();
+    digits.retain(u8::is_ascii_hexdigit);
+    Sha256::digest(digits).first_chunk().copied().map(u64::from_le_bytes)
 }
 
 fn file(state: &State) -> StateFile {

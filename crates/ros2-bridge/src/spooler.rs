@@ -9,6 +9,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::drops::Drops;
 use crate::outbox::Outbox;
 use crate::routes::Route;
 use crate::spool::Spool;
@@ -23,23 +24,27 @@ pub struct Spooler<'a> {
 }
 
 impl<'a> Spooler<'a> {
-    pub fn new(route: &'a Route, state: &State) -> Self {
+    /// Waits until no other bridge has the topic's spool.
+    pub async fn open(route: &'a Route, state: &State) -> Result<Self> {
         let directory = state.file_of_type(&route.topic, &route.kind, "spool").path().into();
-        Self { topic: &route.topic, spool: Arc::new(Mutex::new(Spool::new(directory))) }
+        let spooler = Self { topic: &route.topic, spool: Arc::new(Mutex::new(Spool::new(directory))) };
+        let drops = Drops::default();
+        while route.has_backlog() {
+            match spooler.with(Spool::try_lock).await {
+                Ok(true) => break,
+                Ok(false) => drops.note_delay(&route.topic, "spool", "another bridge of this node has it"),
+                Err(_) if !spooler.spool.lock().await.directory().exists() => break,
+                Err(cause) => return Err(cause),
+            }
+            sleep(RETRY).await;
+        }
+        Ok(spooler)
     }
 
     /// Gives the outbox what earlier runs have left.
     pub async fn recover(&self, outbox: &mut Outbox<'_>) -> Result<()> {
-        loop {
-            match self.with(Spool::try_lock).await {
-                Ok(true) => break,
-                Ok(false) => {
-                    outbox.drops.note_delay(self.topic, "spool", "another bridge of this node has it")
-                }
-                Err(_) if !self.spool.lock().await.directory().exists() => return Ok(()),
-                Err(cause) => return Err(cause),
-            }
-            sleep(RETRY).await;
+        if !self.spool.lock().await.directory().exists() {
+            return Ok(());
         }
         for first in self.with(|spool| spool.leftovers()).await? {
             let (messages, is_whole) = self.with(move |spool| spool.adopt(first)).await?;
