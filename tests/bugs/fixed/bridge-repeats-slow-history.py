@@ -4,9 +4,11 @@
 A transient-local publisher keeps its last 300 of 310 scans of 100 kB, which the node has all. It is behind a link of 16 Mbps, so the
 history takes over 15 s. The bridge restarts once. Expected: the node has each scan once.
 --brief: the link has 100 Mbps, and the bridge restarts again 2 s later. --control: it has 100 Mbps, and the bridge restarts once.
+--frozen: the publisher is frozen for 20 s while its history is on the way.
 """
 # Variants: --brief
 
+import signal
 import subprocess
 import sys
 import time
@@ -33,6 +35,14 @@ if BRIEF:
     need(lambda: rover.log.read_text().count("bridging") == 2, "the bridge starts")
     time.sleep(2)
     rover.stop_bridge(), rover.start_bridge()
+if "--frozen" in sys.argv and not CONTROL:
+    need(lambda: rover.log.read_text().count("bridging") == 2, "the bridge starts")
+    time.sleep(4)
+    scans.program.process.send_signal(signal.SIGSTOP)
+    # This drops what the link still holds.
+    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+    time.sleep(20)
+    scans.program.process.send_signal(signal.SIGCONT)
 time.sleep(20)
 scans.write(310)
 need(lambda: time.sleep(1) or 310 in stored(), "a new scan is saved", 50)
