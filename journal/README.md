@@ -28,6 +28,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |
+| [recalls](recalls.md) | What does a new disk get of pruned history? | All that a voter or member still holds, through the nodes that have pruned it. |
 | [drain](drain.md) | How long will a backlog take? | It is measured at the acknowledgements, for each origin and hop. |
 | [fingerprints](fingerprints.md) | How is a clone told from a restore? | By its hardware and its path. |
 | [assumptions](assumptions.md) | What does the code assume of the kernel and its libraries? | |

@@ -423,3 +423,38 @@ The tests were changed after that failure, and one limit was eased. That was aga
 | 32e260ec | A write without `called_us` moved from the open bugs to the assumptions. | The behaviour and the script are unchanged. 0.5.0 had the assumption too. |
 | 2280f144 | An idle slow radio no longer excuses `OverRate`. | Stricter. It ends the laxness of a12edd82. |
 | 2f5343fb | A test of a wiped node was split, and a new variant is expected to fail. | As strict. The variant is a listed bug. |
+
+## The changes of 0.7.0
+
+From 685c452a to 99c35193. Models that wrote none of these changes read the diffs, and every verdict is model-labelled. Only `bridge-takes-reused-id-for-repeat` was run for this.
+
+| test or rule | what changed, and why | verdict |
+| --- | --- | --- |
+| Checker: `is_shortened` | A type is excused losses and deadlines after a lowered `expiry`, a new fault. | **Too broad.** One node's change exempts all nodes from time zero, and for ever if it is not put back. |
+| Checker: `distant_nodes` | A node with a `detour`, a new fault, is owed no deadline. | **Too broad.** It holds for the whole run, not just the detour. |
+| Four tests of `newcomers` | They demanded a gap after a timer. With [recalls](recalls.md), three demand the records. | Stricter on loss, **weaker on progress.** None has a node in between that has skipped the records. Behind such an observer, a new disk hung on 739d3c61. |
+| Checker: `p7_claims`; the claims' oracle | `Unknown` is accepted from a retiring node, and by the oracle from a relay. | Right, but **weaker:** it passes where `Retired` is due. The oracle still lets a relay's refused claim take effect, so it would miss that bug. |
+| Checker: `is_too_large` | An observer may skip a record above a quarter of its budget, as documented. | **Weaker.** It excuses the gap even if there is room. |
+| Checker: an `expiry` under the deadline | Such a record may expire first. | Right, but **weaker:** any gap in such a type passes. |
+| `hops-95603829` (2f83e1d1) | It settles for 2,563 s, and fails with the 300 s that it had as an expected failure. | **Eased after a failure,** but rightly: by its old comment, it was drawn with over 40 minutes and failed with those too. It shows no quick recovery. |
+| `restarts-multiply-teammates-memory` | On import it was made to wait for each resend. | **Weaker than the finding.** The original timing is the open variant `--quick`. |
+| `one-wait-overruns-teammates-budget` | On import the wait was allowed to stay open. | **Weaker,** but right: no neighbour has room. The budget and the claim are still demanded. |
+| `bridge-repeats-slow-history` (99c35193) | It gained `--frozen`. | As strict. **No test plays that variant,** and a history that breaks off for 12 s is still saved twice. |
+| `bridge-takes-reused-id-for-repeat` | It forces the collision that `bridge-drops-messages-of-restarted-container` left to chance. That one is now run by hand. | Stricter for this bug, and fails on 0.6.0. It never asserts that the GIDs are equal, and CI loses the churn of 1,200 publishers. |
+| Six scripts of the bridge (0b25c7e7), three of living records (cc402fab) | New. | Right. `bridge-viewer-skips-arrears` compares sets, so it checks neither order nor repeats. |
+| `wiped-origin-blocks-its-confirmed-alerts` (cc402fab) | The node starts alone, so that `--writes` can write first. | As strict. That variant is an open bug, and does not demand the new record. |
+| `an_emptied_node_gets_from_a_faint_neighbour_…` (6d1aa765) | It demanded a gap for what a member holds. | Stricter: no gap in six seeds, and a control shows the pruning. |
+| `pauses-add-up`, `short-pause-outlives-expiry`, both `known-24-write-…` | A write without its time is now refused. | As strict. The first sends again, and demands each record once. The others pass on the refusal alone, so their controls are now played. |
+| `a_token_without_marks_…`, `a_record_that_was_raised_…`, `a_raised_expiry_…` | They expected losses, which were the bugs. | Stricter. They demand the records. |
+| `only_a_writers_first_value_…` | Subscribers, too, now wait for the reader's commit. | Stricter on P4. It rightly no longer demands a new key's value before that commit. |
+| `a_time_sensitive_record_that_arrives_two_hops_away_…` | The timely wait must be confirmed. | Stricter. |
+| Four tests of `gaps`, `a_skipped_record_is_not_received_…` | Their skips came from the timer. | As strict: only the set-ups changed. |
+| `a_wiped_node_waits_…`, `an_observer_that_starts_at_the_present_…`, `a_demotion_excuses_no_loss` | They accepted gaps that were bugs. | Stricter. |
+| Checker: living records, promoted nodes, `caught-up` | More is owed. In a split team, `caught-up` asks only for what the group holds. | Stricter, and the final demand is no looser. |
+| Checker: `slow_claims` | A newcomer's call counts from when a teammate lists it. | Right. The old rule was wrong. |
+| Tests of `revoke`; the audit's claims | A revoke needs a fence. One with a guessed fence bars no later grant. A retired node's call may end as unknown. | As strict, with narrow excuses. The audit and `rille run` retire by force, so neither plays the roll call. |
+| Tests of `key change`, `init` and files of one name | They expected the bugs. | As strict, except that `init`'s no longer asserts that only one node is named. |
+| The commands' random test | It has 60 seeds for 12, and checks order. | Stricter. It has no rule for a single dropped command. |
+| `a_large_team_still_jams_a_slow_radio` | Fixed, so its scenario is a regression case. | Right. |
+| Checker: `may_copy`; `a_value_that_is_written_again_…` | Changed for the lifting of writes, which 2eae874b took out with its own test. | Put back. |
+| Checker: `FalseAlarm` | After `chown`, a new fault, a node may copy held values under higher versions. | **Nobody else has checked** how much this excuses. |
