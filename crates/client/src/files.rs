@@ -5,6 +5,7 @@ use std::fs::Metadata;
 use std::io::{self, ErrorKind, SeekFrom};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use sha2::{Digest, Sha256};
 use tokio::fs::{self, File};
@@ -18,6 +19,8 @@ use crate::{Client, Error, Result, Transfer};
 /// The most of a file that one call carries. With more, the call would wait its turn among the large ones.
 #[doc(hidden)]
 pub const PIECE_BYTES: usize = 192 << 10;
+/// After this long, an empty piece tells the node that an upload goes on.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The longest name that Linux's file systems take.
 const NAME_BYTES: usize = 255;
 
@@ -66,20 +69,29 @@ impl Client {
         let mut file =
             Transfer { kind, name, size, offered: how.offer, carry: how.carry, ..Default::default() };
         let mut checksums = BTreeMap::new();
+        let mut read = async |offset| {
+            let data = read_piece(&mut source, &before, offset).await.map_err(unreadable)?;
+            let checksum = Sha256::digest(&data);
+            if *checksums.entry(offset).or_insert(checksum) == checksum {
+                Ok(data)
+            } else {
+                Err(unreadable(changed()))
+            }
+        };
+        let mut reread = 0;
         loop {
-            let data = read_piece(&mut source, &before, file.bytes).await.map_err(unreadable)?;
-            checksums.insert(file.bytes, Sha256::digest(&data));
+            let mut data = read(file.bytes).await?;
             // A write through a mapping need not change the file's times, so all is read again before the last piece.
             if file.bytes + data.len() as u64 == size {
-                for (offset, checksum) in &checksums {
-                    let again = read_piece(&mut source, &before, *offset).await.map_err(unreadable)?;
-                    if Sha256::digest(again) != *checksum {
-                        return Err(unreadable(changed()));
-                    }
+                let start = Instant::now();
+                while reread < size && start.elapsed() < LONGEST_PAUSE {
+                    reread += read(reread).await?.len() as u64;
+                }
+                if reread < size {
+                    data.clear();
                 }
             }
-            let data = data.into();
-            let piece = &FilePiece { file: Some(file), data };
+            let piece = &FilePiece { file: Some(file), data: data.into() };
             file = self
                 .connection
                 .call(Repeat::Safe, |mut node| async move { node.send_file(piece.clone()).await })

@@ -6,6 +6,7 @@ import hashlib
 import os
 import secrets
 import stat
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from ._errors import Invalid
 
 # The most of a file that one call carries.
 _PIECE_BYTES = 192 << 10
+# After so many seconds, an empty piece tells the node that an upload goes on, and other tasks get a turn.
+_LONGEST_PAUSE = 0.01
 
 
 async def send(connection: Connection, path: Path, file: proto.Transfer) -> proto.Transfer:
@@ -37,13 +40,16 @@ async def send(connection: Connection, path: Path, file: proto.Transfer) -> prot
                 raise OSError(f"{path} has changed while it was read, so nothing was sent")
             return data
 
+        reread = 0
         while True:
             data = read(file.bytes)
             # A write through a mapping need not change the file's times, so all is read again.
             if file.bytes + len(data) == file.size:
-                for offset in checksums:
-                    read(offset)
-                    await connection.transport.sleep(0)
+                end = time.monotonic() + _LONGEST_PAUSE
+                while reread < file.size and time.monotonic() < end:
+                    reread += len(read(reread))
+                if reread < file.size:
+                    data = b""
             file = await connection.call("SendFile", proto.FilePiece(file=file, data=data), proto.Transfer)
             if file.state != proto.Transfer.STATE_UPLOADING:
                 return file
