@@ -458,3 +458,5 @@ From 685c452a to 99c35193. Models that wrote none of these changes read the diff
 | `a_large_team_still_jams_a_slow_radio` | Fixed, so its scenario is a regression case. | Right. |
 | Checker: `may_copy`; `a_value_that_is_written_again_…` | Changed for the lifting of writes, which 2eae874b took out with its own test. | Put back. |
 | Checker: `FalseAlarm` | After `chown`, a new fault, a node may copy held values under higher versions. | **Nobody else has checked** how much this excuses. |
+
+`slow-file-is-uploaded-for-ever` counted the draft of a file's state as a second upload. It now counts ids. Nobody else has checked that.

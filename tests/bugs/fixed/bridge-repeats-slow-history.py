@@ -7,6 +7,7 @@ history takes over 15 s. The bridge restarts once. Expected: the node has each s
 --frozen: the publisher is frozen for 20 s while its history is on the way.
 """
 # Variants: --brief
+# Open variants: --frozen
 
 import signal
 import subprocess

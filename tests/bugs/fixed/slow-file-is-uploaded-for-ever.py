@@ -29,7 +29,7 @@ def readings():
 
 
 def ids():
-    return {file.stem for file in (rover.dir / "files").glob("*")}
+    return {file.name.partition(".")[0] for file in (rover.dir / "files").glob("*")}
 
 
 assert send().wait() == 0
