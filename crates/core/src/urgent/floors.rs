@@ -185,8 +185,14 @@ impl Urgent {
 
     /// Puts the own floors from `first_version` on above all that is known, where a power cut has taken their values.
     /// Otherwise a value of the lost past would come back in the place of one that has replaced it.
-    /// A value that is revived later rises with its floor.
-    pub(super) fn raise_lone_floors(&mut self, now: Time, store: &mut Store, first_version: u64) {
+    /// A value that is revived later rises with its floor if `with_values`, and otherwise stays hidden.
+    pub(super) fn raise_lone_floors(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        first_version: u64,
+        with_values: bool,
+    ) {
         let slots = self.board.floors().filter(|(slot, version, was_shown)| {
             slot.2 == self.me && *version >= first_version && !was_shown
         });
@@ -195,7 +201,7 @@ impl Urgent {
         {
             let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
-            if self.has_floors(kind) && store.has_room(Class::MissionCritical) {
+            if with_values && self.has_floors(kind) && store.has_room(Class::MissionCritical) {
                 store.raise_survivor(kind, &key, first, version);
             }
             self.board.set_floor(kind, key, self.me, version, self.born + self.limits(kind).expiry * 2);

@@ -12,6 +12,7 @@
 //! - A value that a teammate may have is final, unless only retired nodes have greeted this disk. Its copy then passes only the lost
 //!   past, and no reply.
 //! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
+//! - A backup's hold may have ended since, and its values been replaced. So after a noticed restore they keep their versions.
 
 use std::collections::BTreeMap;
 
@@ -72,7 +73,9 @@ impl ValueHold {
     pub fn begin(store: &mut Store) -> Self {
         // Older versions saved no such hold, and raised what they had written during the bulk one.
         let was_behind = store.stored_format < 4 && store.hold_stage() == Some(Stage::Behind);
-        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0));
+        // A damaged disk revives no value, and its floors must still rise.
+        let is_restored = store.first_stage() == Some(Stage::Behind) && !store.opened_damaged();
+        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0)).filter(|_| !is_restored);
         let (stage, first_version) = match [store.first_stage(), store.hold_stage()] {
             _ if store.schema.urgent_latest().next().is_none() => (ValueStage::Ended, 0),
             _ if let Some(first_version) = saved => (ValueStage::Behind, first_version),
@@ -160,7 +163,8 @@ impl Urgent {
         (self.hold.stage, self.hold.first_version) = (ValueStage::Ending, first_version);
         self.hold.was_misled = misled_from.is_some();
         store.save(Section::UrgentHold, &[], &first_version);
-        self.raise_lone_floors(now, store, first_version);
+        // Only a teammate that has met a new log can date its survivors. The disk may then be an image from before that meeting.
+        self.raise_lone_floors(now, store, first_version, stage != ValueStage::NewLog);
         let posted = self.schema.urgent_latest().flat_map(|kind| self.board.values(now, kind, ""));
         let is_held = |record: &&Record| {
             self.schema.is_urgent_latest(record.id.kind)
