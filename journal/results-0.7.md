@@ -25,6 +25,6 @@ On 0bb80623, seeds 107000001 to 107000150 in each of 14 foci, which leaves out `
 
 ## Testers
 
-Model testers found 32 bugs in 0.6.0 beyond the known ones. Six more then tried the fixes, and made 26 finds, of which the fixes had caused about 19.
+Model testers found 32 bugs in 0.6.0 beyond the known ones. Six more then tried the fixes, and made 27 finds, of which the fixes had caused about 19.
 So a fix was far likelier to break something than its own tests suggested. One was taken out again: `bugs/restores/earlier-write-beats-sleepers.md`.
 Most scripts were played one to four times after their fix, and not ten.
