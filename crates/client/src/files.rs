@@ -78,17 +78,21 @@ impl Client {
                 Err(unreadable(changed()))
             }
         };
-        let mut reread = 0;
+        let (mut reread, mut last) = (0, None);
         loop {
-            let mut data = read(file.bytes).await?;
+            let is_last = size.saturating_sub(file.bytes) <= PIECE_BYTES as u64;
+            let mut data = match last.take().filter(|_| is_last) {
+                Some(data) => data,
+                None => read(file.bytes).await?,
+            };
             // A write through a mapping need not change the file's times, so all is read again before the last piece.
-            if file.bytes + data.len() as u64 == size {
+            if is_last {
                 let start = Instant::now();
                 while reread < size && start.elapsed() < LONGEST_PAUSE {
                     reread += read(reread).await?.len() as u64;
                 }
                 if reread < size {
-                    data.clear();
+                    last = Some(std::mem::take(&mut data));
                 }
             }
             let piece = &FilePiece { file: Some(file), data: data.into() };

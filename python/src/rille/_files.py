@@ -40,16 +40,17 @@ async def send(connection: Connection, path: Path, file: proto.Transfer) -> prot
                 raise OSError(f"{path} has changed while it was read, so nothing was sent")
             return data
 
-        reread = 0
+        reread, last = 0, b""
         while True:
-            data = read(file.bytes)
+            is_last = file.size - file.bytes <= _PIECE_BYTES
+            data = last if is_last and last else read(file.bytes)
             # A write through a mapping need not change the file's times, so all is read again.
-            if file.bytes + len(data) == file.size:
+            if is_last:
                 end = time.monotonic() + _LONGEST_PAUSE
                 while reread < file.size and time.monotonic() < end:
                     reread += len(read(reread))
                 if reread < file.size:
-                    data = b""
+                    last, data = data, b""
             file = await connection.call("SendFile", proto.FilePiece(file=file, data=data), proto.Transfer)
             if file.state != proto.Transfer.STATE_UPLOADING:
                 return file
