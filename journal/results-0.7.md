@@ -13,13 +13,15 @@ The two ran alternately, three times each. No run had a late record or another v
 
 The mean `picture_share` is .7856 for both. The simulator took 109, 137 and 129 s of processor time with 0.6.0, and 136, 128 and 133 s now. Real nodes' processor time was not measured.
 
+A whole `kestrel` shift, seed 11, gave .9211 for both, and a `delivered_share` of .815 and .816. None of its 3.1 million time-sensitive deliveries was late, and no promise was broken.
+
 ## The swarm
 
 On 0bb80623, seeds 107000001 to 107000150 in each of 14 foci, which leaves out `docks` and `large`. Of the 2,100 cases, 14 were only late, and 21 had other violations.
 
 | focus | cases | violation |
 | --- | --- | --- |
-| `disks`, `restarts`, `keys` | one each, two of them the same history | P4: an older time-sensitive value came back under a higher version. 0.6.0 passes the first two. |
+| `disks`, `restarts`, `keys` | one each, two of them the same history | P4: an older time-sensitive value came back under a higher version. The fixes had caused it, and cac3871d mends the first two; the third was not played again. |
 | `full` | 3 | A needless `OverRate`. `full-107000024` is kept. |
 | `detours` | 15 | Bulk is slow after a step in the delay, as in `detours-5`. |
 
