@@ -460,3 +460,5 @@ From 685c452a to 99c35193. Models that wrote none of these changes read the diff
 | Checker: `FalseAlarm` | After `chown`, a new fault, a node may copy held values under higher versions. | **Nobody else has checked** how much this excuses. |
 
 `slow-file-is-uploaded-for-ever` counted the draft of a file's state as a second upload. It now counts ids. Nobody else has checked that.
+
+`test_a_writer_waits_for_a_named_node` raced with the team's first meeting, before which `CatchingUp` is the right answer for an unknown node. It now waits that out, and demands `Invalid`.

@@ -1,5 +1,6 @@
 """Writing and reading."""
 
+import contextlib
 import os
 import random
 import sys
@@ -37,8 +38,15 @@ def test_a_writer_waits_for_a_named_node(team: list[Node]) -> None:
     receipt = lander.write("map.coarse", "route", b"north")
     assert lander.wait_received(receipt, "rover-1", timeout=LONG)
     assert payload(rover, "map.coarse", "route") == b"north"
-    with pytest.raises(rille.Error, match="rover-1"):
-        lander.wait_received(receipt, "nobody")
+
+    def wait_for_stranger() -> None:
+        # A node that has just started cannot yet know that the team has added nobody.
+        with contextlib.suppress(rille.CatchingUp):
+            lander.wait_received(receipt, "nobody")
+            pytest.fail("the wait was answered")
+
+    with pytest.raises(rille.Invalid, match="rover-1"):
+        eventually(wait_for_stranger)
 
 
 def test_a_scan_of_more_keys_than_one_request_has_floors_for(alone: Node) -> None:
