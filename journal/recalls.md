@@ -22,5 +22,4 @@ and its readers notice nothing. A node beside a holder also fetches them for an 
 - A node's acknowledgement of that stream falls while it fetches, so waits that need its word are later.
 - One node that keeps all history now sends it to every newcomer, however far away.
 
-**What is left.** Carriers forget a recall when they restart, and drop its bytes. A node that has itself skipped the bytes, as an observer does, cannot carry them.
-Where every way to the holder is of those kinds, the asker waits until it is in range. Relays and observers that are out of reach are not asked.
+**What is left.** At first, carriers forgot a recall when they restarted, and a node that had skipped the bytes [could not carry them](bugs/teams/recall-stops-at-observer.md). Relays and observers that are out of reach are not asked.

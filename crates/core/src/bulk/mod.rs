@@ -28,6 +28,7 @@ use rille_types::{NodeId, NodeSet, PerNode, Time, TypeId};
 
 use self::dropped::{DropReport, Dropped};
 use self::mix_cache::MixCache;
+use self::recovery::handover::Handovers;
 use self::recovery::holes::Holes;
 use self::recovery::inquiry::Inquiries;
 use self::recovery::present::Present;
@@ -97,6 +98,7 @@ pub struct Bulk {
     teller: Teller,
     follow_ups: FollowUps,
     hearsay: RelayedAcks,
+    handovers: Handovers,
     holes: Holes,
     inquiries: Inquiries,
     recalls: Recalls,
@@ -216,9 +218,10 @@ impl Bulk {
             teller: Teller::new(links, outlets, size),
             follow_ups: FollowUps::new(size),
             hearsay: RelayedAcks::new(&intervals, outlets.len()),
+            handovers: Handovers::default(),
             holes: Holes::default(),
             inquiries: Inquiries::load(store),
-            recalls: Recalls::load(store),
+            recalls: Recalls::load(store, links.born),
             present: None,
             ways: WayWatch::default(),
             transit: TransitNews::default(),
@@ -393,6 +396,7 @@ impl Bulk {
         self.tend_carried(cx);
         self.tend_transit(cx);
         self.tell_of_room(cx);
+        self.handovers.tend(cx);
         self.chase_holes(cx);
         self.follow_up(cx);
         self.tend_values(cx);
@@ -444,6 +448,7 @@ impl Bulk {
         self.fill_reports(cx, listeners, draft);
         self.fill_inquiries(cx, listeners, draft);
         self.fill_recalls(cx, listeners, draft);
+        self.handovers.fill(cx, listeners, draft);
         self.fill_queries(cx, listeners, draft);
         self.probes.fill(cx, listeners, draft);
         self.fill_values(cx, listeners, draft);

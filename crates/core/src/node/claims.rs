@@ -389,12 +389,16 @@ impl Node {
         let (team, machine) = (&self.schema.team, &self.claims.machine);
         let (mut roles, known) = (machine.roster().roles, NodeSet::all(machine.roster().size));
         (team.everyone() - known).iter().for_each(|node| roles.set(node, team.roles.of(node)));
-        // The rosters of version 0.6.0 do not list the demoted.
-        let ever_keepers = machine.keepers() | machine.roster().demoted | team.roles.keepers();
-        let sure_guests = if machine.has_caught_up() { known - ever_keepers } else { NodeSet::EMPTY };
-        let may_be_forgotten = machine.may_lack_rosters();
+        let roster = crate::store::RosterView {
+            number: machine.roster().number,
+            roles,
+            // The rosters of version 0.6.0 do not list the demoted.
+            demoted: (machine.roster().demoted | team.roles.keepers()) & roles.guests(),
+            present_guests: if machine.has_caught_up() { known - machine.keepers() } else { NodeSet::EMPTY },
+            may_be_forgotten: machine.may_lack_rosters(),
+        };
         self.store.retired = self.retired();
-        self.store.set_roles(roles, sure_guests, may_be_forgotten);
+        self.store.set_roster(roster);
     }
 
     pub(super) fn pending_claims(&self) -> Vec<Pending> {

@@ -33,6 +33,7 @@ pub use births::{Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
 pub use deltas::join::Place;
 pub use event::StoreEvent;
 pub use open::{check_identity, format, has_place};
+pub use roles::RosterView;
 pub use room::absent::AbsentReaders;
 pub use room::claims::most_room_of_tasks;
 pub use room::prune::Pruning;

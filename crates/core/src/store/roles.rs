@@ -1,21 +1,31 @@
 //! Who is waited for, now that some teammates may be *guests*: relays and observers.
 //!
 //! Invariant: no claim, pruning, hole or wait for replication depends on a guest that is out of reach. But a hole waits for
-//! one that has been a voter or member, and a disk that may have forgotten a promotion takes no node for a guest when it prunes.
+//! one that has been a voter or member and has yet to hand over, and a disk that may have forgotten a promotion takes no node
+//! for a guest when it prunes.
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Role, Roles};
 
 use super::{Store, StoreEvent, table};
 
+/// What the claims' roster says of the team.
+#[derive(Clone, Copy, Default)]
+pub struct RosterView {
+    pub number: u32,
+    pub roles: Roles,
+    /// The guests that have been voters or members.
+    pub demoted: NodeSet,
+    /// The guests that are sure to be none but that, even if this roster is an old one.
+    pub present_guests: NodeSet,
+    /// Whether this disk is new or behind, and has yet to learn the present roles.
+    pub may_be_forgotten: bool,
+}
+
 /// What the claims and the links have last said of the team.
 #[derive(Default)]
 pub struct Cast {
-    roles: Roles,
-    /// The guests that are sure to be none but that, under every roster so far.
-    sure_guests: NodeSet,
-    /// Whether this disk is new or behind, and has yet to learn the present roles.
-    may_be_forgotten: bool,
+    roster: RosterView,
     /// Whether this boot has been given any.
     is_set: bool,
     /// The teammates to which no way is known. A team without guests has no use for this, and leaves it empty.
@@ -24,24 +34,27 @@ pub struct Cast {
 
 impl Store {
     pub fn roles(&self) -> Roles {
-        self.cast.roles
+        self.cast.roster.roles
     }
 
     pub fn role(&self) -> Role {
         self.roles().of(self.me)
     }
 
-    /// Takes the roles of the claims' roster. That may be an old one, except about the `sure_guests`.
-    pub fn set_roles(&mut self, roles: Roles, sure_guests: NodeSet, may_be_forgotten: bool) {
-        let cast = Cast { roles, sure_guests, may_be_forgotten, is_set: true, ..self.cast };
-        let before = std::mem::replace(&mut self.cast, cast);
-        if before.is_set && before.roles == roles {
+    pub fn set_roster(&mut self, roster: RosterView) {
+        let (before, roles) = (std::mem::replace(&mut self.cast.roster, roster), roster.roles);
+        let was_set = std::mem::replace(&mut self.cast.is_set, true);
+        if before.number != roster.number {
+            let (number, nodes) = self.saved_handovers();
+            self.note_handovers(number, nodes);
+        }
+        if was_set && before.roles == roles {
             return;
         }
         let was_relay = before.roles.of(self.me) == Role::Relay;
         self.forget_acks_of_guests(before.roles.guests() & roles.keepers());
         if self.has_guests() || !(before.roles.guests() | self.schema.team.roles.guests()).is_empty() {
-            self.take_up_role(Some(before.roles.of(self.me)).filter(|_| before.is_set));
+            self.take_up_role(Some(before.roles.of(self.me)).filter(|_| was_set));
         }
         // It has started no epoch for its disk's faults.
         if was_relay && self.role() != Role::Relay && self.incarnation() != 0 {
@@ -74,7 +87,7 @@ impl Store {
 
     /// Whether a guest among `nodes` may be a voter or member, by a change that this disk has lost.
     pub fn may_be_promoted(&self, nodes: NodeSet) -> bool {
-        self.cast.may_be_forgotten && !(nodes & self.teammates() & self.roles().guests()).is_empty()
+        self.cast.roster.may_be_forgotten && !(nodes & self.teammates() & self.roles().guests()).is_empty()
     }
 
     pub fn set_out_of_reach(&mut self, nodes: NodeSet) {
@@ -104,13 +117,40 @@ impl Store {
         self.teammates() - self.absent_guests()
     }
 
-    /// The absent guests without which bytes may be given up. None of them can have counted as a record's second disk.
+    /// The absent guests without which bytes may be given up.
     pub fn excusable(&self) -> NodeSet {
-        self.absent_guests() & self.cast.sure_guests
+        self.absent_guests() & self.sure_guests()
     }
 
+    /// The guests that cannot be the only second disk of a replicated record.
     pub fn sure_guests(&self) -> NodeSet {
-        self.cast.sure_guests
+        self.cast.roster.present_guests - (self.demoted() - self.handed_over())
+    }
+
+    pub fn roster_number(&self) -> u32 {
+        self.cast.roster.number
+    }
+
+    pub fn demoted(&self) -> NodeSet {
+        self.cast.roster.demoted - self.retired
+    }
+
+    /// The demoted nodes that have said that every keeper has all for which they have vouched.
+    pub fn handed_over(&self) -> NodeSet {
+        let (number, nodes) = self.saved_handovers();
+        if number == self.roster_number() { nodes & self.demoted() } else { NodeSet::EMPTY }
+    }
+
+    /// Takes the word that `nodes` have handed over under a roster. No node is promoted and demoted again by one change.
+    pub fn note_handovers(&mut self, roster: u32, nodes: NodeSet) {
+        let (number, known, nodes) = (self.roster_number(), self.handed_over(), nodes & self.demoted());
+        if matches!(number.checked_sub(roster), Some(0 | 1)) && !known.covers(nodes) {
+            table::save(&mut self.log, &[table::HANDOVERS], &(number, known | nodes));
+        }
+    }
+
+    fn saved_handovers(&self) -> (u32, NodeSet) {
+        table::load(&self.log, &[table::HANDOVERS]).unwrap_or_default()
     }
 
     /// The guests that have acknowledged the byte at `offset` of an `all` run that is not their own.
@@ -118,6 +158,12 @@ impl Store {
         let guests = (self.teammates() & self.roles().guests()) - NodeSet::of(self[no].name.origin);
         let holds = |node: &NodeId| (self[no].ack(*node).from..self[no].ack(*node).to).contains(&offset);
         guests.iter().filter(|_| self.has_records(no)).filter(holds).collect()
+    }
+
+    /// Whether a hole at `offset` of an `all` run holds up what this node writes, or the pruning that it needs.
+    pub fn is_held_up_by(&self, no: RunNo, offset: u64) -> bool {
+        self.has_records(no)
+            && (self.is_on_own_chain(no, offset + 1) || !self.is_guest() && !self.has_room_to_spare())
     }
 
     /// The teammates that nothing can be passed on to at present.

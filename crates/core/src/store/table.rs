@@ -73,6 +73,8 @@ pub const RECIPIENTS: u8 = b'o';
 pub const KEPT: u8 = b'y';
 /// Run number: the end and the start of the bytes that are [known to be replicated](super::Store::known_replicated).
 pub const REPLICATED: u8 = b'P';
+/// A roster's number, and the demoted nodes that have [handed over](super::Store::handed_over) under it.
+pub const HANDOVERS: u8 = b')';
 /// Run number: before which offset this node takes no bytes from which retired nodes.
 pub const PLEDGE: u8 = b'G';
 /// The newest [`Transit`](super::Transit) that this node has signed.

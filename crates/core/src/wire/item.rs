@@ -103,6 +103,11 @@ pub enum Item<'a> {
         signed: NodeSet,
     },
     Recall(RecallItem),
+    /// The demoted nodes that are no record's only second disk, under a roster.
+    Handovers {
+        roster: u32,
+        nodes: NodeSet,
+    },
     /// How much of a run the sender had when it first heard this boot of the observer `node`.
     History {
         node: NodeId,
@@ -261,6 +266,11 @@ impl<'a> Item<'a> {
                 put_nodes(out, *signed);
             }
             Self::Recall(recall) => recall.encode(out, said),
+            Self::Handovers { roster, nodes } => {
+                out.push(ItemKind::Handovers.tag(&[]));
+                out.put_varint((*roster).into());
+                put_nodes(out, *nodes);
+            }
             Self::History { node, run, end } => {
                 out.extend([ItemKind::History.tag(&[]), node.0]);
                 run.encode(out, said);
@@ -385,6 +395,9 @@ impl<'a> Item<'a> {
                 signed: take_nodes(input)?,
             },
             ItemKind::Recall => Self::Recall(RecallItem::decode(input, said)?),
+            ItemKind::Handovers => {
+                Self::Handovers { roster: input.varint()?.try_into().ok()?, nodes: take_nodes(input)? }
+            }
             ItemKind::History => Self::History {
                 node: take_node(input)?,
                 run: Label::decode(input, said)?,

@@ -84,6 +84,7 @@ kinds! {
     Lack = 0x90, flags: 2;
     Recall = 0x94, flags: 0;
     History = 0x95, flags: 0;
+    Handovers = 0x96, flags: 0;
     Query = 0x97, flags: 0;
     Transit = 0x98, flags: 0;
     Probe = 0x99, flags: 0;

@@ -826,3 +826,135 @@ fn a_hole_waits_for_an_absent_relay_that_is_known_to_have_its_bytes() {
     team.run(20);
     assert_eq!(count_records(&mut team, 1), 1);
 }
+
+/// Node 0 holds a record that node 1 has pruned, and that the observer 2 has come too late for. The last node has a new disk.
+fn observer_with_gap(roles: &[Role]) -> (Script, Vec<Option<Vec<u8>>>) {
+    let (mut team, last) = (team_of(roles, None), roles.len() - 1);
+    give_budget(&mut team, 1);
+    team.group(&[0, 1, last]);
+    team.write(0, ALL, "", &noise(500_000));
+    team.run(60);
+    team.prune(1);
+    team.write(0, ALL, "", b"new");
+    team.group(&Vec::from_iter(0..last));
+    team.line_up();
+    team.run(60);
+    assert_eq!(team.history(2, ALL), [None, Some(b"new".into())]);
+    team.replace_disk(last, SimDisk::new(9));
+    let written = team.history(0, ALL);
+    (team, written)
+}
+
+#[test]
+fn guests_carry_a_recalled_record_that_they_have_skipped() {
+    for (roles, has_budget) in [
+        (&[Voter, Voter, Observer, Member][..], false),
+        (&[Voter, Voter, Observer, Member], true),
+        (&[Voter, Voter, Observer, Relay, Observer, Member], false),
+    ] {
+        let (mut team, written) = observer_with_gap(roles);
+        if has_budget {
+            give_budget(&mut team, 2);
+            team.run(15);
+            team.prune(2);
+        }
+        let before = team.history(2, ALL);
+        team.in_range.fill(true);
+        for _ in 0..400 {
+            team.run_lossy(100, 0, 0);
+            assert_eq!(team.history(2, ALL), before);
+        }
+        assert!(team.history(roles.len() - 1, ALL) == written, "{roles:?}, with a budget: {has_budget}");
+        assert_eq!(team.export(2, ALL), before);
+        team.nodes.iter().for_each(Node::check_invariants);
+    }
+}
+
+#[test]
+fn a_node_that_sleeps_on_its_way_still_carries_a_recalled_record() {
+    let (mut team, written) = observer_with_gap(&[Voter, Voter, Observer, Member]);
+    team.cut.clear();
+    for group in [[1, 3], [0, 1], [1, 3]] {
+        team.group(&[]);
+        team.restart(1);
+        team.run(60);
+        team.group(&group);
+        team.run(20);
+    }
+    assert!(team.history(3, ALL) == written);
+}
+
+/// Node 0 loses its disk with two records, of which its teammates have heard of the first. Returns the waits for them.
+fn lose_records(team: &mut Script, group: &[usize]) -> [Notice; 2] {
+    team.group(&[]);
+    let heard = team.write(0, ALL, "", b"heard of");
+    let cut = std::mem::replace(&mut team.cut, vec![(2, 0), (2, 1), (0, 2), (1, 2)]);
+    team.announce(b"heard of");
+    team.cut = cut;
+    let unheard = team.write(0, ALL, "", b"unheard");
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(group);
+    [heard, unheard].map(|receipt| Notice::Expired(team.nodes[0].wait_replicated(team.now, receipt).unwrap()))
+}
+
+#[test]
+fn a_demoted_node_that_dies_after_its_handover_holds_up_no_hole_and_no_wait() {
+    for role in [Relay, Observer] {
+        let mut team = team_of(&[Member, Voter, Member, Relay], None);
+        team.group(&[0, 1, 2]);
+        team.write(0, ALL, "", b"shared");
+        give_role(&mut team, 2, role);
+        team.run(10);
+        team.group(&[0, 1]);
+        // The handover outlasts later changes and restarts.
+        give_role(&mut team, 3, Observer);
+        team.run(10);
+        team.restart(1);
+        let answers = lose_records(&mut team, &[0, 1]);
+        team.run(90);
+        assert_eq!(team.history(1, ALL), [Some(b"shared".into()), None]);
+        assert_eq!(team.answers(0), answers);
+    }
+}
+
+#[test]
+fn a_handover_counts_no_more_once_its_node_has_been_a_member_again() {
+    let mut team = team_of(&[Member, Voter, Member, Member], None);
+    give_role(&mut team, 2, Observer);
+    team.run(10);
+    // The last node misses both of the next changes.
+    team.group(&[0, 1, 2]);
+    give_role(&mut team, 2, Member);
+    team.run(3);
+    team.group(&[0, 2]);
+    let receipt = team.write(0, ALL, "", b"the second copy");
+    team.run(60);
+    team.group(&[0, 1]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(5);
+    give_role(&mut team, 2, Observer);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.group(&[0, 1, 3]);
+    team.run(120);
+    assert!(team.notices[0].iter().all(|notice| matches!(notice, Notice::Claim(..))));
+    team.in_range.fill(true);
+    team.run(20);
+    assert!(team.notices[0].contains(&Notice::Replicated(call)));
+}
+
+#[test]
+fn a_dead_relay_with_the_only_copy_of_a_record_holds_up_no_later_one() {
+    let mut team = team_of(&[Member, Voter, Relay], None);
+    team.group(&[0, 2]);
+    team.write(0, ALL, "", &[&vec![1; 3 << 20][..], b"its end"].concat());
+    team.run(60);
+    team.group(&[1, 2]);
+    while team.nodes[1].counters().bulk_useful < 1 << 20 {
+        team.step();
+    }
+    team.damage_first(0, b"its end");
+    team.group(&[0, 1]);
+    team.write(0, ALL, "", b"later");
+    team.run(120);
+    assert_eq!(team.history(1, ALL).pop(), Some(Some(b"later".into())));
+}

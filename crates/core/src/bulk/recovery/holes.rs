@@ -51,7 +51,7 @@ impl Bulk {
         let open = cx
             .store
             .bulk_runs()
-            .filter(|(no, run)| (run.pruned..cx.store.known_end(*no)).contains(&run.prefix()));
+            .filter(|(no, run)| !run.is_fetching_recalled() && run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
             let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };

@@ -1,6 +1,7 @@
 //! Questions and decisions that go round the whole team, after a disk fault or on a full disk.
 
 pub(super) mod gossip;
+pub(super) mod handover;
 pub(super) mod holes;
 pub(super) mod inquiry;
 pub(super) mod present;

@@ -2,7 +2,7 @@
 //!
 //! Its *recall* goes round the team, one for each stream at a time. A node that holds none of the bytes signs it. The asker
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
-//! Those between the two then need again what they have pruned, and carry it.
+//! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
 //! Only the asker begins a round, and the highest round wins. It ends one by signing for everybody.
 
@@ -71,17 +71,22 @@ fn key_of(store: &Store, no: RunNo, asker: NodeId) -> Key {
     (store[no].name.kind, store[no].name.origin, asker)
 }
 
+/// Each with its asker.
+fn saved(store: &Store) -> Vec<(NodeId, Recall)> {
+    store.load(Section::Recalls, &[]).unwrap_or_default()
+}
+
 impl Recalls {
-    /// With this node's own, whose signers may never all be awake at once.
-    pub fn load(store: &Store) -> Self {
-        let saved: Vec<Recall> = store.load(Section::Recalls, &[]).unwrap_or_default();
-        let known = saved
+    /// With the open ones, whose signers and carriers may never all be awake at once.
+    pub fn load(store: &Store, now: Time) -> Self {
+        let known = saved(store)
             .into_iter()
-            .filter(|recall| store.get(recall.run).is_some_and(|run| recall.range.end <= run.end));
-        Self {
-            known: known.map(|recall| (key_of(store, recall.run, store.me), recall)).collect(),
-            repeated_at: Time::ZERO,
-        }
+            .filter(|(_, recall)| store.get(recall.run).is_some_and(|run| recall.range.end <= run.end));
+        let mut recalls = Self { known: Gossip::default(), repeated_at: Time::ZERO };
+        known.for_each(|(asker, recall)| {
+            _ = recalls.known.hear(now, key_of(store, recall.run, asker), recall)
+        });
+        recalls
     }
 
     /// Has the open ones told to nodes that have come into range.
@@ -171,19 +176,16 @@ impl Bulk {
             *repeated_at = cx.now;
             known.get_mut(key).into_iter().for_each(|recall| recall.untold.add(cx.store.teammates()));
         }
-        let (mut own, mut others) = (Vec::new(), Vec::new());
+        let mut others = Vec::new();
         for (_, key @ (.., asker)) in open {
             self.answer_recall(cx, key);
             let recall = self.recalls.known.get(&key).map(|recall| recall.fact.clone());
-            match recall.filter(|recall| recall.is_open(cx.store)) {
-                Some(recall) if asker == me => own.push(recall),
-                Some(recall) if cx.store.awaited().contains(asker) => others.push((asker, recall)),
-                _ => {}
-            }
+            others.extend(recall.filter(|recall| recall.is_open(cx.store)).map(|recall| (asker, recall)));
         }
-        if cx.store.load::<Vec<Recall>>(Section::Recalls, &[]).unwrap_or_default() != own {
-            cx.store.save(Section::Recalls, &[], &own);
+        if saved(cx.store) != others {
+            cx.store.save(Section::Recalls, &[], &others);
         }
+        others.retain(|(asker, _)| cx.store.awaited().contains(*asker));
         let carried = cx.store.bulk_runs().map(|(no, _)| no).filter(|no| cx.store.has_recalled(*no));
         for no in carried.chain(others.iter().map(|(_, recall)| recall.run)).collect::<BTreeSet<_>>() {
             let parts = others.iter().filter(|(_, recall)| recall.run == no);

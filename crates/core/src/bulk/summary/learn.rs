@@ -61,6 +61,7 @@ impl Bulk {
                     self.take_lack(cx, no, range, *terms, *signed);
                 }
             }
+            &Item::Handovers { roster, nodes } => cx.store.note_handovers(roster, nodes),
             Item::Recall(recall) => self.take_recall(cx, from, recall),
             &Item::History { node, ref run, end } if node == me => {
                 for (no, history) in self.resolve_range(cx, from, run, &(0..end)) {

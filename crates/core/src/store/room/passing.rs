@@ -45,8 +45,9 @@ impl Store {
         }
         let is_open = |place: &&u64| {
             let half = **place..self[no].end.min(**place + self.window(no) / 2 + 1);
-            !half.is_empty()
-                && self.held(no).gaps(&half).any(|gap| self.voids(no).gaps(&gap).next().is_some())
+            let may_come =
+                |gap| self.voids(no).gaps(&gap).next().is_some() || self.recalled(no).overlaps(&gap);
+            !half.is_empty() && self.held(no).gaps(&half).any(may_come)
         };
         let open: Vec<_> = places.iter().filter(is_open).collect();
         let turn = ((now - Time::ZERO).as_secs() / TURN.as_secs()) as usize;

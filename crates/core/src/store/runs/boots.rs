@@ -6,6 +6,7 @@
 use rille_log::RunNo;
 use rille_types::TypeId;
 
+use crate::RecordId;
 use crate::store::{Run, Store, table};
 use crate::wire::{Ack, Ancestry, RunName};
 
@@ -133,6 +134,14 @@ impl Store {
     /// Whether a place, a run and an offset, comes no later than another on one chain.
     pub fn precedes(&self, (no, offset): (RunNo, u64), later: (RunNo, u64)) -> bool {
         std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
+    }
+
+    /// Whether what this boot writes next follows the byte before `end`.
+    pub fn is_on_own_chain(&self, no: RunNo, end: u64) -> bool {
+        let (kind, origin) = (self[no].name.kind, self.me);
+        let start = self.runs.own_ancestry[kind.index()].parent();
+        let start = start.and_then(|(boot, seq)| self.locate(RecordId { kind, origin, boot, seq }));
+        self.is_of_this_boot(no, end) || start.is_some_and(|start| self.precedes((no, end), start))
     }
 
     /// Whether saying that a child is rooted says all that there is to say about this run.

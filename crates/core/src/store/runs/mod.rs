@@ -116,8 +116,7 @@ impl Runs {
             assert!(run.top().max(run.last_span().start) <= run.end, "{name:?} goes beyond its end");
             assert!(self.furthest_said(no) <= run.end, "{name:?} is acknowledged or lost beyond its end");
             assert!(
-                run.pruned.max(run.durable()) <= run.prefix()
-                    || run.recalled_from.is_some_and(|start| (start..run.pruned).contains(&run.prefix())),
+                !run.is_fetching_recalled() || run.recalled_from.is_some_and(|start| start <= run.prefix()),
                 "{name:?} needs bytes that are pruned or settled"
             );
             let last_void = log.voids(no).last().map_or(0, |void| void.end);

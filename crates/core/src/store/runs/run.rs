@@ -34,7 +34,7 @@ pub struct Run {
     pub rooted: bool,
     /// Everybody had acknowledged the bytes before this, and they are dropped.
     pub pruned: u64,
-    /// The pruned bytes from here on are needed again, for a teammate.
+    /// The pruned and skipped bytes from here on are needed again, for a teammate.
     pub(in crate::store) recalled_from: Option<u64>,
     /// On a [carrier](crate::store::Store::is_carried): the bytes before this are not to be sent here, as their recipients have them.
     pub delivered: u64,

@@ -134,10 +134,11 @@ impl Store {
         ends.map_or(offset, |(held, settled)| held.end.min(settled.end))
     }
 
-    /// The same, short of any that are declined.
+    /// The same, short of any that are declined, or that were skipped and are only recalled.
     pub(in crate::store) fn readable_until(&self, no: RunNo, offset: u64) -> u64 {
         let end = self.held_until(no, offset);
-        self[no].declined.overlapping(offset..end).next().map_or(end, |declined| declined.start.max(offset))
+        let first = |hidden: &rangemap::RangeSet<u64>| Some(hidden.overlapping(offset..end).next()?.start);
+        [&self[no].declined, self.voids(no)].into_iter().filter_map(first).fold(end, u64::min).max(offset)
     }
 
     pub fn holds(&self, no: RunNo, range: &Range<u64>) -> bool {
@@ -258,11 +259,8 @@ impl Store {
         let run = self.runs.get_mut(no);
         run.settled = run.settled.intersection(&done).collect();
         run.done = done;
-        let recalled = run.recalled_from.map(|start| start.max(run.delivered)..run.pruned);
-        if let Some(recalled) = recalled.filter(|bytes| !bytes.is_empty()) {
-            for gap in self.log.held(no).gaps(&recalled) {
-                self.log.voids(no).gaps(&gap).for_each(|missing| run.done.remove(missing));
-            }
+        for recalled in self.recalled(no) {
+            self.log.held(no).gaps(&recalled).for_each(|missing| self.runs.get_mut(no).done.remove(missing));
         }
         self.update_rooted(no);
     }
