@@ -428,3 +428,15 @@ def test_a_backup_gives_no_older_file_by_its_name(team: list[Node], inbox: Path)
     command(rover, "receive", "file", "plan", "--into", inbox, "--timeout", "2s", status=4)
     assert "catching up" in command(rover, "receive", "file", "--into", inbox, "--no-follow", status=1)
     assert not list(inbox.iterdir())
+
+
+def test_a_removal_by_name_is_not_repeated(alone: Node, tmp_path: Path) -> None:
+    (path := tmp_path / "plan").write_bytes(b"x")
+    alone.client.send_file("file", path)
+    alone.pause()
+    restarter = threading.Timer(1, alone.restart)
+    restarter.start()
+    with pytest.raises(rille.OutcomeUnknown):
+        alone.client.remove_file("file", "plan")
+    restarter.join()
+    assert len(alone.client.transfers()) == 1

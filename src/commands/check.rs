@@ -76,9 +76,9 @@ fn describe(
     for (id, name) in files {
         writeln!(out, "damaged        files/{id}, {}", name.as_ref().map_or("its state".into(), safe))?;
     }
-    let verdict = if !files.is_empty() {
+    let verdict = if files.iter().any(|(_, name)| name.is_some()) {
         "The directory is damaged. The node can start on it, but those files must be sent again."
-    } else if report.is_clean() {
+    } else if report.is_clean() && files.is_empty() {
         "The directory is intact."
     } else if lost > 0 || report.commits_skipped {
         "The directory is damaged. The node can start on it, and fetches what is lost from peers that have it."

@@ -159,11 +159,14 @@ impl Client {
     }
 
     /// Frees the node's copy of a file, or declines one that is on its way. At its origin, this cancels it for the teammates
-    /// that do not have it whole. It takes an `id` if several files have that name.
+    /// that do not have it whole. It takes an `id` if several files have that name. Without one it can end in
+    /// [`Error::OutcomeUnknown`].
     pub async fn remove_file(&self, kind: &str, name: &str, id: Option<u64>) -> Result<()> {
         let request = &FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), offset: 0 };
+        // By a second try, the name may stand for another file.
+        let repeat = if request.id == 0 { Repeat::Never } else { Repeat::Safe };
         self.connection
-            .call(Repeat::Safe, |mut node| async move { node.remove_file(request.clone()).await })
+            .call(repeat, |mut node| async move { node.remove_file(request.clone()).await })
             .await?;
         Ok(())
     }

@@ -6,6 +6,8 @@
 
 **Cause.** 0.6.0 marked the first as superseded on the second's arrival, and did not note whether a program had the second.
 
-**Fix.** None. Clearing the mark could give an older file after a newer one.
+**Fix.** None is possible. Under 0.6.0, plans A and B arrive whole. In one history a program calls `receive_file`, gets B and does not remove it. In the other no program runs.
+0.6.0 writes nothing for a read, so the disks are the same. After the upgrade B is cancelled. In the first history the name must not give A, which would be an older file after a newer one.
+In the second it should. The node cannot know, so it waits, and gives both files by id.
 
 **Test.** `cancel-after-upgrade-leaves-name-empty`.

@@ -219,7 +219,9 @@ class AsyncClient:
 
     async def remove_file(self, kind: str, name: str, *, id: int | None = None) -> None:
         """Frees the node's copy of a file, or declines it. At its origin, this cancels it."""
-        await self._connection.call("RemoveFile", proto.FileRequest(kind=kind, name=name, id=id), proto.Empty)
+        request = proto.FileRequest(kind=kind, name=name, id=id)
+        # By a second try, the name may stand for another file.
+        await self._connection.call("RemoveFile", request, proto.Empty, once=not id)
 
     async def transfers(self) -> list[proto.Transfer]:
         """Every file that the node sends or is a recipient of, oldest first."""

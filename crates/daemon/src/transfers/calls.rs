@@ -86,7 +86,7 @@ impl Worker {
     }
 
     fn check_sendable(&self, kind: &str) -> Result<()> {
-        if self.shared.with_boot(|boot, _| boot.node.roster().retired.contains(self.shared.identity.me))? {
+        if self.shared.with_boot(|boot, _| boot.node.retired().contains(self.shared.identity.me))? {
             Err(refusal(Refusal::Retired))
         } else if self.catalog.is_relay() {
             Err(Status::invalid_argument("this node is a relay, and a relay sends no files"))
@@ -115,7 +115,10 @@ impl Worker {
     fn finish_upload(&mut self, file: Transfer, sha256: [u8; 32]) -> anyhow::Result<FileId> {
         let Transfer { id, kind, name, size, offered, carry, .. } = file;
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let known = self.manifests().map(|(_, it)| it.sent_ms).fold(self.catalog.cancelled_ms, u64::max);
+        // Outranking other files would pass one teammate's wrong clock on to the whole team.
+        let is_rival = |it: &Manifest| it.origin == self.catalog.me || (&it.kind, &it.name) == (&kind, &name);
+        let rivals = self.manifests().filter(|(_, it)| is_rival(it));
+        let known = rivals.map(|(_, it)| it.sent_ms).fold(self.catalog.cancelled_ms, u64::max);
         let (origin, sent_ms) = (self.catalog.me.clone(), now_ms.max(known.saturating_add(1)));
         let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
@@ -198,9 +201,11 @@ impl Worker {
                 request.name
             )));
         }
-        files.retain(|file| {
-            file.origin == self.catalog.me && self.sender.files.contains_key(&file.id)
-                || file.origin != self.catalog.me && file.state() != State::Removed
+        // The caller may not know yet that this node's last file has been delivered.
+        let last_own = files.iter().rfind(|file| file.origin == self.catalog.me).map(|file| file.id);
+        files.retain(|file| match file.origin == self.catalog.me {
+            true => self.sender.files.contains_key(&file.id) || Some(file.id) == last_own,
+            false => file.state() != State::Removed,
         });
         let file = match &files[..] {
             [] => return Ok(()),
@@ -213,12 +218,10 @@ impl Worker {
                 return Err(Status::invalid_argument(cause));
             }
         };
-        let removed = match self.sender.files.get_mut(&file.id) {
-            Some(own) => self.shelf.remove_bytes(file.id).map(|()| own.is_cancelled = true),
-            None => {
-                let manifest = self.manifest(file.id).expect("it has just been listed").clone();
-                self.receiver.remove(&self.shelf, file.id, &manifest)
-            }
+        let manifest = self.manifest(file.id).expect("it has just been listed").clone();
+        let removed = match file.origin == self.catalog.me {
+            true => self.sender.cancel(&self.shelf, file.id, manifest),
+            false => self.receiver.remove(&self.shelf, file.id, &manifest),
         };
         removed.map_err(disk_failure)
     }

@@ -18,6 +18,7 @@ mod listing;
 mod names;
 mod notes;
 mod receiver;
+mod repair;
 mod report;
 mod room;
 mod sender;

@@ -29,7 +29,7 @@ pub struct Manifest {
     pub sha256: [u8; 32],
     pub offered: bool,
     pub carry: bool,
-    /// Orders files. It is the origin's wall clock in milliseconds, or above every file that the origin knew.
+    /// Orders files. It is the origin's wall clock in milliseconds, or above its earlier files and those of this name.
     pub sent_ms: u64,
     /// The epoch in the version of the origin's first note, which leaves it out. An origin that has forgotten its files with a
     /// disk starts a new one.

@@ -52,6 +52,25 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    fn new(manifest: &Manifest) -> Self {
+        Self {
+            manifest: manifest.clone(),
+            stage: Stage::Receiving,
+            held: RangeSet::new(),
+            ask: None,
+            has_failed_check: false,
+            is_superseded: false,
+            is_handed_over: false,
+            is_cancelled: false,
+            is_unsaved: true,
+            is_being_checked: false,
+            told_at: Instant::now(),
+            is_told: false,
+            is_forgotten: false,
+            is_wanted: false,
+        }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.held.iter().map(|range| range.end - range.start).sum()
     }
@@ -143,24 +162,15 @@ impl Receiver {
     }
 
     fn begin(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) -> &mut Incoming {
-        let mut file = Incoming {
-            manifest: manifest.clone(),
-            stage: Stage::Receiving,
-            held: RangeSet::new(),
-            ask: None,
-            has_failed_check: false,
-            is_superseded: false,
-            is_handed_over: false,
-            is_cancelled: false,
-            is_unsaved: true,
-            is_being_checked: false,
-            told_at: Instant::now(),
-            is_told: false,
-            is_forgotten: false,
-            is_wanted: false,
-        };
+        let mut file = Incoming::new(manifest);
         file.find_room(shelf, id);
         self.files.entry(id).insert_entry(file).into_mut()
+    }
+
+    /// Takes on bytes of which nothing is known. If their checksum is wrong, it asks for all of them.
+    pub fn check_again(&mut self, id: FileId, manifest: &Manifest, is_superseded: bool) {
+        let held = Some(0..manifest.size).filter(|all| !all.is_empty()).into_iter().collect();
+        self.files.insert(id, Incoming { held, is_superseded, ..Incoming::new(manifest) });
     }
 
     /// Takes a chunk or a marker from `origin`, or drops it.

@@ -96,7 +96,7 @@ impl Sender {
         let queue =
             Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
         let file = Outgoing {
-            is_marked: manifest.offered,
+            is_marked: manifest.offered && manifest.epoch.is_none(),
             manifest,
             pass: 0,
             queue,
@@ -105,6 +105,16 @@ impl Sender {
         };
         shelf.save(id, &Saved::Outgoing(file.clone()))?;
         self.files.insert(id, file);
+        Ok(())
+    }
+
+    /// Durably cancels a file, also one that has ended: its recipients may have yet to take it by its name.
+    pub fn cancel(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+        shelf.remove_bytes(id)?;
+        if !self.files.contains_key(&id) {
+            self.add(shelf, id, manifest)?;
+        }
+        self.files.entry(id).and_modify(|file| file.is_cancelled = true);
         Ok(())
     }
 

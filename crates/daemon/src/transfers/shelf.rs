@@ -36,19 +36,14 @@ pub enum Saved {
 pub struct Shelf(pub PathBuf);
 
 impl Shelf {
-    /// Every state, with whether its bytes are there. It clears away all else.
-    pub fn load(&self) -> Result<Vec<(FileId, Saved, bool)>> {
+    /// Every state, or `None` for a damaged one, with whether its bytes are there. It clears away all else.
+    pub fn load(&self) -> Result<Vec<(FileId, Option<Saved>, bool)>> {
         let mut found = Vec::new();
         for id in self.ids()? {
             if !self.has_state(id)? {
                 self.remove_bytes(id)?;
-            } else if let Some(saved) = self.state(id)? {
-                found.push((id, saved, self.has_bytes(id)?));
             } else {
-                tracing::warn!(
-                    "{} is damaged, so that file counts as lost here",
-                    self.state_path(id).display()
-                );
+                found.push((id, self.state(id)?, self.has_bytes(id)?));
             }
         }
         Ok(found)

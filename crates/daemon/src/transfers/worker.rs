@@ -1,5 +1,6 @@
 //! The thread's loop.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
-use super::notes::{FileId, Piece, Stage, parse_id};
+use super::notes::{FileId, Piece, Stage, id_text, parse_id};
 use super::receiver::Receiver;
 use super::room::RoomWait;
 use super::sender::Sender;
@@ -30,6 +31,8 @@ pub struct Worker {
     pub sender: Sender,
     pub receiver: Receiver,
     pub uploads: Uploads,
+    /// The files whose states are damaged, until their manifests are here.
+    pub damaged: BTreeSet<FileId>,
     pub room_waits: Vec<RoomWait>,
     /// The calls for files that are not whole yet.
     pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
@@ -72,6 +75,7 @@ impl Worker {
             sender,
             receiver,
             uploads,
+            damaged: BTreeSet::new(),
             room_waits,
             waiting,
             unacknowledged,
@@ -124,10 +128,14 @@ impl Worker {
     async fn open(&mut self) -> Result<(Subscription, Subscription)> {
         for (id, saved, has_bytes) in self.shelf.load().with_context(|| self.shelf.0.display().to_string())? {
             match saved {
-                Saved::Outgoing(file) => {
+                None => {
+                    tracing::warn!("the state of files/{} is damaged", id_text(id));
+                    self.damaged.insert(id);
+                }
+                Some(Saved::Outgoing(file)) => {
                     self.sender.files.entry(id).or_insert(file).is_cancelled = !has_bytes
                 }
-                Saved::Incoming(mut file) => {
+                Some(Saved::Incoming(mut file)) => {
                     if !has_bytes && file.stage != Stage::NoRoom {
                         file.stage = Stage::Removed;
                     }
@@ -142,6 +150,7 @@ impl Worker {
         while let Some(note) = past.next().await? {
             self.take_note(note, false)?;
         }
+        self.damaged.clone().into_iter().try_for_each(|id| self.repair(id))?;
         // Only now, since this node's note may say that it has had a file.
         self.refresh(true).await?;
         Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
@@ -183,6 +192,7 @@ impl Worker {
 
     /// The catalog has a new note of `origin`.
     fn note_news(&mut self, id: FileId, origin: &str) -> Result<()> {
+        self.repair(id)?;
         self.sender.note_progress(&self.catalog, id, origin);
         self.receiver.note_manifest(&self.catalog, &self.shelf, id)
     }
