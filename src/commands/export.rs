@@ -60,17 +60,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let extension = args.output.as_deref().and_then(Path::extension).unwrap_or_default();
     let implied = if extension.eq_ignore_ascii_case("mcap") { Format::Mcap } else { Format::Jsonl };
     let format = args.format.unwrap_or(implied);
-    let out: Box<dyn Write> = match &args.output {
-        Some(path) => Box::new(
-            output::create(path, &dir, args.force)
-                .with_context(|| format!("cannot write {}", path.display()))?,
-        ),
+    let create = |path: &Path| {
+        output::create(path, &dir, args.force).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let file = args.output.as_deref().map(create).transpose()?;
+    let out: Box<dyn Write> = match &file {
+        Some(file) => Box::new(file),
         None => Box::new(io::stdout().lock()),
     };
     match write(&mut archive, &team, me, format, BufWriter::new(out)) {
         // As after `| head`.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
         outcome => outcome.context("the export is incomplete")?,
+    }
+    if let Some((file, path)) = file.zip(args.output) {
+        output::sync(&file, &path).context("the export may not be on the disk")?;
     }
     if archive.met_damage() {
         rille_program::note(

@@ -45,6 +45,15 @@ pub fn create(path: &Path, exported: &NodeDir, force: bool) -> Result<File> {
     Ok(File::create(path)?)
 }
 
+/// Makes the file and its name durable. A pipe or a terminal needs nothing.
+pub fn sync(file: &File, path: &Path) -> io::Result<()> {
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    File::open(resolve(path)?.with_file_name("."))?.sync_all()
+}
+
 /// Follows all symbolic links, to a file that need not exist.
 fn resolve(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
