@@ -77,7 +77,7 @@ fn describe(
         writeln!(out, "damaged        files/{id}, {}", name.as_ref().map_or("its state".into(), safe))?;
     }
     let verdict = if files.iter().any(|(_, name)| name.is_some()) {
-        "The directory is damaged. The node can start on it, but those files must be sent again."
+        "The directory is damaged. The node can start on it, but those files must be sent again. Cancel them here first."
     } else if report.is_clean() && files.is_empty() {
         "The directory is intact."
     } else if lost > 0 || report.commits_skipped {

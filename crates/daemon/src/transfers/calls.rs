@@ -135,7 +135,9 @@ impl Worker {
         };
         // Any later file of that name may have taken it from the last, also one that is cancelled or that the log has lost.
         let last = self.in_order(|it| it.has_name_of(&manifest)).pop().filter(|_| !self.sender.is_behind());
-        match last.and_then(|id| self.list_one(id)).filter(|last| is_same(last) && is_awaited(last)) {
+        let is_sound = |file: &Transfer| self.shelf.checksum(file.id).is_ok_and(|found| found == sha256);
+        match last.and_then(|id| self.list_one(id)).filter(|it| is_same(it) && is_awaited(it) && is_sound(it))
+        {
             Some(last) => Ok(last.id),
             None => self.sender.add(&self.shelf, id, manifest).map(|()| id),
         }
