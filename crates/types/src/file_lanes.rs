@@ -1,21 +1,22 @@
-//! The types that a team gets by itself for its smaller files.
+//! The types that a team gets by itself for its files.
 //!
 //! A stream is ordered, so a chunk waits for all that its origin has written to the same type, however far that has yet to go.
 //! Files of very different sizes therefore take different *lanes*: copies of their type under other names.
+//! The declared type takes no chunk, since it may have plain records, which must not be pruned as early.
 
 use crate::{Team, TypeDef, TypeId};
 
-/// Each lane's largest file in bytes, and the end of its name. Larger files take the declared type. A step of 32 is a guess
+/// Each lane's largest file in bytes, and the end of its name. A step of 32 is a guess
 /// between the wait behind a file of the same lane and the number of types.
-const LANES: [(u64, &str); 3] = [(64 << 10, "<64K"), (2 << 20, "<2M"), (64 << 20, "<64M")];
+const LANES: [(u64, &str); 4] =
+    [(64 << 10, "<64K"), (2 << 20, "<2M"), (64 << 20, "<64M"), (u64::MAX, ">64M")];
 
-/// How many types each one with `files = true` adds to its team.
-pub(crate) const LANE_COUNT: usize = LANES.len();
+/// How many of a type's lanes count towards the limit on types. With the last, a team has up to 124, and frames have room for 128.
+pub(crate) const COUNTED_LANES: usize = LANES.len() - 1;
 
 /// The type that has the chunks of a file which is sent as `kind`.
 pub fn file_lane(kind: &str, size: u64) -> String {
-    let lane = LANES.iter().find(|(most, _)| size <= *most);
-    format!("{kind}{}", lane.map_or("", |(_, suffix)| suffix))
+    format!("{kind}{}", LANES[LANES.partition_point(|(most, _)| size > *most)].1)
 }
 
 impl TypeDef {
@@ -32,6 +33,11 @@ impl Team {
         names.find(|name| self.types.iter().any(|of| of.files && of.name == *name)).unwrap_or(&def.name)
     }
 
+    /// Whether a type holds chunks of files.
+    pub fn is_lane(&self, def: &TypeDef) -> bool {
+        def.files && self.declared_name(def) != def.name
+    }
+
     /// Keeps the lanes of a type off the radios that do not carry it.
     pub(crate) fn bar_lanes(&mut self) {
         let declared: Vec<_> = self.types.iter().map(|def| self.type_id(self.declared_name(def))).collect();
@@ -45,7 +51,7 @@ impl Team {
 
     /// Every type but the lanes, which come last.
     pub fn types_without_lanes(&self) -> impl Iterator<Item = &TypeDef> {
-        self.types.iter().take_while(|def| self.declared_name(def) == def.name)
+        self.types.iter().take_while(|def| !self.is_lane(def))
     }
 }
 
@@ -71,7 +77,7 @@ mod tests {
         let team = team("finding").unwrap();
         let lanes =
             [0, 100_000, 3_000_000, u64::MAX].map(|size| team.type_id(&file_lane("scan", size)).unwrap());
-        assert_eq!(lanes.map(|lane| lane.0), [3, 4, 5, 0]);
+        assert_eq!(lanes.map(|lane| lane.0), [3, 4, 5, 6]);
         for lane in lanes {
             assert_eq!(team.types[lane.index()].to, team.types[0].to);
             assert_eq!(Vec::from_iter(team.radios().map(|radio| radio.carries(lane))), [true, false]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::file_lanes::LANE_COUNT;
+use crate::file_lanes::COUNTED_LANES;
 use crate::team_checks::check_names;
 use crate::{
     DurationText, FILE_NOTES, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef,
@@ -166,7 +166,7 @@ impl TypeTable {
 /// Checks a file's `[[type]]` tables.
 pub fn check_types(tables: &[TypeTable], nodes: &[String], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
     let has_files = tables.iter().any(|table| table.files);
-    let lanes = LANE_COUNT * tables.iter().filter(|table| table.files).count();
+    let lanes = COUNTED_LANES * tables.iter().filter(|table| table.files).count();
     let most = MAX_TYPES.saturating_sub(usize::from(has_files) + lanes);
     if tables.len() > most {
         let team = if has_files { "a team with these types for files" } else { "a team" };

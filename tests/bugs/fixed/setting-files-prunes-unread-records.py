@@ -3,11 +3,13 @@
 
 The rover has written 6 MB of tiles, which the lander has and its application has yet to read. The operator adds `files = true` to
 that type, to send large tiles as files, and restarts the nodes. Nothing warns, and the nodes prune the tiles on nearly empty disks.
---control: the edit sets `priority` instead.
+--timed: their keys are times in microseconds, and look like those of chunks. --control: the edit sets `priority` instead.
 """
+# Variants: --timed
 
 import json
 import os
+import sys
 import time
 
 from files_lab import CONTROL, Team, need, verdict
@@ -24,7 +26,8 @@ def tiles(node):
 
 
 for number in range(60):
-    assert rover.call("put", "map.fine", number, data=os.urandom(100_000)).returncode == 0
+    key = f"{1_799_493_391_334_000 + number}+1000" if "--timed" in sys.argv else number
+    assert rover.call("put", "map.fine", key, data=os.urandom(100_000)).returncode == 0
 need(lambda: tiles(lander) == 60, 60, "the tiles did not arrive")
 time.sleep(3)
 team.edit(

@@ -39,17 +39,13 @@ pub enum Pruning {
     Spent,
 }
 
-/// Whether a record is a chunk or an end of a file, by its key. Its type may have had plain records before.
-fn is_of_file(key: &str) -> bool {
-    key.split_at_checked(16).is_some_and(|(id, piece)| {
-        id.bytes().all(|digit| digit.is_ascii_hexdigit()) && piece.starts_with(['+', '.'])
-    })
-}
-
 impl Store {
     /// Whether [`Pruning::Spent`] has work to do.
     pub fn holds_spent(&self) -> bool {
-        let kinds = self.schema.ids().filter(|kind| self.schema[*kind].files || *kind == self.schema.claims);
+        let kinds = self
+            .schema
+            .ids()
+            .filter(|kind| self.schema.team.is_lane(&self.schema[*kind]) || *kind == self.schema.claims);
         kinds.flat_map(|kind| self.runs_of(kind)).any(|(no, _)| self.is_spent(no))
     }
 
@@ -77,7 +73,7 @@ impl Store {
         let is_due = |(no, run): &(RunNo, &Run)| {
             let kind = run.name.kind;
             what == Pruning::All
-                || self.schema[kind].files
+                || self.schema.team.is_lane(&self.schema[kind])
                 || kind == self.schema.claims && self.is_spent(*no)
         };
         let unpruned = kinds.flat_map(|kind| self.runs_of(kind)).filter(|(_, run)| run.pruned < run.end);
@@ -93,7 +89,7 @@ impl Store {
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
                 _ if self.is_carried(no) => self.prune_kept(no, passed(self, no).min(self.unowed_end(no))),
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
-                true => self.prune_run(no, what, &limit, &mut left),
+                true => self.prune_run(no, &limit, &mut left),
             };
             shortened.extend(has_freed.then_some(no));
             if !self.schema.is_urgent(self[no].name.kind) {
@@ -145,13 +141,7 @@ impl Store {
     }
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
-    fn prune_run(
-        &mut self,
-        no: RunNo,
-        what: Pruning,
-        limit: &impl Fn(&Self, RunNo) -> u64,
-        left: &mut u64,
-    ) -> bool {
+    fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
         let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
         let declined = self.declined_in_window(no, limit);
         let end = self.walk(
@@ -159,12 +149,6 @@ impl Store {
             self[no].pruned..declined.unwrap_or(most).min(most),
             left,
             |store, content, place| {
-                if what == Pruning::Spent
-                    && store.schema[store[no].name.kind].files
-                    && !is_of_file(&content.key)
-                {
-                    return None;
-                }
                 let may_go = content
                     .payload
                     .window_bits()
@@ -188,7 +172,7 @@ impl Store {
     /// Drops the records that have expired, and superseded values. Returns whether there were any.
     fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
         let expired = self.expired_until(now, no);
-        let has_freed = self.prune_run(no, Pruning::All, &|_, _| expired, left);
+        let has_freed = self.prune_run(no, &|_, _| expired, left);
         let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
         let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
         *left = left.saturating_sub(voided);
