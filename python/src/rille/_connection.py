@@ -54,6 +54,11 @@ def _raise_if_answered(error: grpc.RpcError) -> str:
     return call.details() or call.code().name
 
 
+def _is_usable(socket: Path) -> bool:
+    """Whether gRPC takes it as one address. It splits them at commas, even at quoted ones."""
+    return len(bytes(socket)) <= _ADDRESS_BYTES and b"," not in bytes(socket)
+
+
 class _Route:
     """A transport to where a node's socket is now. A directory may appear, or be replaced by a backup."""
 
@@ -66,15 +71,14 @@ class _Route:
                 weakref.finalize(self, os.close, handle)
                 address = Path(f"/proc/self/fd/{handle}/{address.name}")
         # gRPC refuses a long address for good. Until its directory is there, each try must simply fail.
-        is_usable = len(bytes(address)) <= _ADDRESS_BYTES
-        self.transport = transport(f"unix://{quote(bytes(address)) if is_usable else os.devnull}")
+        self.transport = transport(f"unix://{quote(bytes(address)) if _is_usable(address) else os.devnull}")
 
     @staticmethod
     def place_of(node: Path) -> tuple[Path, tuple[int, int] | None]:
         """The socket, and the identity of its directory if that must be reached through a handle."""
         socket = node / _SOCKET if os.path.isdir(node) else node
         with contextlib.suppress(OSError):
-            if len(bytes(socket)) > _ADDRESS_BYTES:
+            if not _is_usable(socket):
                 directory = socket.parent.stat()
                 return socket, (directory.st_dev, directory.st_ino)
         return socket, None
