@@ -1,19 +1,19 @@
-//! Picks out the commands that a node may hand over.
+//! The addressee's side: asks for each command, and hands over those that are released to this boot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_core::{
-    CallId, DRIFT_DIVISOR, Event, LastTaken, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId,
-    Token, Write,
-};
-use rille_types::{NodeId, Team, Time, TypeId};
+use rille_core::{DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token};
+use rille_types::{BootId, NodeId, Team, Time, TypeId};
 
-/// The cursor that has passed each command that was handed over, of any type.
+use crate::EVENTS_AT_ONCE;
+use crate::handshake::{Handshake, Step};
+
+/// The cursor that has passed each command that was asked for, of any type.
 pub const CURSOR: &str = "rille.commands";
-/// The events that one call looks at. So many take well under a millisecond of the node's thread.
-const EVENTS_AT_ONCE: usize = 256;
+/// How soon a question is repeated, in case either node had no air or room for its record. Each further pause is twice as long.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
 
 /// A command for this node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,20 +24,17 @@ pub struct Command {
     pub payload: Bytes,
     /// From this instant on, it must not be handed over.
     pub deadline: Time,
-    version: u64,
 }
 
 /// What an [`Inbox`] has.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Next {
-    /// A command to hand over once the node has answered this call with `CursorSaved`.
-    Saving(CallId, Command),
+    /// A command to hand over.
+    Taken(Command),
     /// A command that has only been [peeked](Inbox::peek) at.
     Ready,
-    /// No verdict yet. Ask again soon.
-    Undecided,
-    /// Nothing, until the subscription is readable again.
-    Empty,
+    /// Nothing, until this time or until the subscription is readable again.
+    Wait(Time),
 }
 
 /// The commands of one type, for one boot. A boot must have only one for each type, and keep it.
@@ -47,16 +44,28 @@ pub struct Inbox {
     kind: TypeId,
     expiry: Duration,
     subscription: SubscriptionId,
-    /// Just before `held`, or else before the subscription's next event.
+    /// Just before each caller's queue.
     token: Token,
-    /// The event that has had no verdict.
-    held: Option<Event>,
-    /// For each caller, a time by which its last command had been handed over, while that may still live.
-    handed_at: BTreeMap<NodeId, Time>,
+    callers: BTreeMap<NodeId, Caller>,
+}
+
+/// Each caller has a queue of its own, so that an absent one holds up no other.
+#[derive(Default)]
+struct Caller {
+    asked: Option<Asked>,
+    /// Its events from the next command on.
+    queue: VecDeque<(Event, Option<Command>)>,
+}
+
+struct Asked {
+    command: Command,
+    is_released: bool,
+    repeat_at: Time,
+    pause: Duration,
 }
 
 impl Inbox {
-    /// Starts after the last command that was handed over.
+    /// Starts after the last commands that were asked for.
     pub fn open(team: &Team, me: NodeId, node: &mut Node, now: Time, kind: TypeId) -> Result<Self, Refusal> {
         let expiry = crate::expiry(team, kind)?;
         check_server(node, me, &team.nodes[me.index()])?;
@@ -64,9 +73,7 @@ impl Inbox {
         let request =
             Subscribe { kinds: vec![kind], start: Start::Cursor(CURSOR.into()), floors: Vec::new() };
         let (subscription, token) = node.subscribe(now, request)?;
-        node.note_expiry(now, kind, expiry);
-        let handed_at = team.everyone().iter().map(|caller| (caller, node.started())).collect();
-        Ok(Self { me, team: team.clone(), kind, expiry, subscription, token, held: None, handed_at })
+        Ok(Self { me, team: team.clone(), kind, expiry, subscription, token, callers: BTreeMap::new() })
     }
 
     /// Its subscription.
@@ -74,86 +81,116 @@ impl Inbox {
         self.subscription
     }
 
-    /// Moves on to the next command.
+    /// Takes a command that has been released, or else asks each caller for its next.
     pub fn next(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
         self.advance(node, now, wall_ms, true)
     }
 
-    /// Moves up to it, so that it is still there for any program and any boot.
+    /// Asks for no further command, so that it is still there for any boot.
     pub fn peek(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
         self.advance(node, now, wall_ms, false)
     }
 
     fn advance(&mut self, node: &mut Node, now: Time, wall_ms: u64, takes: bool) -> Result<Next, Refusal> {
         check_server(node, self.me, self.name())?;
-        node.note_uptime(now, self.expiry);
-        for (caller, _) in self.handed_at.extract_if(.., |_, at| *at + self.expiry < now) {
-            node.set_last_taken(self.kind, caller, None);
+        if !self.read(node, now) {
+            return Ok(Next::Wait(now));
         }
+        self.callers.values_mut().for_each(|caller| caller.skip_to_command(now, &mut self.token));
+        if !takes && self.callers.values().any(Caller::is_ready) {
+            return Ok(Next::Ready);
+        }
+        let take = |caller: &mut Caller| caller.asked.take_if(|asked| asked.is_released);
+        if let Some(released) = self.callers.values_mut().find_map(take) {
+            return Ok(Next::Taken(released.command));
+        }
+        self.ask(node, now, wall_ms).map(Next::Wait)
+    }
+
+    /// Sorts new events by their callers. Returns whether those were all.
+    fn read(&mut self, node: &mut Node, now: Time) -> bool {
         for _ in 0..EVENTS_AT_ONCE {
-            let Some(event) = self.held.take().or_else(|| node.next_event(now, self.subscription)) else {
-                return Ok(Next::Empty);
-            };
-            let command = match self.command_in(&event, now) {
-                None => None,
-                Some((command, age)) if !self.is_in_order(node, now, wall_ms, &command, age) => None,
-                Some((command, age)) => match node.remembers(now, wall_ms, age) {
-                    // The neighbour that brought it is about to answer. One from the own disk would wait for that in vain.
-                    None if command.id.origin != self.me || node.has_taken_back(self.kind) => {
-                        self.held = Some(event);
-                        break;
-                    }
-                    Some(false) => None,
-                    None | Some(true) => Some(command),
-                },
-            };
-            if command.is_some() && !takes {
-                self.held = Some(event);
-                return Ok(Next::Ready);
+            let Some(event) = node.next_event(now, self.subscription) else { return true };
+            let command = self.command_in(&event);
+            let answer = event.record.as_ref().and_then(|record| Handshake::parse(self.name(), &record.key));
+            let caller = self.callers.entry(event.place.origin).or_default();
+            if let Some(answer) = answer {
+                caller.hear(answer, node.boot());
             }
-            self.token.advance(&event);
-            if let Some(command) = command {
-                self.handed_at.insert(command.id.origin, now);
-                let last = LastTaken { boot: command.id.boot, version: command.version, wall_ms };
-                node.set_last_taken(self.kind, command.id.origin, Some(last));
-                // A type that has no room for this record still gets its command.
-                let key = crate::taken_key(&self.team, command.id);
-                let taken = Write { kind: self.kind, key, payload: Bytes::new(), after: 0 };
-                node.write_unmetered(now, wall_ms, taken).ok();
-                return Ok(Next::Saving(node.set_cursor(now, CURSOR, Some(&self.token))?, command));
-            }
+            caller.queue.push_back((event, command));
         }
-        Ok(Next::Undecided)
+        false
+    }
+
+    /// Asks each caller that is due, and returns when the next is.
+    fn ask(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Time, Refusal> {
+        let mut next_at = Time::NEVER;
+        for (origin, caller) in &mut self.callers {
+            if caller.asked.is_none()
+                && let Some((event, Some(command))) = caller.queue.pop_front()
+            {
+                // This is durable before the question leaves, and so before the hand-over.
+                self.token.advance(&event);
+                node.set_cursor(now, CURSOR, Some(&self.token))?;
+                caller.asked =
+                    Some(Asked { command, is_released: false, repeat_at: now, pause: FIRST_PAUSE });
+            }
+            let Some(asked) = &mut caller.asked else { continue };
+            if asked.repeat_at <= now {
+                let ask =
+                    Handshake { step: Step::Ask, boot: asked.command.id.boot, seq: asked.command.id.seq };
+                ask.send(node, now, wall_ms, self.kind, &self.team.nodes[origin.index()]);
+                (asked.repeat_at, asked.pause) = (now + asked.pause, asked.pause * 2);
+            }
+            next_at = next_at.min(asked.repeat_at).min(asked.command.deadline);
+        }
+        Ok(next_at)
     }
 
     fn name(&self) -> &str {
         &self.team.nodes[self.me.index()]
     }
 
-    /// Whether a command is later than its caller's last one. A stream does not order boots across a disk fault, and names none
-    /// whose records have expired.
-    fn is_in_order(&self, node: &Node, now: Time, wall_ms: u64, command: &Command, age: Duration) -> bool {
-        let id = command.id;
-        let Some((last, &at)) = node.last_taken(id.kind, id.origin).zip(self.handed_at.get(&id.origin))
-        else {
-            return true;
-        };
-        // Only wall clocks span this node's sleep. Both the caller's and its own must say so.
-        let clocks_agree = command.version > last.version
-            && age < Duration::from_millis(wall_ms.saturating_sub(last.wall_ms));
-        node.follows(id, last.boot) || age < now - at || at == node.started() && clocks_agree
-    }
-
-    /// A command for this node whose deadline lies ahead, and the most that its age can be.
-    fn command_in(&self, event: &Event, now: Time) -> Option<(Command, Duration)> {
+    /// The command in an event, if it is for this node.
+    fn command_in(&self, event: &Event) -> Option<Command> {
         let record = event.record.as_ref()?;
         let (timeout, expires) = (crate::timeout_for(self.name(), &record.key)?, record.expires?);
         // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
         let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
         let deadline = expires - life.saturating_sub(timeout);
-        let command =
-            Command { id: record.id, payload: record.payload.clone(), deadline, version: record.version };
-        (now < deadline).then_some((command, life.saturating_sub(expires - now)))
+        Some(Command { id: record.id, payload: record.payload.clone(), deadline })
+    }
+}
+
+impl Caller {
+    /// Takes an answer, which may be to an earlier boot than `mine`, and drops the commands that it rules out.
+    fn hear(&mut self, answer: Handshake, mine: BootId) {
+        let covers = |Command { id, .. }: &mut Command| match answer.step {
+            Step::Ask => false,
+            Step::Release(_) => id.boot == answer.boot && id.seq <= answer.seq,
+            Step::Refuse => id.boot == answer.boot,
+        };
+        if let Some(asked) = self.asked.take_if(|asked| !asked.is_released && covers(&mut asked.command))
+            && (answer.step, answer.seq) == (Step::Release(mine), asked.command.id.seq)
+        {
+            self.asked = Some(Asked { is_released: true, ..asked });
+        } else if answer.step != Step::Ask {
+            self.queue.iter_mut().for_each(|(_, command)| drop(command.take_if(covers)));
+        }
+    }
+
+    /// Passes all that comes before the first command whose deadline lies ahead.
+    fn skip_to_command(&mut self, now: Time, token: &mut Token) {
+        self.asked.take_if(|asked| asked.command.deadline <= now);
+        let lives =
+            |(_, command): &(_, Option<Command>)| command.as_ref().is_some_and(|it| now < it.deadline);
+        let first = self.queue.iter().position(lives).unwrap_or(self.queue.len());
+        self.queue.drain(..first).for_each(|(event, _)| token.advance(&event));
+    }
+
+    /// Whether a program could take or ask for a command.
+    fn is_ready(&self) -> bool {
+        self.asked.as_ref().map_or(!self.queue.is_empty(), |asked| asked.is_released)
     }
 }
 

@@ -5,18 +5,23 @@
 //!
 //! Invariants:
 //! - A command is handed over only by its addressee, and only before its deadline.
-//! - A cursor has durably passed it by then, so no later boot with that disk hands it over again.
-//! - One that is older than the node's [memory](rille_core::Node::remembers) is not handed over. Each hand-over leaves a record, by
-//!   which teammates can tell a restored disk that it has forgotten something.
-//! - Nor is one that may be earlier than its caller's last.
+//! - Its caller has released it to that very boot. A caller releases a command to one boot only, and none after a later one.
+//!   It saves that first, and releases nothing from before a disk fault that it knows of.
+//! - The addressee's cursor has durably passed it by then. So either node's disk alone keeps it from coming twice.
 
+mod handshake;
 mod inbox;
+mod outbox;
 
 use std::time::Duration;
 
 pub use inbox::{CURSOR, Command, Inbox, Next};
+pub use outbox::Outbox;
 use rille_core::{Event, Node, RecordId, Refusal};
 use rille_types::{NodeId, Policy, Team, TypeId};
+
+/// The events that one call looks at. So many take well under a millisecond of the node's thread.
+const EVENTS_AT_ONCE: usize = 256;
 
 /// The expiry of a type, if it can carry commands.
 pub fn expiry(team: &Team, kind: TypeId) -> Result<Duration, Refusal> {
@@ -64,16 +69,7 @@ fn timeout_for(me: &str, key: &str) -> Option<Duration> {
 
 /// The key of the reply to a command.
 pub fn reply_key(team: &Team, command: RecordId) -> String {
-    key_about("reply/", team, command)
-}
-
-/// The key of the empty record which says that a command is being handed over.
-fn taken_key(team: &Team, command: RecordId) -> String {
-    key_about(rille_core::TAKEN_PREFIX, team, command)
-}
-
-fn key_about(prefix: &str, team: &Team, command: RecordId) -> String {
-    format!("{prefix}{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
+    format!("reply/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
 /// The payload of an event, if it is the addressee's reply with this [key](reply_key).

@@ -36,11 +36,8 @@ pub use api::*;
 pub use batch::Batch;
 pub use deferred::Deferred;
 pub use link::clock::DRIFT_DIVISOR;
-pub use node::{Config, LastTaken, Node, Sender, Transmit};
+pub use node::{Config, Node, Released, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;
 pub use urgent::Coders;
-
-/// Starts the key of the record which says that a command was taken. Teammates remind a new boot of the last one.
-pub const TAKEN_PREFIX: &str = "taken/";

@@ -6,6 +6,6 @@
 
 **Cause.** `check_memory` compares a teammate's word with the clock's top, which includes the leads of all keys.
 
-**Fix.** None yet. It should compare with the disk's own last `taken` record.
+**Fix.** Versions no longer matter: [the caller releases each command](../../commands-released-by-caller.md).
 
 **Test.** `far-after-hides-taken-command`.

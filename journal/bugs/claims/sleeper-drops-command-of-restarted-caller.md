@@ -9,4 +9,6 @@
 **Fix.** Across its own restart, the rover takes a command as the later one if its version and the rover's wall clock both say so. A wrong order now takes a disk fault of the caller,
 a restart of the rover, and both clocks wrong, all within one expiry. An exact rule needs the caller to say in each command whether its disk can have forgotten a living one.
 
+**Replaced** by [the caller's release](../../commands-released-by-caller.md), which needs no clock.
+
 **Test.** `sleeper-drops-command-of-restarted-caller`.

@@ -14,5 +14,7 @@ Counting every `all` record in the greeting's version of values was tried first.
 **What is left.** An image is put back unannounced, and no teammate that the robot meets has heard the `taken` record. That robot has the same disk and hears the same frames as one that slept through the command.
 Two designs are exact, and neither was built. Dropping every command that is older than the boot ends the wait for a sleeper. Having the caller release each command to one boot takes three trips for every "stop", and needs the caller in reach.
 
+**Replaced** by [the release by the caller](../../commands-released-by-caller.md), which also ends what was left.
+
 **Test.** `a_command_does_not_come_again_after_a_fault_that_the_first_teammate_knows_nothing_of`.
 `command-runs-again-after-unannounced-restore` plays it on processes, and with `--mule` shows what is left.

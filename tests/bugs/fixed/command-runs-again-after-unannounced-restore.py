@@ -5,8 +5,7 @@ The rover runs "drill". An earlier image of its disk is then put back, without `
 --restart: the lander restarts too. --mule: the rover then meets only a mule, which has the command and has not heard that it was taken.
 --control: the disk is left alone.
 """
-# Variants: --restart
-# Open variants: --mule
+# Variants: --restart, --mule
 
 import os
 import subprocess

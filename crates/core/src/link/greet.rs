@@ -196,7 +196,7 @@ impl Links {
                 }),
                 ask_types: session.is_some_and(|session| !session.kinds.is_known()),
                 greeting: if has_heard {
-                    Greeting { top: 0, taken: 0, has_met: false, ..greeting(node, newest.boot) }
+                    Greeting { top: 0, has_met: false, ..greeting(node, newest.boot) }
                 } else {
                     greeting(node, newest.boot)
                 },

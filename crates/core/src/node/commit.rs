@@ -109,7 +109,6 @@ impl Node {
             probes: self.bulk.probes.take_logged(),
         });
         self.counters.commits += 1;
-        self.note_first_start(wall_ms);
         Some(self.store.begin_commit(wall_ms))
     }
 

@@ -9,13 +9,13 @@ mod files;
 mod introductions;
 mod invariants;
 mod keyring;
-mod memory;
 mod pieces;
 mod prices;
 mod prompts;
 mod radio;
 mod read;
 mod receive;
+mod releases;
 mod report;
 mod room_waits;
 mod schedule;
@@ -37,10 +37,10 @@ use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commit::Commits;
-pub use self::memory::LastTaken;
 use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
+pub use self::releases::Released;
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
 use self::tidy::Tidying;
@@ -120,14 +120,13 @@ pub struct Node {
     outbox: Outbox,
     tidying: Tidying,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    /// Those that no client has opened, so that the next boot waits for none.
+    own_subscriptions: Vec<SubscriptionId>,
     dead_marks: DeadMarks,
     absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
     last_id: u64,
-    started: Time,
-    /// No earlier boot that this one knows of has given a time-sensitive record a higher version.
-    top_at_start: u64,
     tick_at: Time,
     ticks: u64,
     counters: Counters,
@@ -175,12 +174,11 @@ impl Node {
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
+            own_subscriptions: Vec::new(),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
             last_id: 0,
-            started: now,
-            top_at_start: store.clock.saved_top,
             tick_at: now + TICK,
             ticks: 0,
             counters: Counters::default(),
@@ -390,7 +388,8 @@ impl Node {
     }
 
     fn note_subscribed(&mut self) {
-        self.store.note_subscribed(!self.subscriptions.is_empty(), self.absent_readers.as_ref());
+        let has_clients = self.subscriptions.keys().any(|id| !self.own_subscriptions.contains(id));
+        self.store.note_subscribed(has_clients, self.absent_readers.as_ref());
     }
 
     fn prune(&mut self, now: Time, spare_readers: bool, what: Pruning) {

@@ -401,7 +401,6 @@ impl Node {
 
     /// Takes a teammate's greeting. If that ends the hold of time-sensitive values, writes them again where it must.
     pub(super) fn take_greeting(&mut self, now: Time, from: NodeId, greeting: Greeting) {
-        self.check_memory(now, greeting);
         let unposted = self.commits.writes().chain(&self.writer.queue).flat_map(|write| &write.urgent);
         let unposted = unposted.map(|(record, ..)| record);
         let Some(mut values) = self.urgent.take_greeting(now, &mut self.store, (from, greeting), unposted)

@@ -25,8 +25,8 @@ pub enum Section {
     Wants = b';',
     /// `bulk/recovery/recall`.
     Recalls = b'(',
-    /// `node/memory`.
-    Uptime = b'%',
+    /// `node/releases`.
+    Releases = b'%',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.

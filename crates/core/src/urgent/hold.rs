@@ -17,28 +17,25 @@
 use std::collections::BTreeMap;
 
 use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
-use serde::{Deserialize, Serialize};
 
 use super::Urgent;
 use super::feed::Feed;
+use crate::Record;
 use crate::link::Links;
 use crate::store::{Section, Stage, Store, epoch_of};
 use crate::wire::Greeting;
-use crate::{Record, TAKEN_PREFIX};
 
 pub struct ValueHold {
     stage: ValueStage,
     /// The own values from this version on are held.
     first_version: u64,
     tops: PerNode<OriginTop>,
-    /// The same for the records which say that a command was taken.
-    taken: PerNode<OriginTop>,
     /// Whether the values that are written again have been sent to retired nodes.
     pub was_misled: bool,
 }
 
 /// The highest versions that have come from an origin: of the boot that wrote the last, and of any before that.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default)]
 struct OriginTop {
     boot: Option<BootId>,
     last: u64,
@@ -86,11 +83,7 @@ impl ValueHold {
         if stage == ValueStage::Behind {
             store.save(Section::UrgentHold, &[], &first_version);
         }
-        let mut taken = PerNode::default();
-        for node in store.schema.team.everyone().iter() {
-            taken[node] = store.load(Section::UrgentHold, &[node.0]).unwrap_or_default();
-        }
-        Self { stage, first_version, tops: PerNode::default(), taken, was_misled: false }
+        Self { stage, first_version, tops: PerNode::default(), was_misled: false }
     }
 
     /// Notes the version of a value that has come, or without a `boot` that of a floor.
@@ -98,22 +91,10 @@ impl ValueHold {
         self.tops[origin].hear(boot, version);
     }
 
-    /// Notes an `all` record that has come.
-    pub fn hear_of_stream(&mut self, store: &mut Store, record: &Record) {
-        if record.key.starts_with(TAKEN_PREFIX) {
-            self.taken[record.id.origin].hear(Some(record.id.boot), record.version);
-            store.save(Section::UrgentHold, &[record.id.origin.0], &self.taken[record.id.origin]);
-        }
-    }
-
     /// What this node tells a boot that may be in a hold.
     pub fn greeting(&self, store: &Store, node: NodeId, boot: BootId) -> Greeting {
         let top = self.tops[node].beside(Some(boot));
-        Greeting {
-            taken: self.taken[node].beside(Some(boot)),
-            is_new: self.stage == ValueStage::NewLog,
-            ..store.greeting(node, top)
-        }
+        Greeting { is_new: self.stage == ValueStage::NewLog, ..store.greeting(node, top) }
     }
 
     /// Stages the end, in the commit that completes the values which are written again.

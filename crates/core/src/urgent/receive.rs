@@ -94,7 +94,6 @@ impl Urgent {
             self.accept_value(now, store, index, (record, stamp), part);
         } else {
             store.clock.hear(kind, "", stamp);
-            self.hold.hear_of_stream(store, &record);
             self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
             self.post_in_order(now, index);
             if self.feeds[index].waiting.contains_key(&part.first()) && earlier.is_some() {

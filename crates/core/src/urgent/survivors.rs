@@ -65,11 +65,6 @@ impl Urgent {
         self.feeds = feeds;
     }
 
-    /// Whether a feed of one of this node's earlier boots is here.
-    pub fn has_taken_back(&self, kind: TypeId) -> bool {
-        self.feeds.iter().any(|feed| (feed.kind, feed.origin) == (kind, self.me) && !feed.is_own)
-    }
-
     /// How much sooner than its first copies a survivor expires, unless its date is loose. That is for its birth note, and
     /// for the drift and the delays between clocks.
     pub(super) fn date_margin(&self, kind: TypeId) -> Duration {

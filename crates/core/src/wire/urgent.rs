@@ -30,14 +30,12 @@ pub struct Echo {
     pub greeting: Greeting,
 }
 
-/// What a node must know before its time-sensitive values leave. `top`, `taken` and `has_met` are blank once it hears the sender, and
+/// What a node must know before its time-sensitive values leave. `top` and `has_met` are blank once it hears the sender, and
 /// `retired` is sent only with those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Greeting {
     /// The highest version of that node's time-sensitive values that the sender knows.
     pub top: u64,
-    /// The same for its records which say that it has taken a command.
-    pub taken: u64,
     /// The team's epoch.
     pub epoch: u64,
     /// Whether that node has ever met a teammate.
@@ -61,21 +59,17 @@ impl Greeting {
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words([sender, node]: [u64; 2], taken: u64, retired: NodeSet) -> Self {
+    fn from_words([sender, node]: [u64; 2], retired: NodeSet) -> Self {
         let (epoch, is_new, is_behind) = (sender >> 3, sender & 2 != 0, sender & 1 != 0);
-        Self { top: node >> 1, taken, has_met: node & 1 != 0, epoch, is_new, is_behind, retired }
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired }
     }
 }
 
 impl Echo {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let (digests, [sender, past]) = ([self.roster_digest, self.types_digest], self.greeting.words());
-        let taken = self.greeting.taken;
         let has_digests = said.digests.replace((digests, sender)) != Some((digests, sender));
-        out.extend([
-            ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0 || taken > 0]),
-            self.node.0,
-        ]);
+        out.extend([ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0]), self.node.0]);
         out.extend(self.boot.0);
         out.put_varint(self.stamp.0 / TICK_MICROS);
         out.put_varint(self.held_micros / TICK_MICROS);
@@ -83,14 +77,9 @@ impl Echo {
             out.extend(digests.map(u32::to_le_bytes).as_flattened());
             out.put_varint(sender);
         }
-        if taken > 0 {
-            // Most echoes have none, so a word that is otherwise never sent announces it.
-            out.put_varint(0);
-            out.put_varint(taken);
-        }
-        if past > 0 || taken > 0 {
+        if past > 0 {
             out.put_varint(past);
-            if past > 0 && sender & Greeting::HAS_RETIRED != 0 {
+            if sender & Greeting::HAS_RETIRED != 0 {
                 put_nodes(out, self.greeting.retired);
             }
         }
@@ -107,13 +96,10 @@ impl Echo {
             said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
         }
         let ([roster_digest, types_digest], sender) = said.digests?;
-        let (taken, past) = match if has_past { input.varint_of(u64::BITS)? } else { 0 } {
-            0 if has_past => (input.varint_of(u64::BITS)?, input.varint_of(u64::BITS)?),
-            past => (0, past),
-        };
+        let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
         let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
         let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
-        let greeting = Greeting::from_words([sender, past], taken, retired);
+        let greeting = Greeting::from_words([sender, past], retired);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_commands::{Command, Inbox, Next, command_key};
-use rille_core::{CallId, Node, Notice};
+use rille_commands::{Inbox, Next, Outbox, command_key};
+use rille_core::Node;
 use rille_log::SimDisk;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
@@ -31,11 +31,13 @@ const DISK_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::NewLog, Fault::Copied, F
 struct Serving {
     team: Script,
     kind: TypeId,
-    inboxes: BTreeMap<usize, (Inbox, Option<(CallId, Command)>)>,
+    inboxes: BTreeMap<usize, (Inbox, Outbox)>,
     backups: Vec<SimDisk>,
     /// The caller, the addressee and the deadline of each command. Its payload is its place here.
     sent: Vec<(usize, usize, Time)>,
     handed: Vec<usize>,
+    /// How far the wall clocks are ahead.
+    clock_lead_ms: u64,
 }
 
 impl Serving {
@@ -45,11 +47,20 @@ impl Serving {
         team.slow_commits = true;
         team.run(2);
         let backups = team.disks.iter().map(SimDisk::snapshot).collect();
-        Self { team, kind, inboxes: BTreeMap::new(), backups, sent: Vec::new(), handed: Vec::new() }
+        Self {
+            team,
+            kind,
+            inboxes: BTreeMap::new(),
+            backups,
+            sent: Vec::new(),
+            handed: Vec::new(),
+            clock_lead_ms: 0,
+        }
     }
 
     fn call(&mut self, from: usize, to: usize, timeout: Duration) {
         let (key, payload) = (command_key(&self.team.team.nodes[to], timeout), self.sent.len().to_le_bytes());
+        Outbox::note_call(&mut self.team.nodes[from], self.kind, NodeId(to as u8));
         self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap();
         self.sent.push((from, to, self.team.now + timeout.min(EXPIRY)));
     }
@@ -57,7 +68,7 @@ impl Serving {
     fn run(&mut self, millis: u64) {
         let end = self.team.now + Duration::from_millis(millis);
         while self.team.now < end {
-            self.team.wall_ms = self.team.now.0 / 1_000;
+            self.team.wall_ms = self.team.now.0 / 1_000 + self.clock_lead_ms;
             self.team.step();
             (0..self.team.nodes.len()).for_each(|node| self.serve(node));
         }
@@ -66,11 +77,15 @@ impl Serving {
     fn serve(&mut self, me: usize) {
         let wall_ms = self.team.wall_ms;
         let (now, team, node) = (self.team.now, &self.team.team, &mut self.team.nodes[me]);
-        let open = || (Inbox::open(team, NodeId(me as u8), node, now, self.kind).unwrap(), None);
-        let (inbox, saving) = self.inboxes.entry(me).or_insert_with(open);
-        let is_saved =
-            |(call, _): &mut (CallId, _)| self.team.notices[me].contains(&Notice::CursorSaved(*call));
-        if let Some((_, command)) = saving.take_if(is_saved).filter(|(_, command)| now < command.deadline) {
+        let (id, kind) = (NodeId(me as u8), self.kind);
+        let (inbox, outbox) = self.inboxes.entry(me).or_insert_with(|| {
+            (
+                Inbox::open(team, id, node, now, kind).unwrap(),
+                Outbox::open(team, id, node, now, kind).unwrap(),
+            )
+        });
+        outbox.answer(node, now, wall_ms);
+        if let Next::Taken(command) = inbox.next(node, now, wall_ms).unwrap() {
             let number = usize::from_le_bytes(command.payload[..].try_into().unwrap());
             let (caller, addressee, deadline) = self.sent[number];
             assert!(me == addressee && command.deadline <= deadline, "command {number} is astray or late");
@@ -79,11 +94,6 @@ impl Serving {
                 |other: &usize| *other > number && (self.sent[*other].0, self.sent[*other].1) == (caller, me);
             assert!(!self.handed.iter().any(is_later), "command {number} comes after a later one");
             self.handed.push(number);
-        }
-        if saving.is_none()
-            && let Next::Saving(call, command) = inbox.next(node, now, wall_ms).unwrap()
-        {
-            *saving = Some((call, command));
         }
     }
 
@@ -126,7 +136,7 @@ fn a_command_waits_for_a_sleeper_until_its_deadline() {
 }
 
 #[test]
-fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
+fn after_a_disk_fault_only_the_commands_come_that_have_not_yet() {
     for fault in DISK_FAULTS {
         let mut serving = Serving::new(3, EXPIRY);
         serving.call(0, 1, EXPIRY);
@@ -139,7 +149,7 @@ fn after_a_disk_fault_only_new_commands_come_until_an_expiry_has_passed() {
         serving.call_a_sleeper(EXPIRY, Fault::PowerCut);
         serving.run(EXPIRY.as_millis() as u64);
         serving.call_a_sleeper(EXPIRY, Fault::PowerCut);
-        assert_eq!(serving.handed, [0, 1, 3], "{fault:?}");
+        assert_eq!(serving.handed, [0, 1, 2, 3], "{fault:?}");
     }
 }
 
@@ -214,5 +224,78 @@ fn a_command_does_not_come_again_after_a_fault_that_the_first_teammate_knows_not
             serving.strike(1, Fault::Kill);
         }
         assert_eq!(serving.handed, [0], "{fault:?}");
+    }
+}
+
+#[test]
+fn a_command_does_not_come_again_at_whatever_moment_its_robot_is_cut_off_and_restored() {
+    for (millis, restarts) in (0..60).step_by(4).chain([1_000]).flat_map(|it| [(it, false), (it, true)]) {
+        let mut serving = Serving::new(3, EXPIRY);
+        serving.call(0, 1, EXPIRY);
+        serving.run(millis);
+        serving.team.group(&[1, 2]);
+        serving.strike(1, Fault::Unnoticed);
+        serving.run(4_000);
+        if restarts {
+            serving.strike(0, Fault::Kill);
+        }
+        serving.team.group(&[0, 1, 2]);
+        serving.call(0, 1, EXPIRY);
+        serving.run(5_000);
+        assert_eq!(serving.handed.last(), Some(&1), "after {millis} ms");
+    }
+}
+
+#[test]
+fn a_mule_does_not_bring_a_restored_robot_its_command_again() {
+    let mut serving = Serving::new(3, EXPIRY);
+    serving.team.group(&[0, 2]);
+    serving.call(0, 1, EXPIRY);
+    serving.run(1_000);
+    serving.team.group(&[0, 1]);
+    serving.run(4_000);
+    serving.strike(1, Fault::Unnoticed);
+    serving.team.group(&[1, 2]);
+    serving.run(2_000);
+    // The wait for the first caller holds up no other.
+    serving.call(2, 1, EXPIRY);
+    serving.run(3_000);
+    assert_eq!(serving.handed, [0, 1]);
+}
+
+#[test]
+fn commands_keep_their_order_across_a_robots_restart_with_wrong_clocks() {
+    let mut serving = Serving::new(3, EXPIRY);
+    serving.team.group(&[0, 2]);
+    serving.team.wall_ms = 3_600_000;
+    serving.call(0, 1, EXPIRY);
+    serving.run(1_000);
+    serving.strike(0, Fault::NewLog);
+    serving.team.group(&[0, 1]);
+    serving.call(0, 1, EXPIRY);
+    serving.run(3_000);
+    serving.clock_lead_ms = 3_600_000;
+    serving.strike(1, Fault::PowerCut);
+    serving.team.group(&[0, 1, 2]);
+    serving.run(8_000);
+    assert_eq!(serving.handed, [1]);
+}
+
+#[test]
+fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
+    let both = DISK_FAULTS.map(|fault| (fault, Fault::Unnoticed));
+    for (callers, robots) in both.into_iter().chain([(Fault::Unnoticed, Fault::PowerCut)]) {
+        let mut serving = Serving::new(3, EXPIRY);
+        serving.team.group(&[0, 2]);
+        serving.call(0, 1, EXPIRY);
+        serving.run(1_000);
+        serving.backups[0] = serving.team.disks[0].snapshot();
+        serving.team.group(&[0, 1]);
+        serving.run(4_000);
+        serving.strike(0, callers);
+        serving.strike(1, robots);
+        serving.team.group(&[0, 1, 2]);
+        serving.run(5_000);
+        assert_eq!(serving.handed, [0], "{callers:?}");
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_client::{clock, proto};
-use rille_commands::{Command, Inbox, Next};
-use rille_core::{Notice, Start, Subscribe};
-use rille_types::{BootId, TypeId};
-use tokio::sync::{Mutex, oneshot, watch};
+use rille_commands::{Command, Inbox, Next, Outbox};
+use rille_core::{Start, Subscribe};
+use rille_types::{BootId, Time, TypeId};
+use tokio::sync::{Mutex, watch};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 use tonic::{Result, Status};
 
@@ -17,13 +18,15 @@ use super::writes::Writer;
 use super::{replies, requests};
 use crate::shared::Shared;
 
-/// How soon an inbox without a verdict is asked again. The teammate's answer that it waits for takes tens of these.
-const UNDECIDED_PAUSE: Duration = Duration::from_millis(5);
+/// How soon an outbox is opened again while the node is down, or is a relay.
+const REOPEN_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Commands {
     shared: Arc<Shared>,
     /// The programs that serve a type take turns at its lock.
     served: HashMap<TypeId, Mutex<Option<Served>>>,
+    /// A task for each type that can carry commands.
+    _outboxes: JoinSet<()>,
 }
 
 /// A type's inbox, in the boot that last served it.
@@ -31,13 +34,21 @@ struct Served {
     boot: BootId,
     inbox: Inbox,
     readiness: watch::Receiver<()>,
-    /// A command that waits for its cursor's commit. If its program leaves meanwhile, the next one gets it.
-    saving: Option<(oneshot::Receiver<Notice>, Command)>,
 }
 
 impl Commands {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { served: shared.team().type_ids().map(|kind| (kind, Mutex::default())).collect(), shared }
+        let (team, mut outboxes) = (shared.team(), JoinSet::new());
+        for kind in team.type_ids().filter(|kind| rille_commands::expiry(team, *kind).is_ok()) {
+            let shared = shared.clone();
+            outboxes.spawn(async move {
+                while release(&shared, kind).await.is_err() {
+                    sleep(REOPEN_PAUSE).await;
+                }
+            });
+        }
+        let served = team.type_ids().map(|kind| (kind, Mutex::default())).collect();
+        Self { served, _outboxes: outboxes, shared }
     }
 
     /// Returns once the command is saved.
@@ -67,6 +78,7 @@ impl Commands {
             let present = Subscribe { kinds: vec![kind], start: Start::Now, floors: Vec::new() };
             let (subscription, token) = boot.node.subscribe(now, present)?;
             boot.unsubscribe(subscription);
+            Outbox::note_call(&mut boot.node, kind, addressee);
             Ok(token)
         })?;
         let after = Some(replies::token(team, after.map_err(replies::refusal)?));
@@ -123,17 +135,31 @@ impl Commands {
     }
 }
 
+/// Releases this node's commands of one type as their addressees ask for them, until the boot ends.
+async fn release(shared: &Shared, kind: TypeId) -> Result<()> {
+    let (id, mut readiness, mut outbox) = shared
+        .give_input(|boot, now| {
+            let outbox = Outbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
+            outbox.map(|outbox| (boot.id, boot.readiness_of(outbox.subscription()), outbox))
+        })?
+        .map_err(replies::refusal)?;
+    loop {
+        shared.wake_driver();
+        match shared
+            .with_same_boot(id, |boot, now| outbox.answer(&mut boot.node, now, shared.clock.wall_ms()))?
+        {
+            true => yield_now().await,
+            false => readiness.changed().await.map_err(|_| shared.why_ended())?,
+        }
+    }
+}
+
 impl Served {
     fn open(shared: &Shared, kind: TypeId) -> Result<Self> {
         shared.give_input(|boot, now| {
             let inbox = Inbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
             let inbox = inbox.map_err(replies::refusal)?;
-            Ok(Self {
-                boot: boot.id,
-                readiness: boot.readiness_of(inbox.subscription()),
-                inbox,
-                saving: None,
-            })
+            Ok(Self { boot: boot.id, readiness: boot.readiness_of(inbox.subscription()), inbox })
         })?
     }
 
@@ -144,31 +170,23 @@ impl Served {
         matches!(next, Ok(Ok(Next::Ready)))
     }
 
+    async fn wait(&mut self, shared: &Shared, until: Time) -> Result<()> {
+        let now = shared.clock.now();
+        let woken = timeout(until.max(now) - now, self.readiness.changed()).await;
+        Ok(woken.unwrap_or(Ok(())).map_err(|_| shared.why_ended())?)
+    }
+
     /// Waits for a command, and takes it unless it only `peeks`. Cancelling this loses nothing.
     async fn next(&mut self, shared: &Shared, peeks: bool) -> Result<Option<Command>> {
-        if peeks && self.saving.is_some() {
-            return Ok(None);
-        }
         let advance = if peeks { Inbox::peek } else { Inbox::next };
         loop {
-            if let Some((saved, _)) = &mut self.saving {
-                let saved = saved.await;
-                let (_, command) = self.saving.take().expect("it was there before the wait");
-                saved.map_err(|_| shared.why_ended())?;
-                if shared.clock.now() < command.deadline {
-                    return Ok(Some(command));
-                }
-            }
             shared.wake_driver();
             match shared.with_same_boot(self.boot, |boot, now| {
                 advance(&mut self.inbox, &mut boot.node, now, shared.clock.wall_ms())
             })? {
-                Ok(Next::Saving(call, command)) => {
-                    self.saving = Some((shared.with_boot(|boot, _| boot.answer_to(call, None))?, command));
-                }
+                Ok(Next::Taken(command)) => return Ok(Some(command)),
                 Ok(Next::Ready) => return Ok(None),
-                Ok(Next::Undecided) => sleep(UNDECIDED_PAUSE).await,
-                Ok(Next::Empty) => self.readiness.changed().await.map_err(|_| shared.why_ended())?,
+                Ok(Next::Wait(until)) => self.wait(shared, until).await?,
                 Err(refusal) => return Err(replies::refusal(refusal)),
             }
         }

@@ -27,8 +27,6 @@ const MOST_LEADS: usize = 1 << 18;
 pub struct VersionClock {
     /// The highest version given out or seen. Every commit saves it.
     top: u64,
-    /// That as the disk had it at the start. Own records are sent only once they are saved, so none that it knows is higher.
-    pub saved_top: u64,
     /// The same without the leads that are far. Every commit saves it too, and the next boot starts above it.
     near_top: u64,
     /// The lowest version that is not in the past.
@@ -57,14 +55,8 @@ impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
         let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
-        let mut clock = Self {
-            top,
-            saved_top: refined(top),
-            near_top,
-            reading: 1,
-            common_lead: Default::default(),
-            leads: BTreeMap::new(),
-        };
+        let mut clock =
+            Self { top, near_top, reading: 1, common_lead: Default::default(), leads: BTreeMap::new() };
         clock.outrank(near_top);
         clock
     }

@@ -236,7 +236,6 @@ impl Store {
         let Standing { epoch, met } = self.versions.standing();
         Greeting {
             top,
-            taken: 0,
             epoch,
             has_met: met.contains(node),
             is_behind: self.lacks_past(),

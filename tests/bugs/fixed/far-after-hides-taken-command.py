@@ -1,7 +1,7 @@
-"""After an unannounced restore a command runs twice only "if no teammate in range has heard that it was taken" (guide/commands.md).
+"""A command is handed over at most once (guide/commands.md).
 
 The lander once writes a pose with an `after` that is far ahead. The rover runs "drill", an earlier image of its disk is put back,
-and the lander restarts. The lander has heard that "drill" was taken, but it runs again.
+and the lander restarts. "drill" must not run again.
 --control: the pose has no `after`.
 """
 

@@ -1,0 +1,52 @@
+//! The empty records by which an addressee asks for a command, and its caller answers.
+
+use bytes::Bytes;
+use rille_core::{Node, Write};
+use rille_types::{BootId, Time, TypeId};
+
+/// A word about one command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handshake {
+    pub step: Step,
+    /// The caller's boot that has sent the command.
+    pub boot: BootId,
+    pub seq: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// The addressee has a program that waits for it.
+    Ask,
+    /// Only this boot of the addressee may hand it over. No earlier command will be released any more.
+    Release(BootId),
+    /// No further command of that boot of the caller will be released.
+    Refuse,
+}
+
+impl Handshake {
+    /// Writes it for the node `to`. A refused write is as a lost one, since an addressee asks until it has an answer.
+    pub fn send(self, node: &mut Node, now: Time, wall_ms: u64, kind: TypeId, to: &str) {
+        let command = format!("{to}/{}/{:x}", self.boot, self.seq);
+        let key = match self.step {
+            Step::Ask => format!("ask/{command}"),
+            Step::Release(taker) => format!("release/{command}/{taker}"),
+            Step::Refuse => format!("refuse/{command}"),
+        };
+        node.write_unmetered(now, wall_ms, Write { kind, key, payload: Bytes::new(), after: 0 }).ok();
+    }
+
+    /// The one in a key, if that is for `me`.
+    pub fn parse(me: &str, key: &str) -> Option<Self> {
+        let (step, rest) = key.split_once('/')?;
+        let mut numbers = rest.strip_prefix(me)?.strip_prefix('/')?.split('/');
+        let mut number = || u64::from_str_radix(numbers.next()?, 16).ok();
+        let (boot, seq) = (BootId::from_u64(number()?), number()?);
+        let step = match step {
+            "ask" => Step::Ask,
+            "release" => Step::Release(BootId::from_u64(number()?)),
+            "refuse" => Step::Refuse,
+            _ => return None,
+        };
+        Some(Self { step, boot, seq })
+    }
+}
