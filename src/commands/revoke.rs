@@ -15,7 +15,7 @@ use super::client::{NO, Printable};
 pub struct Args {
     #[command(flatten)]
     task: TaskArgs,
-    /// The grant's fencing number, from `rille claims`. Any later grant is left alone, so the command is safe to repeat
+    /// The grant's fencing number, from `rille claims`. Any other grant is left alone, so the command is safe to repeat
     #[arg(long, value_name = "NUMBER")]
     fence: u64,
     /// Free the task even if it has been completed
@@ -50,7 +50,7 @@ impl Printable for Answer<'_> {
                  own, and may go on with it. The next grant has a fencing number above {fence}"
             ),
             RevokeOutcome::WasFree => format!("{task} was free already"),
-            RevokeOutcome::Refused { holder } => format!("refused: {holder} holds {task} by a later grant"),
+            RevokeOutcome::Refused { holder } => format!("refused: {holder} holds {task} by another grant"),
             RevokeOutcome::AlreadyCompleted { by } => {
                 format!(
                     "refused: {by} has completed {task}. To free it all the same, give --reopen and no lower --fence"

@@ -61,7 +61,7 @@ pub enum Request {
 /// What a [`Request::Revoke`] may take away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Revocation {
-    /// No grant with a higher fencing number than this. With it, the call is safe to repeat.
+    /// Only the grant with this fencing number. With it, the call is safe to repeat.
     pub fence: Option<u64>,
     /// A completed task too.
     pub reopen: bool,

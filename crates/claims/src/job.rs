@@ -296,7 +296,8 @@ impl Job {
     }
 
     fn may_take(&self, terms: Revocation, value: &Value) -> bool {
-        self.taken.map(|(_, fence)| fence).or(terms.fence).is_none_or(|fence| value.fence <= fence)
+        terms.fence.is_none_or(|fence| value.fence == fence)
+            && self.taken.is_none_or(|(_, fence)| value.fence <= fence)
     }
 
     /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open.

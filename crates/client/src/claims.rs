@@ -57,7 +57,7 @@ impl TryFrom<proto::Outcome> for Outcome {
 /// What [`Client::revoke`] may take away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
-    /// No grant with a higher fencing number than this. A call without it is [`Error::Invalid`].
+    /// Only the grant with this fencing number. A call without it is [`Error::Invalid`].
     pub fence: Option<u64>,
     /// A completed task too.
     pub reopen: bool,
@@ -76,7 +76,7 @@ pub enum RevokeOutcome {
     },
     /// Nobody had the task.
     WasFree,
-    /// A node holds it by a later grant than [`Terms::fence`].
+    /// A node holds it by another grant than [`Terms::fence`].
     Refused {
         /// That node.
         holder: String,

@@ -248,7 +248,7 @@ class AsyncClient:
     ) -> RevokeOutcome:
         """Takes a task away from the node that has it, which believes otherwise until it is next in range.
 
-        `fence` is required: the grant's fencing number, as `claims` gives it. Any later grant is left alone,
+        `fence` is required: the grant's fencing number, as `claims` gives it. Any other grant is left alone,
         so the call is safe to repeat. `reopen` frees a completed task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)

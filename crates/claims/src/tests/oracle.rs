@@ -228,7 +228,7 @@ impl Task {
                     (call.holders | self.finishers).contains(from),
                     "taken from a node that had nothing",
                 )?;
-                require(terms.fence.is_none_or(|most| fence <= most), "a later grant was taken away")?;
+                require(terms.fence.is_none_or(|named| fence == named), "another grant was taken away")?;
                 self.revoked = self.revoked.max(fence);
             }
             // What was granted before the call has ended.

@@ -291,6 +291,17 @@ fn a_later_grant_and_a_completed_task_are_taken_away_only_if_the_call_says_so() 
 }
 
 #[test]
+fn a_fence_above_the_present_grants_takes_none_away() {
+    let world = &mut World::settled(3, 1, None);
+    let revoke = Request::Revoke("task-17".into(), Revocation { fence: Some(10), reopen: false });
+    for holder in [A, B] {
+        call(world, holder, claim());
+        assert_eq!(call(world, C, revoke.clone()), Outcome::Refused { holder });
+        assert_eq!(call(world, holder, release()), Outcome::Done);
+    }
+}
+
+#[test]
 fn a_call_that_has_to_repeat_its_round_takes_away_no_second_grant() {
     let world = &mut World::settled(3, 1, None);
     call(world, C, claim());
