@@ -144,11 +144,10 @@ impl Client {
     /// The same with roles: that of the new nodes, and new ones for present nodes. Cancelling a change of the latter
     /// withdraws it, unless the team is voting on it already.
     pub async fn change_team_with(&self, request: &ChangeTeamRequest) -> Result<()> {
-        self.connection
-            .call_in_order(Repeat::Safe, |mut node, sent_us| async move {
-                node.change_team(ChangeTeamRequest { sent_us, ..request.clone() }).await
-            })
-            .await?;
+        let change = |mut node: Node, sent_us| async move {
+            node.change_team(ChangeTeamRequest { sent_us, ..request.clone() }).await
+        };
+        repeated(|repeat| self.connection.call_in_order(repeat, change), |_| false).await?;
         Ok(())
     }
 
@@ -162,9 +161,8 @@ impl Client {
 
     /// The same, or with `force` whatever teammates hear or lack.
     pub async fn retire_with(&self, request: &RetireRequest) -> Result<()> {
-        self.connection
-            .call(Repeat::Safe, |mut node| async move { node.retire(request.clone()).await })
-            .await?;
+        let retire = |mut node: Node| async move { node.retire(request.clone()).await };
+        repeated(|repeat| self.connection.call(repeat, retire), |_| false).await?;
         Ok(())
     }
 
@@ -214,8 +212,8 @@ impl Client {
 
 type Node = NodeClient<Channel>;
 
-/// Repeats a call that a restart has cut off. If the node has left the claims by then, the first try may still take effect,
-/// so its refusal stands only if it `is_final`.
+/// Repeats a call that a restart has cut off. The first try may still take effect, so a refusal
+/// of the second stands only if it `is_final`.
 async fn repeated<T, F: Future<Output = Result<T>>>(
     call: impl Fn(Repeat) -> F,
     is_final: fn(&Error) -> bool,
@@ -225,10 +223,12 @@ async fn repeated<T, F: Future<Output = Result<T>>>(
         answer => return answer,
     };
     match call(Repeat::Safe).await {
-        Err(refusal @ (Error::Invalid(_) | Error::Retired(_))) if !is_final(&refusal) => Err(doubt),
         Err(Error::NodeDown { socket, cause }) => {
             Err(Error::NodeDown { socket, cause: format!("{cause}; before that, {doubt}") })
         }
+        Err(refusal) if !is_final(&refusal) => Err(Error::OutcomeUnknown(format!(
+            "the node restarted during the call, and answers its repeat so: {refusal}"
+        ))),
         answer => answer,
     }
 }

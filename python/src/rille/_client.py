@@ -1,7 +1,7 @@
 """The calls of the API."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -14,7 +14,7 @@ from . import _commands, _files
 from . import rille_pb2 as proto
 from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
-from ._errors import Invalid, OutcomeUnknown, Overtaken, Retired
+from ._errors import Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, Retired
 from ._progress import Floors, refined, token_from_bytes
 from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
@@ -229,7 +229,9 @@ class AsyncClient:
 
     async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
-        return outcome_from(await self._ask("Claim", proto.TaskRequest(task=task), timeout, once=False))
+        claim = partial(self._ask, "Claim", proto.TaskRequest(task=task))
+        # A grant to a retired node counts for nothing.
+        return outcome_from(await _repeated(claim, timeout, Retired))
 
     async def release(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked."""
@@ -252,7 +254,7 @@ class AsyncClient:
         so the call is safe to repeat. `reopen` frees a completed task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
-        return revoke_outcome_from(await self._ask("Revoke", request, timeout, once=False))
+        return revoke_outcome_from(await _repeated(partial(self._ask, "Revoke", request), timeout))
 
     async def change_team(
         self,
@@ -271,7 +273,7 @@ class AsyncClient:
         """
         nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
         request = partial(proto.ChangeTeamRequest, add=nodes, role=role, roles=roles, disk_faults=disk_faults)
-        await self._call_in_order("ChangeTeam", request, proto.Empty, timeout=timeout, once=False)
+        await _repeated(partial(self._call_in_order, "ChangeTeam", request, proto.Empty), timeout)
 
     async def retire(self, dead: str, *, force: bool = False, timeout: float | None = None) -> None:
         """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority.
@@ -280,7 +282,7 @@ class AsyncClient:
         hears it, or has only part of its records, this raises `Invalid`.
         """
         request = proto.RetireRequest(node=dead, force=force)
-        await self._connection.call("Retire", request, proto.Empty, timeout=timeout)
+        await _repeated(partial(self._connection.call, "Retire", request, proto.Empty), timeout)
 
     async def claims(self) -> list[Task]:
         """Every task that this node has heard of. Returns at once, so it may be out of date."""
@@ -390,23 +392,10 @@ class AsyncClient:
         once: bool,
     ) -> proto.Outcome:
         """Makes a call that carries its time, and again whenever a later one has overtaken it."""
-        deadline, request.called_us = Deadline(timeout), now_us()
-        doubt = None
+        deadline, request.called_us = Deadline(timeout), request.called_us or now_us()
+        call = partial(self._connection.call, method, request, proto.Outcome, once=once)
         while True:
-            try:
-                outcome = await self._connection.call(
-                    method, request, proto.Outcome, timeout=deadline.left(), once=doubt is None
-                )
-            except OutcomeUnknown as cut_off:
-                if once or doubt:
-                    raise
-                doubt = cut_off
-                continue
-            except (Invalid, Retired) as refusal:
-                # The first try may still take effect, but a grant to a retired node counts for nothing.
-                if doubt is None or (method == "Claim" and isinstance(refusal, Retired)):
-                    raise
-                raise doubt from refusal
+            outcome = await call(timeout=deadline.left())
             if not outcome.HasField("overtaken_us"):
                 return outcome
             request.called_us = outcome.overtaken_us
@@ -415,3 +404,17 @@ class AsyncClient:
         await stream._start()
         self._streams.add(stream)
         return stream
+
+
+async def _repeated(call: Callable[..., Awaitable[M]], timeout: float | None, *final: type[Error]) -> M:
+    """Repeats a call that a restart has cut off. That may yet take effect, so only `final` refusals stand."""
+    deadline = Deadline(timeout)
+    try:
+        return await call(timeout=deadline.left(), once=True)
+    except OutcomeUnknown as doubt:
+        try:
+            return await call(timeout=deadline.left(), once=False)
+        except Error as refusal:
+            if isinstance(refusal, (NodeDown, *final)):
+                raise
+            raise OutcomeUnknown(f"{doubt}; its repeat was answered so: {refusal}") from refusal
