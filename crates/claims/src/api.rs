@@ -178,6 +178,8 @@ pub enum Obstacle {
     OtherHardware,
     /// This node has last run from another directory, and may still be running there.
     OtherDirectory,
+    /// This disk lacks its node's last run, and nothing shows that it was on this machine.
+    UnknownHardware,
     /// This node's first log has been used before, perhaps by a robot that is still running.
     UsedBefore,
     /// The team has yet to add this node, as far as it knows.

@@ -6,7 +6,6 @@ use std::mem::take;
 use rille_types::{NodeId, NodeSet, Role, Time};
 
 use crate::job::{Context, Goal, Job, Step};
-use crate::recovery::Past;
 use crate::register::Owner;
 use crate::roll_call::RollCall;
 use crate::succession::{ChangeCall, ROSTER};
@@ -106,7 +105,7 @@ impl Claims {
             return;
         }
         self.propose_roster();
-        if self.past == Past::SecondFirst {
+        if self.past.may_be_shared() {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();

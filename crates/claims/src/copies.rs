@@ -4,7 +4,8 @@
 //! original's in its own log, or hears of it before it has recovered.
 //!
 //! Invariant: a boot neither votes nor answers while a fingerprint of its node's latest generation differs from its own.
-//! Only an operator's word starts a generation that differs from the last.
+//! Only an operator's word starts a generation that differs from the last. Nor does a boot answer about tasks if that generation is
+//! news to its disk, and nothing shows that it is from the same machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -34,6 +35,10 @@ impl Fingerprint {
     pub const DEVICE: u8 = 12;
     /// The kernel's boot. Another one is no difference.
     pub const KERNEL_BOOT: u8 = 13;
+    /// The sources that a boot has not seen itself, and has only kept from earlier ones.
+    const UNSEEN: u8 = 14;
+    /// The names of the board and the product, which machines of one make share.
+    const MODEL: [u8; 2] = [6, 7];
 
     /// The sources that have no name here tell of hardware.
     pub(crate) fn is_hardware(source: u8) -> bool {
@@ -53,6 +58,21 @@ impl Fingerprint {
             differences.remove(&Self::DEVICE);
         }
         differences
+    }
+
+    /// Whether `earlier` is from another boot of a kernel, and the two have seen no serial number or address in common.
+    fn may_be_elsewhere(&self, earlier: &Self) -> bool {
+        let is_proof = |&(source, _): &(u8, _)| {
+            let is_unique =
+                source == Self::KERNEL_BOOT || Self::is_hardware(source) && !Self::MODEL.contains(&source);
+            is_unique && !earlier.0.contains(&Self::unseen(source))
+        };
+        // Versions up to 0.6.0 have not noted the kernel's boot.
+        earlier.sources().contains(&Self::KERNEL_BOOT) && !self.0.intersection(&earlier.0).any(is_proof)
+    }
+
+    fn unseen(source: u8) -> (u8, [u8; 4]) {
+        (Self::UNSEEN, [source, 0, 0, 0])
     }
 
     fn sources(&self) -> BTreeSet<u8> {
@@ -80,17 +100,19 @@ impl Generations {
         self.latest.insert(node, generation);
     }
 
-    pub fn learn(&mut self, node: NodeId, heard: Generation) {
+    /// Tells whether it was news.
+    fn learn(&mut self, node: NodeId, heard: Generation) -> bool {
         let known = self.latest.entry(node).or_default();
         if heard.number > known.number {
             *known = heard;
         } else if heard.number == known.number && !heard.fingerprints.is_subset(&known.fingerprints) {
             known.fingerprints.extend(heard.fingerprints);
         } else {
-            return;
+            return false;
         }
         self.unsaid.insert(node);
         self.unsaved.insert(node);
+        true
     }
 
     /// Passes on the news of the nodes in `told`.
@@ -111,6 +133,15 @@ impl Generations {
 }
 
 impl Claims {
+    pub(crate) fn hear_generation(&mut self, node: NodeId, generation: Generation) {
+        if self.generations.learn(node, generation) && node == self.config.me {
+            let own = &self.config.fingerprint;
+            let may_be_elsewhere =
+                self.generations.fingerprints(node).any(|known| own.may_be_elsewhere(known));
+            self.note_unknown_run(may_be_elsewhere);
+        }
+    }
+
     /// The sources in which this boot differs from where its node has last run.
     pub(crate) fn differences(&self) -> BTreeSet<u8> {
         let known = self.generations.fingerprints(self.config.me);
@@ -125,7 +156,9 @@ impl Claims {
         // What this boot cannot see still counts for a later one that can.
         let (mut merged, visible) = (self.config.fingerprint.clone(), self.config.fingerprint.sources());
         let known = || self.generations.fingerprints(self.config.me);
-        merged.0.extend(known().flat_map(|known| &known.0).filter(|(source, _)| !visible.contains(source)));
+        let is_kept = |(source, _): &&(u8, _)| *source != Fingerprint::UNSEEN && !visible.contains(source);
+        let kept = known().flat_map(|known| &known.0).filter(is_kept);
+        merged.0.extend(kept.flat_map(|&mark| [mark, Fingerprint::unseen(mark.0)]));
         if !merged.0.is_empty() && !known().eq([&merged]) {
             self.start_generation(merged);
         }

@@ -66,7 +66,7 @@ impl Claims {
                 }
                 Item::Retire(node, agreed) => self.retirements.agree(node, agreed.voters() | NodeSet::of(me)),
                 Item::Resend(nodes) => self.snapshot_wanted |= nodes.contains(me),
-                Item::Generation(node, generation) => self.generations.learn(node, generation),
+                Item::Generation(node, generation) => self.hear_generation(node, generation),
                 Item::Excused(node, boot) if (node, boot) == (me, self.config.boot) => {
                     self.excuse_lost_disk()
                 }

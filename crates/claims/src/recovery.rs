@@ -34,6 +34,8 @@ pub enum Past {
     Upgraded,
     /// It may lack some of what its node has said, but only in its last boot.
     LostInLastBoot,
+    /// It lacks its node's last run, which may have been on another machine.
+    Unplaced,
 }
 
 impl Past {
@@ -42,7 +44,12 @@ impl Past {
     }
 
     pub fn may_lack_boots(self) -> bool {
-        matches!(self, Self::Lost | Self::SecondFirst)
+        self == Self::Lost || self.may_be_shared()
+    }
+
+    /// Whether another robot may be running its node.
+    pub fn may_be_shared(self) -> bool {
+        matches!(self, Self::SecondFirst | Self::Unplaced)
     }
 }
 
@@ -77,7 +84,7 @@ impl Claims {
             (DiskState::Upgraded, Past::Whole) if !(self.retired & self.roster.voters()).is_empty() => {
                 self.set_past(Past::Upgraded)
             }
-            (_, Past::SecondFirst) | (DiskState::Used | DiskState::Upgraded, _) => {}
+            (_, Past::SecondFirst | Past::Unplaced) | (DiskState::Used | DiskState::Upgraded, _) => {}
             (DiskState::OfLastBoot, Past::Whole | Past::LostInLastBoot) => {
                 self.set_past(Past::LostInLastBoot)
             }
@@ -94,15 +101,24 @@ impl Claims {
         }
     }
 
+    /// Notes the newest run of this node that its disk lacks. One on this machine has itself ruled out the copies before it.
+    pub(crate) fn note_unknown_run(&mut self, may_be_elsewhere: bool) {
+        match (self.past, may_be_elsewhere) {
+            (Past::Unplaced, false) => self.set_past(Past::Lost),
+            (Past::SecondFirst, _) | (_, false) => {}
+            (_, true) => self.set_past(Past::Unplaced),
+        }
+    }
+
     /// Whether calls about tasks wait, because another robot may be taking this node's for its own.
     pub fn may_be_copy(&self) -> bool {
-        self.past == Past::SecondFirst || !self.differences().is_empty()
+        self.past.may_be_shared() || !self.differences().is_empty()
     }
 
     /// Takes an operator's word that no other robot runs this node. Returns whether calls were waiting for that.
     pub fn rule_out_copy(&mut self) -> bool {
         let was_waiting = self.may_be_copy();
-        if self.past == Past::SecondFirst {
+        if self.past.may_be_shared() {
             self.set_past(Past::Lost);
         }
         if !self.differences().is_empty() {
@@ -149,7 +165,7 @@ impl Claims {
     /// Forgets the disk's past once it has ceased to matter. What the boot has learned must have been saved first.
     pub(crate) fn end_recovery(&mut self) {
         let has_ended = match self.past {
-            Past::Whole | Past::SecondFirst => false,
+            Past::Whole | Past::SecondFirst | Past::Unplaced => false,
             Past::Lost | Past::LostInLastBoot | Past::First => self.recovered_while_open,
             Past::Upgraded => self.roster.number > 0,
         };

@@ -91,6 +91,7 @@ impl Claims {
                 Obstacle::OtherHardware
             }
             () if !differences.is_empty() => Obstacle::OtherDirectory,
+            () if self.past == Past::Unplaced => Obstacle::UnknownHardware,
             () if !self.roster.declares(self.config.me) => Obstacle::NotAdded,
             () if (self.roster.voters() - self.retired).len() < self.roster.majority() => {
                 Obstacle::NoMajority

@@ -143,3 +143,44 @@ fn another_device_is_a_copy_unless_the_kernel_has_booted_again() {
     assert_eq!(call_within(&mut world, NodeSet::all(4), D, claim()), None);
     assert_eq!(world.claims(D).obstacle(), Some(Obstacle::OtherDirectory));
 }
+
+/// What a boot of the kernel sees: a path, the name of its board, and perhaps a serial number.
+fn machine(kernel_boot: u32, serial: Option<u32>) -> Vec<(u8, u32)> {
+    [(0, 10), (6, 1), (Fingerprint::KERNEL_BOOT, kernel_boot)]
+        .into_iter()
+        .chain(serial.map(|it| (1, it)))
+        .collect()
+}
+
+#[test]
+fn hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original() {
+    let serials = [(Some(30), None), (None, Some(31)), (None, None)].map(|pair| (None, pair));
+    // In the last, the copy runs first and has only the serial number that its disk has kept.
+    for (imaged, (first, second)) in serials.into_iter().chain([(Some(30), (None, Some(30)))]) {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &machine(1, imaged));
+        world.settle(world.team());
+        let image = world.machine(D).disk.clone();
+        start(world, None, &machine(2, first));
+        assert_eq!(call(world, D, claim()), GRANTED);
+        for (kernel_boot, disk) in (3..).zip([Some(image), None, Some(blank()), None]) {
+            start(world, disk, &machine(kernel_boot, second));
+            assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+            assert_eq!(world.claims(D).obstacle(), Some(Obstacle::UnknownHardware));
+        }
+        assert!(world.claims(D).votes() && world.tell(D, Claims::rule_out_copy));
+        world.settle(world.team());
+        assert_eq!(world.answers[D.index()], Some(GRANTED));
+    }
+}
+
+#[test]
+fn sleeps_need_no_evidence_and_lost_disks_only_one_piece() {
+    let world = &mut World::settled(4, 1, None);
+    let steps =
+        [(1, None, false), (2, None, false), (2, None, true), (3, Some(30), false), (4, Some(30), true)];
+    for (kernel_boot, serial, is_wiped) in steps {
+        start(world, is_wiped.then(blank), &machine(kernel_boot, serial));
+        assert_eq!(call(world, D, claim()), GRANTED);
+    }
+}
