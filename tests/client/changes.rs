@@ -31,7 +31,7 @@ fn a_stuck_rovers_task_is_taken_away_and_the_rover_is_told_later() {
     let answer = text(&lander, &["revoke", "pit", "--fence", "1"], 0);
     assert!(answer.contains("Until rover-1 is next in range, it still believes"), "{answer}");
     assert_eq!(text(&spare, &["claim", "pit"], 0), "granted pit, with fencing number 2\n");
-    assert!(text(&lander, &["revoke", "pit", "--fence", "1"], 3).contains("by a later grant"));
+    assert!(text(&lander, &["revoke", "pit", "--fence", "1"], 3).contains("by another grant"));
     stuck.resume();
     assert_eq!(text(&stuck, &["complete", "pit"], 3), "refused: this node does not hold pit\n");
 

@@ -37,6 +37,8 @@ pub struct ClaimsHost {
     held: BTreeMap<String, TaskView>,
     /// The newest roster that was known when the log's stamp was made.
     stamped: u32,
+    /// The disk faults that the claims survived at the last step.
+    disk_faults: usize,
 }
 
 impl ClaimsHost {
@@ -77,6 +79,7 @@ impl ClaimsHost {
         let inbox = RunCursor::new(store, vec![kind], &token).with_local_token();
         Self {
             stamped: machine.newest_roster(),
+            disk_faults: machine.disk_faults(),
             machine,
             inbox,
             pieces: Pieces::default(),
@@ -261,12 +264,25 @@ impl Node {
             }
         }
         self.doubt_own_tasks(now);
+        self.warn_of_less_cover();
         self.follow_roster();
         let budgets =
             self.claims.machine.capacities().filter_map(|(node, capacity)| Some((node, capacity.budget?)));
         self.store.set_budgets(budgets);
         self.store.set_outgrown(self.knows_of_growth());
         self.store.set_team_known(!self.may_lack_nodes());
+    }
+
+    fn warn_of_less_cover(&mut self) {
+        let now = self.disk_faults();
+        let before = std::mem::replace(&mut self.claims.disk_faults, now);
+        if now < before {
+            tracing::warn!(
+                before,
+                now,
+                "the team has changed, and its claims survive fewer lost disks for good"
+            );
+        }
     }
 
     /// Renews the stamp ahead of the commit that tells of a new roster, so that no backup can forget that unnoticed.
