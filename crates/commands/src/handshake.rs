@@ -5,7 +5,7 @@ use rille_core::{Node, Write};
 use rille_types::{BootId, Time, TypeId};
 
 /// A word about one command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handshake {
     pub step: Step,
     /// The caller's boot that has sent the command.
@@ -13,10 +13,10 @@ pub struct Handshake {
     pub seq: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// The addressee has a program that waits for it.
-    Ask,
+    /// The addressee has a program that waits for it. These earlier boots have asked too, and have stopped without handing it over.
+    Ask(Vec<BootId>),
     /// Only this boot of the addressee may hand it over. No earlier command will be released any more.
     Release(BootId),
     /// No further command of that boot of the caller will be released.
@@ -28,7 +28,9 @@ impl Handshake {
     pub fn send(self, node: &mut Node, now: Time, wall_ms: u64, kind: TypeId, to: &str) {
         let command = format!("{to}/{}/{:x}", self.boot, self.seq);
         let key = match self.step {
-            Step::Ask => format!("ask/{command}"),
+            Step::Ask(earlier) => {
+                earlier.iter().fold(format!("ask/{command}"), |key, boot| format!("{key}/{boot}"))
+            }
             Step::Release(taker) => format!("release/{command}/{taker}"),
             Step::Refuse => format!("refuse/{command}"),
         };
@@ -42,7 +44,7 @@ impl Handshake {
         let mut number = || u64::from_str_radix(numbers.next()?, 16).ok();
         let (boot, seq) = (BootId::from_u64(number()?), number()?);
         let step = match step {
-            "ask" => Step::Ask,
+            "ask" => Step::Ask(std::iter::from_fn(number).map(BootId::from_u64).collect()),
             "release" => Step::Release(BootId::from_u64(number()?)),
             "refuse" => Step::Refuse,
             _ => return None,

@@ -4,16 +4,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_core::{DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token};
+use rille_core::{
+    DRIFT_DIVISOR, Event, Node, Question, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token,
+};
 use rille_types::{BootId, NodeId, Team, Time, TypeId};
 
 use crate::EVENTS_AT_ONCE;
 use crate::handshake::{Handshake, Step};
 
-/// The cursor that has passed each command that was asked for, of any type.
+/// The cursor that has passed each command that was handed over, of any type.
 pub const CURSOR: &str = "rille.commands";
 /// How soon a question is repeated, in case either node had no air or room for its record. Each further pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// How many restarts in a row a command outlasts between the question and the hand-over.
+const MOST_RETURNS: usize = 4;
 
 /// A command for this node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +48,7 @@ pub struct Inbox {
     kind: TypeId,
     expiry: Duration,
     subscription: SubscriptionId,
-    /// Just before each caller's queue.
+    /// Just before each caller's next command.
     token: Token,
     callers: BTreeMap<NodeId, Caller>,
 }
@@ -59,13 +63,16 @@ struct Caller {
 
 struct Asked {
     command: Command,
+    event: Event,
+    /// The earlier boots that have asked for it, and have stopped without handing it over.
+    earlier: Vec<BootId>,
     is_released: bool,
     repeat_at: Time,
     pause: Duration,
 }
 
 impl Inbox {
-    /// Starts after the last commands that were asked for.
+    /// Starts after the last commands that were handed over.
     pub fn open(team: &Team, me: NodeId, node: &mut Node, now: Time, kind: TypeId) -> Result<Self, Refusal> {
         let expiry = crate::expiry(team, kind)?;
         check_server(node, me, &team.nodes[me.index()])?;
@@ -93,7 +100,9 @@ impl Inbox {
 
     fn advance(&mut self, node: &mut Node, now: Time, wall_ms: u64, takes: bool) -> Result<Next, Refusal> {
         check_server(node, self.me, self.name())?;
-        if !self.read(node, now) {
+        if node.is_stopping() {
+            return Ok(Next::Wait(Time::NEVER));
+        } else if !self.read(node, now) {
             return Ok(Next::Wait(now));
         }
         self.callers.values_mut().for_each(|caller| caller.skip_to_command(now, &mut self.token));
@@ -102,6 +111,8 @@ impl Inbox {
         }
         let take = |caller: &mut Caller| caller.asked.take_if(|asked| asked.is_released);
         if let Some(released) = self.callers.values_mut().find_map(take) {
+            self.token.advance(&released.event);
+            node.set_cursor(now, CURSOR, Some(&self.token))?;
             return Ok(Next::Taken(released.command));
         }
         self.ask(node, now, wall_ms).map(Next::Wait)
@@ -129,16 +140,22 @@ impl Inbox {
             if caller.asked.is_none()
                 && let Some((event, Some(command))) = caller.queue.pop_front()
             {
-                // This is durable before the question leaves, and so before the hand-over.
-                self.token.advance(&event);
+                // These are durable before the question leaves, and so before the hand-over.
                 node.set_cursor(now, CURSOR, Some(&self.token))?;
-                caller.asked =
-                    Some(Asked { command, is_released: false, repeat_at: now, pause: FIRST_PAUSE });
+                let Some(earlier) = note_question(node, command.id) else {
+                    self.token.advance(&event);
+                    return Ok(now);
+                };
+                let (repeat_at, pause) = (now, FIRST_PAUSE);
+                caller.asked = Some(Asked { command, event, earlier, is_released: false, repeat_at, pause });
             }
             let Some(asked) = &mut caller.asked else { continue };
             if asked.repeat_at <= now {
-                let ask =
-                    Handshake { step: Step::Ask, boot: asked.command.id.boot, seq: asked.command.id.seq };
+                let ask = Handshake {
+                    step: Step::Ask(asked.earlier.clone()),
+                    boot: asked.command.id.boot,
+                    seq: asked.command.id.seq,
+                };
                 ask.send(node, now, wall_ms, self.kind, &self.team.nodes[origin.index()]);
                 (asked.repeat_at, asked.pause) = (now + asked.pause, asked.pause * 2);
             }
@@ -165,23 +182,34 @@ impl Inbox {
 impl Caller {
     /// Takes an answer, which may be to an earlier boot than `mine`, and drops the commands that it rules out.
     fn hear(&mut self, answer: Handshake, mine: BootId) {
-        let covers = |Command { id, .. }: &mut Command| match answer.step {
-            Step::Ask => false,
-            Step::Release(_) => id.boot == answer.boot && id.seq <= answer.seq,
+        let rules_out = |Command { id, .. }: &mut Command| match answer.step {
+            Step::Ask(_) => false,
+            Step::Release(_) => id.boot == answer.boot && id.seq < answer.seq,
             Step::Refuse => id.boot == answer.boot,
         };
-        if let Some(asked) = self.asked.take_if(|asked| !asked.is_released && covers(&mut asked.command))
-            && (answer.step, answer.seq) == (Step::Release(mine), asked.command.id.seq)
-        {
-            self.asked = Some(Asked { is_released: true, ..asked });
-        } else if answer.step != Step::Ask {
-            self.queue.iter_mut().for_each(|(_, command)| drop(command.take_if(covers)));
+        self.queue.iter_mut().for_each(|(_, command)| drop(command.take_if(rules_out)));
+        let Some(asked) = self.asked.as_mut().filter(|asked| !asked.is_released) else { return };
+        let is_named = (asked.command.id.boot, asked.command.id.seq) == (answer.boot, answer.seq);
+        match answer.step {
+            Step::Release(taker) if is_named && taker == mine => asked.is_released = true,
+            Step::Release(taker) if is_named && !asked.earlier.contains(&taker) => self.give_up(),
+            _ if rules_out(&mut asked.command) => self.give_up(),
+            _ => {}
+        }
+    }
+
+    fn give_up(&mut self) {
+        if let Some(asked) = self.asked.take() {
+            self.queue.push_front((asked.event, None));
         }
     }
 
     /// Passes all that comes before the first command whose deadline lies ahead.
     fn skip_to_command(&mut self, now: Time, token: &mut Token) {
-        self.asked.take_if(|asked| asked.command.deadline <= now);
+        if self.asked.as_ref().is_some_and(|asked| now < asked.command.deadline) {
+            return;
+        }
+        self.give_up();
         let lives =
             |(_, command): &(_, Option<Command>)| command.as_ref().is_some_and(|it| now < it.deadline);
         let first = self.queue.iter().position(lives).unwrap_or(self.queue.len());
@@ -192,6 +220,19 @@ impl Caller {
     fn is_ready(&self) -> bool {
         self.asked.as_ref().map_or(!self.queue.is_empty(), |asked| asked.is_released)
     }
+}
+
+/// Notes that this boot asks for a command, and gives the earlier ones that have. `None` if one of those may have handed it over.
+fn note_question(node: &mut Node, command: RecordId) -> Option<Vec<BootId>> {
+    let last = node.last_question(command.kind, command.origin);
+    let mut earlier = Vec::new();
+    if let Some(last) = last.filter(|last| last.command == (command.boot, command.seq)) {
+        earlier.push(Some(last.asker).filter(|asker| node.has_stopped_cleanly(*asker))?);
+        earlier.extend(last.earlier.iter().take(MOST_RETURNS - 1));
+    }
+    let question = Question { command: (command.boot, command.seq), asker: node.boot(), earlier };
+    node.set_last_question(command.kind, command.origin, &question);
+    Some(question.earlier)
 }
 
 /// Refuses a node that could not reply.

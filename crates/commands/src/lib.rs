@@ -5,9 +5,10 @@
 //!
 //! Invariants:
 //! - A command is handed over only by its addressee, and only before its deadline.
-//! - Its caller has released it to that very boot. A caller releases a command to one boot only, and none after a later one.
-//!   It saves that first, and releases nothing from before a disk fault that it knows of.
-//! - The addressee's cursor has durably passed it by then. So either node's disk alone keeps it from coming twice.
+//! - Its caller has released it to that very boot. A caller releases a command to one boot only, until that has stopped without
+//!   handing it over, and none after a later one. It saves that first, and releases nothing from before a disk fault that it knows of.
+//! - The addressee has durably noted its question by then, and asks again only after a clean stop.
+//!   So either node's disk alone keeps it from coming twice.
 
 mod handshake;
 mod inbox;

@@ -47,7 +47,7 @@ impl Outbox {
         let asks = events.iter().filter_map(|event| {
             let record = event.record.as_ref()?;
             let ask = Handshake::parse(&self.team.nodes[self.me.index()], &record.key)?;
-            (ask.step == Step::Ask).then_some((record.id.origin, (record.id.boot, ask)))
+            matches!(ask.step, Step::Ask(_)).then_some((record.id.origin, (record.id.boot, ask)))
         });
         // An addressee waits only for the answer to its last question.
         for (addressee, (taker, ask)) in asks.collect::<BTreeMap<_, _>>() {
@@ -63,8 +63,9 @@ impl Outbox {
         let Some(place) = released.iter().position(|each| each.boot == ask.boot) else {
             return Handshake { step: Step::Refuse, ..ask };
         };
-        let (seq, taker) =
-            released[place].last.filter(|(seq, _)| *seq >= ask.seq).unwrap_or((ask.seq, taker));
+        let is_returned = |holder| matches!(&ask.step, Step::Ask(earlier) if earlier.contains(&holder));
+        let stands = |&(seq, holder): &(u64, _)| seq > ask.seq || seq == ask.seq && !is_returned(holder);
+        let (seq, taker) = released[place].last.filter(stands).unwrap_or((ask.seq, taker));
         released[place].last = Some((seq, taker));
         node.set_released(self.kind, addressee, &released[place..]);
         Handshake { step: Step::Release(taker), boot: ask.boot, seq }

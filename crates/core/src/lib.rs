@@ -36,7 +36,7 @@ pub use api::*;
 pub use batch::Batch;
 pub use deferred::Deferred;
 pub use link::clock::DRIFT_DIVISOR;
-pub use node::{Config, Node, Released, Sender, Transmit};
+pub use node::{Config, Node, Question, Released, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;

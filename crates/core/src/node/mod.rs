@@ -40,7 +40,7 @@ use self::commit::Commits;
 use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
-pub use self::releases::Released;
+pub use self::releases::{Question, Released};
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
 use self::tidy::Tidying;
@@ -122,6 +122,8 @@ pub struct Node {
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     /// Those that no client has opened, so that the next boot waits for none.
     own_subscriptions: Vec<SubscriptionId>,
+    /// Whether this boot has asked for a command.
+    has_asked: bool,
     dead_marks: DeadMarks,
     absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
@@ -175,6 +177,7 @@ impl Node {
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
             own_subscriptions: Vec::new(),
+            has_asked: false,
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),

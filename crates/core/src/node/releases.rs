@@ -1,4 +1,4 @@
-//! Keeps which of this node's commands it has released to their addressees.
+//! Keeps which of this node's commands it has released to their addressees, and which of its teammates' it has asked for.
 
 use rille_types::{BootId, NodeId, Time, TypeId};
 use serde::{Deserialize, Serialize};
@@ -6,6 +6,20 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::store::{Section, Stage};
 use crate::{Refusal, Start, Subscribe, SubscriptionId, Token};
+
+/// The key of the last boot that has asked for a command and has stopped cleanly.
+const STOPPED: &[u8] = &[0];
+
+/// This node's last question for one caller's commands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    /// The command's boot and sequence number.
+    pub command: (BootId, u64),
+    /// The boot that has asked.
+    pub asker: BootId,
+    /// Those that had asked before it, the last first.
+    pub earlier: Vec<BootId>,
+}
 
 /// How far one boot's commands for one addressee have been released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +60,37 @@ impl Node {
             released.retain(|each| each.boot == self.store.boot);
         }
         released
+    }
+
+    /// Stages a question. It is durable before any record that is written afterwards leaves.
+    pub fn set_last_question(&mut self, kind: TypeId, caller: NodeId, question: &Question) {
+        self.has_asked = true;
+        self.store.save(Section::Releases, &self.question_key(kind, caller), question);
+    }
+
+    /// What has been [staged](Self::set_last_question), by this boot or an earlier one.
+    pub fn last_question(&self, kind: TypeId, caller: NodeId) -> Option<Question> {
+        self.store.load(Section::Releases, &self.question_key(kind, caller))
+    }
+
+    /// Whether this disk is known to have all the cursors of a boot that has asked.
+    pub fn has_stopped_cleanly(&self, asker: BootId) -> bool {
+        !self.store.opened_damaged() && self.store.load(Section::Releases, STOPPED) == Some(asker)
+    }
+
+    /// Whether this boot has been [flushed](Self::flush), and so must hand over no more commands.
+    pub fn is_stopping(&self) -> bool {
+        self.has_asked && self.store.load(Section::Releases, STOPPED) == Some(self.boot())
+    }
+
+    pub(super) fn note_clean_stop(&mut self) {
+        if self.has_asked {
+            self.store.save(Section::Releases, STOPPED, &self.boot());
+        }
+    }
+
+    fn question_key(&self, kind: TypeId, caller: NodeId) -> Vec<u8> {
+        [self.released_key(kind, caller), vec![0]].concat()
     }
 
     fn released_key(&self, kind: TypeId, addressee: NodeId) -> Vec<u8> {

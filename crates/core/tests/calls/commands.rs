@@ -115,6 +115,13 @@ impl Serving {
         self.team.replace_disk(node, disk);
     }
 
+    fn stop_cleanly(&mut self, node: usize) {
+        self.team.nodes[node].flush(self.team.now);
+        self.run(200);
+        self.backups[node] = self.team.disks[node].snapshot();
+        self.strike(node, Fault::Kill);
+    }
+
     /// Sends node 1 a command while it is off.
     fn call_a_sleeper(&mut self, timeout: Duration, waking: Fault) {
         self.team.group(&[0, 2]);
@@ -297,5 +304,25 @@ fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
         serving.team.group(&[0, 1, 2]);
         serving.run(5_000);
         assert_eq!(serving.handed, [0], "{callers:?}");
+    }
+}
+
+#[test]
+fn a_clean_stop_at_any_moment_loses_no_command_and_its_image_repeats_none() {
+    for (millis, is_cut_off) in (0..100).step_by(5).flat_map(|it| [(it, false), (it, true)]) {
+        let mut serving = Serving::new(2, EXPIRY);
+        serving.call(0, 1, EXPIRY);
+        serving.run(millis);
+        if is_cut_off {
+            serving.team.cut.extend([(0, 1), (1, 0)]);
+            serving.stop_cleanly(1);
+            serving.run(500);
+        }
+        serving.stop_cleanly(1);
+        serving.team.cut.clear();
+        serving.run(5_000);
+        assert_eq!(serving.handed, [0], "after {millis} ms");
+        serving.strike(1, Fault::Unnoticed);
+        serving.run(3_000);
     }
 }
