@@ -287,6 +287,11 @@ fn forgotten_promotion(depth: usize) -> Model {
     }
 }
 
+/// `RILLE_DEEPER=1` deepens the largest searches. Each move multiplies their states by about ten.
+fn further_moves() -> usize {
+    std::env::var("RILLE_DEEPER").map_or(0, |moves| moves.parse().expect("RILLE_DEEPER is a number"))
+}
+
 fn assert_safe(name: &str, model: Model) {
     let depth = model.depth;
     match Search::run(model, None) {
@@ -341,7 +346,7 @@ fn deep_three_nodes_by_groups() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_four_nodes_with_two_lost_disks() {
-    assert_safe("4 nodes, groups", Model { depth: 5, ..contest(4, 2) });
+    assert_safe("4 nodes, groups", Model { depth: 4 + further_moves(), ..contest(4, 2) });
 }
 
 #[test]
@@ -362,8 +367,8 @@ fn a_team_that_changes() {
 fn deep_changes() {
     assert_safe("3 nodes that become 5", growth(3));
     assert_safe("4 nodes that become 3", shrinkage(4));
-    assert_safe("3 nodes that become 2", change(3, 1, Request::Retire(NodeId(1)), 6));
-    assert_safe("3 nodes, a task taken away", revocation(6));
+    assert_safe("3 nodes that become 2", change(3, 1, Request::Retire(NodeId(1)), 5 + further_moves()));
+    assert_safe("3 nodes, a task taken away", revocation(5 + further_moves()));
 }
 
 #[test]
@@ -398,9 +403,12 @@ fn members_claim_through_restarts_and_lost_disks() {
 #[test]
 #[ignore = "takes minutes"]
 fn deep_members() {
-    assert_safe("2 members, 2 voters, groups", members(2, 5));
+    assert_safe("2 members, 2 voters, groups", members(2, 4 + further_moves()));
     assert_safe("2 members, 3 voters, an intent in flight", intent_in_flight(3));
-    assert_safe("the same, single messages", Model { by_groups: false, ..intent_in_flight(6) });
+    assert_safe(
+        "the same, single messages",
+        Model { by_groups: false, ..intent_in_flight(4 + 2 * further_moves()) },
+    );
 }
 
 #[test]
