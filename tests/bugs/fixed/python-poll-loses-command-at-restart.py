@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """`Requests.next`: "A `TimeoutError` loses none." A command waits until its deadline for a server (guide/commands.md).
 
-A Python program asks with `next(0)` between pieces of work. An fsync takes 20 ms. The poll raises TimeoutError, but the node has marked
-the command as taken. Two seconds later the node is restarted cleanly, and the command, which has 50 s left, never comes.
+A Python program asks with `next(0)` between pieces of work. An fsync takes 20 ms. The poll raises TimeoutError, but the node has asked
+for the command. Two seconds later the node is restarted cleanly, and the command, which has 50 s left, must still come.
 --control: the program does not poll before the restart.
 """
 
