@@ -292,19 +292,29 @@ fn commands_keep_their_order_across_a_robots_restart_with_wrong_clocks() {
 fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
     let both = DISK_FAULTS.map(|fault| (fault, Fault::Unnoticed));
     for (callers, robots) in both.into_iter().chain([(Fault::Unnoticed, Fault::PowerCut)]) {
-        let mut serving = Serving::new(3, EXPIRY);
-        serving.team.group(&[0, 2]);
-        serving.call(0, 1, EXPIRY);
-        serving.run(1_000);
-        serving.backups[0] = serving.team.disks[0].snapshot();
-        serving.team.group(&[0, 1]);
-        serving.run(4_000);
-        serving.strike(0, callers);
-        serving.strike(1, robots);
-        serving.team.group(&[0, 1, 2]);
-        serving.run(5_000);
-        assert_eq!(serving.handed, [0], "{callers:?}");
+        strike_both_after_hand_over(callers, robots);
     }
+}
+
+#[test]
+#[should_panic(expected = "comes twice")]
+fn a_command_does_not_come_again_when_both_disks_go_back_unnoticed() {
+    strike_both_after_hand_over(Fault::Unnoticed, Fault::Unnoticed);
+}
+
+fn strike_both_after_hand_over(callers: Fault, robots: Fault) {
+    let mut serving = Serving::new(3, EXPIRY);
+    serving.team.group(&[0, 2]);
+    serving.call(0, 1, EXPIRY);
+    serving.run(1_000);
+    serving.backups[0] = serving.team.disks[0].snapshot();
+    serving.team.group(&[0, 1]);
+    serving.run(4_000);
+    serving.strike(0, callers);
+    serving.strike(1, robots);
+    serving.team.group(&[0, 1, 2]);
+    serving.run(5_000);
+    assert_eq!(serving.handed, [0], "{callers:?}");
 }
 
 #[test]
