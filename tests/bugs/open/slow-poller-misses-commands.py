@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""rille.h: "`RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits".
+
+A C program takes commands with a limit of 0 until that times out, once a second. Each command has 1.4 s, so the program asks at least once
+while it waits. That call only starts taking it, and by the next the command has expired.
+--control: the limit is 50 ms.
+"""
+
+import subprocess
+import time
+
+import lab
+from clients_lab import CONTROL, build, team
+
+CODE = r"""
+#include <rille.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    rille_client *client; rille_requests *requests; const rille_request *request;
+    if (rille_open(words[1], 10000, &client) || rille_serve(client, "command", -1, &requests)) return 2;
+    for (;; sleep(1))
+        while (rille_requests_next(requests, atoi(words[2]), &request) == RILLE_OK) rille_reply(client, request, "", 0, -1);
+}
+"""
+program = build("server.c", CODE)
+rover, lander = team(2)
+lab.started.append(subprocess.Popen([program, rover.dir, "50" if CONTROL else "0"]))
+time.sleep(4)
+replies = 0
+for _ in range(12):
+    end = time.monotonic() + 3.27
+    replies += lander.call("call", "command", "n0", "stop", "--timeout", "1400ms").returncode == 0
+    time.sleep(max(0, end - time.monotonic()))
+lab.verdict(replies == 12, f"the program answered {replies} of 12 commands")
