@@ -10,4 +10,4 @@
 
 **Cost.** A program that gave a large number to mean "any grant" is refused.
 
-**Test.** `a_fence_above_the_present_grants_takes_none_away`.
+**Test.** `a_fence_above_the_present_grants_takes_none_away`, seen to fail without the fix.

@@ -15,4 +15,4 @@ Waiting only while the node holds a task was considered, and is not exact: the o
 And [a virtual machine with the same addresses](task-granted-twice-to-cloned-virtual-machine.md) has the proof. Not counting guests' addresses would close that for clones of a stopped machine,
 but every virtual machine would then need an operator after a restore. A lock on the host would only hide the script that stands in for the clone. Neither was built.
 
-**Tests.** `hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original` and `sleeps_need_no_evidence_and_lost_disks_only_one_piece`, on made-up fingerprints.
+**Tests.** `hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original` and `sleeps_need_no_evidence_and_lost_disks_only_one_piece`, on made-up fingerprints. The first was seen to fail without the fix.

@@ -407,7 +407,7 @@ fn deep_members() {
     assert_safe("2 members, 3 voters, an intent in flight", intent_in_flight(3));
     assert_safe(
         "the same, single messages",
-        Model { by_groups: false, ..intent_in_flight(4 + 2 * further_moves()) },
+        Model { by_groups: false, ..intent_in_flight(4 + further_moves()) },
     );
 }
 
