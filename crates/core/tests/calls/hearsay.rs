@@ -196,3 +196,44 @@ fn a_distant_nodes_acknowledgement_covers_what_preceded_a_restore() {
         assert_eq!(open(&team, &calls), 0, "{fade_at}");
     }
 }
+
+/// A line of three whose ends also get a tenth of each other's frames. Both write poses.
+fn run_faint(team: &mut Script, pose: rille_types::TypeId, seconds: u64, rng: &mut impl rand::Rng) {
+    for step in 0..seconds * 500 {
+        team.cut = [(0, 2), (2, 0)].into_iter().filter(|_| rng.random_bool(0.9)).collect();
+        if step % 50 == 0 {
+            [0, 2].into_iter().for_each(|node| _ = team.call_write(node, pose, &[("pose", b"here")]));
+        }
+        team.step();
+    }
+}
+
+#[test]
+fn a_faint_link_beside_good_ones_holds_up_no_wait_and_leaves_nothing_owed() {
+    let mut slow = Vec::new();
+    for seed in 0..8 {
+        let mut team = Script::new(3, None);
+        team.team.radio.broadcast = seed % 2 == 0;
+        let pose = team.add_urgent_type(rille_types::Policy::Latest, std::time::Duration::from_secs(2));
+        let mut rng: rand_pcg::Pcg64 = rand::SeedableRng::seed_from_u64(seed);
+        team.run(6);
+        team.group(&[0, 1]);
+        let mut receipts = Vec::from_iter((0..20).map(|key| team.write(0, LATEST, &key.to_string(), b"value")));
+        (0..2).for_each(|_| _ = team.write(0, LATEST, "busy", b"value"));
+        team.run(10);
+        team.in_range.fill(true);
+        run_faint(&mut team, pose, 15, &mut rng);
+        for round in 0..4 {
+            receipts.push(team.write(0, ALL, "", &[1; 20_000]));
+            let wait = |receipt| Notice::Replicated(team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap());
+            let answers = Vec::from_iter(receipts.drain(..).map(wait));
+            let is_settled = |_: &u64| {
+                run_faint(&mut team, pose, 1, &mut rng);
+                answers.iter().all(|answer| team.notices[0].contains(answer))
+            };
+            let seconds = (1..60).find(is_settled).unwrap_or(60);
+            slow.extend((seconds > 8).then_some((seed, round, seconds)));
+        }
+    }
+    assert_eq!(slow, [], "seed, round and seconds");
+}

@@ -5,6 +5,7 @@ mod aging;
 mod backlogs;
 mod batches;
 mod boots;
+mod branches;
 mod budget;
 mod bulletins;
 mod busy_keys;

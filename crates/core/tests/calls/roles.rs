@@ -958,3 +958,92 @@ fn a_dead_relay_with_the_only_copy_of_a_record_holds_up_no_later_one() {
     team.run(120);
     assert_eq!(team.history(1, ALL).pop(), Some(Some(b"later".into())));
 }
+
+/// Runs the team, and counts the records that a subscriber gets before any gap.
+fn count_arrivals(team: &mut Script, node: usize, subscription: rille_core::SubscriptionId, seconds: u64) -> usize {
+    let mut events = Vec::new();
+    for _ in 0..seconds * 10 {
+        team.run_lossy(100, 0, 0);
+        events.extend(team.drain(node, subscription).into_iter().map(|event| event.record.is_some()));
+    }
+    events.into_iter().take_while(|is_record| *is_record).count()
+}
+
+#[test]
+fn an_observer_that_is_full_for_an_absent_member_goes_on_forwarding_and_later_serves_that_one() {
+    let mut team = line_with_small_second(&[Voter, Observer, Voter, Member]);
+    let subscriptions = [2, 3].map(|node| team.subscribe(node, ALL, Start::Now).0);
+    team.group(&[0, 1, 2]);
+    (0..60).for_each(|_| _ = team.write(0, ALL, "", &[1; 100_000]));
+    assert_eq!(count_arrivals(&mut team, 2, subscriptions[0], 80), 60);
+    team.group(&[0, 1, 3]);
+    team.cut = vec![(0, 3), (3, 0)];
+    assert_eq!(count_arrivals(&mut team, 3, subscriptions[1], 120), 60);
+}
+
+#[test]
+fn a_node_that_values_have_filled_takes_and_forwards_records() {
+    for role in [Member, Observer] {
+        let mut team = line_with_small_second(&[Voter, role, Voter]);
+        let (subscription, _) = team.subscribe(1, ALL, Start::Now);
+        write_values(&mut team, 60);
+        team.run(60);
+        (0..40).for_each(|_| _ = team.write(0, ALL, "", &[1; 50_000]));
+        assert_eq!(count_arrivals(&mut team, 1, subscription, 150), 40, "on the {role}");
+        assert_eq!(count_records(&mut team, 2), 40);
+    }
+}
+
+#[test]
+fn a_wait_does_not_call_a_record_lost_that_an_absent_relay_may_bring() {
+    let mut team = team_of(&[Member, Voter, Relay], None);
+    team.group(&[0, 2]);
+    let receipt = team.write(0, ALL, "", b"on the relay");
+    team.run(60);
+    team.group(&[0, 1]);
+    team.replace_disk(0, SimDisk::new(9));
+    for _ in 0..2 {
+        let call = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
+        team.run(30);
+        assert_eq!(team.answers(0), [Notice::Unconfirmed(call)]);
+        team.restart(0);
+    }
+    team.in_range.fill(true);
+    team.run(20);
+    assert_eq!(team.history(1, ALL), records(["on the relay"]));
+}
+
+#[test]
+fn a_carrier_brings_word_of_a_gap_although_it_first_hears_the_question_again() {
+    let mut team = team_of(&[Voter, Voter, Observer], None);
+    team.group(&[0, 1]);
+    let receipt = team.write(0, ALL, "", &vec![1; 1 << 20]);
+    team.run(10);
+    team.restart(2);
+    team.nodes[2].start_at_present().unwrap();
+    team.in_range.fill(true);
+    team.run(20);
+    team.group(&[0, 1]);
+    team.run(10);
+    let call = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+    team.run(10);
+    team.group(&[1, 2]);
+    team.run(60);
+    team.group(&[0, 1]);
+    team.run(20);
+    assert_eq!(team.answers(0), [Notice::Expired(call)]);
+}
+
+#[test]
+fn a_retired_node_that_goes_on_running_prunes() {
+    let mut team = team_of(&[Voter, Voter, Member], None);
+    give_budget(&mut team, 2);
+    team.line_up();
+    team.group(&[0, 1]);
+    team.run(60);
+    assert_eq!(answer(&mut team, 0, Request::Retire(NodeId(2))), Some(Outcome::Done));
+    team.in_range.fill(true);
+    write_much(&mut team);
+    team.run(30);
+    assert_eq!(team.history(2, ALL).first(), Some(&None));
+}

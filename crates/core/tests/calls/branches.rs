@@ -1,0 +1,123 @@
+//! The order of an `all` stream's records from before and after a fault of their origin's disk.
+
+use rand::{Rng, SeedableRng};
+use rille_core::{Start, Token};
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::team::*;
+
+fn write(team: &mut Script, numbers: std::ops::Range<u16>, size: usize) {
+    let payloads = Vec::from_iter(numbers.map(|number| number.to_be_bytes().repeat(size / 2)));
+    team.write_all(0, ALL, &Vec::from_iter(payloads.iter().map(|payload| ("", &payload[..])))).unwrap();
+}
+
+fn number(payload: &[u8]) -> u16 {
+    u16::from_be_bytes([payload[0], payload[1]])
+}
+
+#[track_caller]
+fn assert_counts_to(numbers: &[u16], end: u16, case: &str) {
+    let jumps = Vec::from_iter(numbers.windows(2).filter(|pair| pair[1] != pair[0] + 1));
+    assert!(numbers.iter().copied().eq(0..end), "{case}: {} records, with the jumps {jumps:?}", numbers.len());
+}
+
+fn replay(team: &mut Script, node: usize) -> Vec<u16> {
+    team.history(node, ALL).into_iter().map(|payload| number(&payload.unwrap())).collect()
+}
+
+/// Node 0 writes 1,800 records, with a fault after each 600 but the last. Node 2 is away.
+fn twice_faulty(is_restored: bool, is_refilled: bool, size: usize) -> Script {
+    let mut team = Script::new(3, None);
+    team.group(&[0, 1]);
+    for first in [0, 600, 1200] {
+        write(&mut team, first..first + 300, size);
+        team.restart(0);
+        team.group(&[0, 1]);
+        team.run(5);
+        let backup = team.disks[0].snapshot();
+        write(&mut team, first + 300..first + 600, size);
+        team.run(5);
+        if first < 1200 {
+            team.in_range[0] = is_refilled;
+            team.replace_disk(0, if is_restored { backup } else { SimDisk::new(first.into()) });
+            team.run(5);
+        }
+    }
+    team
+}
+
+const CASES: [(bool, bool); 4] = [(false, true), (false, false), (true, true), (true, false)];
+
+#[test]
+fn a_replay_gives_the_records_of_an_earlier_disk_first() {
+    for case @ (is_restored, is_refilled) in CASES {
+        let mut team = twice_faulty(is_restored, is_refilled, 2);
+        team.restart(1);
+        team.group(&[1, 2]);
+        team.run(10);
+        for node in 0..3 {
+            team.restart(node);
+            assert_counts_to(&replay(&mut team, node), 1800, &format!("{case:?} on n{node}"));
+        }
+    }
+}
+
+#[test]
+fn a_subscriber_that_was_away_gets_the_records_of_an_earlier_disk_first() {
+    for case @ (is_restored, is_refilled) in CASES {
+        let mut team = twice_faulty(is_restored, is_refilled, 2000);
+        let (subscription, _) = team.subscribe(2, ALL, Start::Token(Token::default()));
+        team.group(&[1, 2]);
+        let mut numbers = Vec::new();
+        for seed in 0..200 {
+            team.run_lossy(100, 20, seed);
+            numbers.extend(team.drain(2, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)));
+        }
+        assert_counts_to(&numbers, 1800, &format!("{case:?}"));
+    }
+}
+
+#[test]
+fn a_new_disks_records_do_not_wait_for_ones_that_no_neighbour_has() {
+    let mut team = Script::new(3, None);
+    team.group(&[]);
+    team.write(0, ALL, "", b"lost");
+    team.announce(b"lost");
+    team.group(&[0, 1]);
+    let (subscription, _) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    team.replace_disk(0, SimDisk::new(9));
+    team.write(0, ALL, "", b"next");
+    assert_eq!(team.drain(1, subscription), []);
+    team.run(8);
+    assert_eq!((team.drain(1, subscription).len(), team.history(0, ALL)), (1, records(["next"])));
+}
+
+#[test]
+fn a_carrier_brings_a_restored_origin_its_own_records() {
+    for seed in 0..40 {
+        let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(seed));
+        team.team.types[ALL.index()].to = Some([NodeId(1)].into_iter().collect());
+        team.team.radio.broadcast = seed % 2 == 0;
+        (0..3).for_each(|node| team.restart(node));
+        let mut backup = None;
+        for first in 0..4 {
+            write(&mut team, first..first + 1, 2);
+            team.group([&[0, 1][..], &[0, 1, 2], &[0, 2], &[]][rng.random_range(0..if first < 2 { 2 } else { 4 })]);
+            team.run_lossy(if first < 2 { 3000 } else { rng.random_range(0..3000) }, 0, 0);
+            match first {
+                0 => backup = Some(team.disks[0].snapshot()),
+                1 => {
+                    team.disks[0] = backup.take().unwrap();
+                    team.cut = vec![(0, 1)];
+                    team.cut.extend(rng.random_bool(0.5).then_some((1, 0)));
+                }
+                _ => {}
+            }
+            (0..3).filter(|node| *node == 0 || rng.random()).for_each(|node| team.restart(node));
+        }
+        team.in_range.fill(true);
+        team.run(12);
+        assert_counts_to(&replay(&mut team, 0), 4, &format!("seed {seed}"));
+    }
+}
