@@ -51,6 +51,7 @@ use self::summary::ask::FollowUps;
 use self::summary::drain::Progress;
 use self::summary::lineage::Lineage;
 use self::summary::names::Names;
+use self::summary::ranks::Ranks;
 use self::summary::relayed_acks::RelayedAcks;
 use self::summary::spread::Spread;
 use self::summary::tell::Teller;
@@ -94,6 +95,7 @@ pub struct Bulk {
     depots: NodeSet,
     names: Names,
     lineage: Lineage,
+    ranks: Ranks,
     queries: Queries,
     teller: Teller,
     follow_ups: FollowUps,
@@ -214,6 +216,7 @@ impl Bulk {
             depots: NodeSet::EMPTY,
             names: Names::new(size),
             lineage: Lineage::default(),
+            ranks: Ranks::default(),
             queries: Queries::default(),
             teller: Teller::new(links, outlets, size),
             follow_ups: FollowUps::new(size),
@@ -396,6 +399,7 @@ impl Bulk {
         self.tend_carried(cx);
         self.tend_transit(cx);
         self.tell_of_room(cx);
+        self.ranks.tend(cx);
         self.handovers.tend(cx);
         self.chase_holes(cx);
         self.follow_up(cx);
@@ -442,6 +446,7 @@ impl Bulk {
         self.digests.fill(cx, true, listeners, draft);
         self.names.fill(listeners, draft);
         self.lineage.fill(cx.store, cx.now, cx.radio.intervals.fast_beacon, listeners, draft);
+        self.ranks.fill(cx, listeners, draft);
         self.fill_wants(cx, listeners, draft);
         self.fill_summaries(cx, outlet, listeners, draft);
         self.fill_transit(cx, listeners, draft);

@@ -95,7 +95,7 @@ pub struct Store {
 impl Store {
     /// One origin's runs of a type.
     pub fn stream(&self, kind: TypeId, origin: NodeId) -> impl Iterator<Item = RunNo> {
-        self.runs_of(kind).filter(move |(_, run)| run.name.origin == origin).map(|(no, _)| no)
+        self.runs.of_stream(kind, origin)
     }
 
     /// The run that this disk last wrote of a type.

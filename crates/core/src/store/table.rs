@@ -55,7 +55,11 @@ pub const UNFINISHED: u8 = b'u';
 pub const BOOTS: u8 = b'p';
 /// Type number: the run that this disk last wrote to, and where its last whole write ends.
 pub const WRITTEN: u8 = b'n';
-/// Run number: where that was when the log was found damaged.
+/// Type number: the first boot that has written an `all` type since this disk last noticed a fault.
+pub const FIRST_WRITER: u8 = b'[';
+/// Type number, origin and boot: the same three, and the boot's [rank](super::Store::rank_at).
+pub const RANK: u8 = b']';
+/// Run number: where its last whole write ended when the log was found damaged.
 pub const WRITTEN_BEFORE_DAMAGE: u8 = b'm';
 /// Run number: how much of it was durable before damage was found, until that much is again.
 pub const BEFORE_DAMAGE: u8 = b'!';

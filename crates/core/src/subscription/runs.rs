@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A byte is read only after all that precedes it on its chain. So a mark in a token implies that all before it was read.
 //!   A chain whose link is lost starts with a gap, which stands for all that a backup may bring back before it.
+//! - Of the branches that disk faults have made, the earlier is read first, as far as it is here or arriving.
 //! - A token only moves this cursor. A mark that this disk does not know stays pending, and takes effect when teammates
 //!   bring its boot, before any of that is read.
 //! - While a pending mark may imply that some of a stream was read, only the boots with marks of their own go on.
@@ -43,6 +44,8 @@ pub struct RunCursor {
     unsure: BTreeMap<Stream, Option<RunName>>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
+    /// The branches that have been read as far as they are here.
+    dry: BTreeSet<RunNo>,
     /// The run being read, and for how many more steps.
     turn: (RunNo, u32),
     reader: Reader,
@@ -133,6 +136,7 @@ impl RunCursor {
 
     /// Moves to the pending marks of a stream, as far as they are known by now.
     fn place_marks(&mut self, store: &Store, stream: Stream) {
+        self.dry.retain(|no| (store[*no].name.kind, store[*no].name.origin) != stream);
         let Some(marks) = self.pending.remove(&stream) else { return };
         let (mut traced, mut is_rootless) = (FxHashSet::default(), false);
         for mark in &marks {
@@ -208,9 +212,15 @@ impl RunCursor {
                 return None;
             };
             self.turn = (no, if no == self.turn.0 && self.turn.1 > 0 { self.turn.1 - 1 } else { TURN_STEPS });
+            let Some(no) = self.first_branch(store, no) else {
+                self.open.remove(&no);
+                self.stalled.insert(no);
+                continue;
+            };
             let start = self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0));
             let Some(mut offset) = start.filter(|start| *start < store.shown_end(no)) else {
                 self.open.remove(&no);
+                self.dry.extend((no != self.turn.0).then_some(no));
                 continue;
             };
             let is_latest = store.schema[store[no].name.kind].policy == Policy::Latest;
@@ -239,6 +249,7 @@ impl RunCursor {
                 Step::Wait { .. } if store[no].durable() < durable => continue,
                 Step::Wait { .. } => {
                     self.open.remove(&no);
+                    self.dry.extend(store.other_branches(no).next().map(|_| no));
                     self.stalled.extend(store.withholds(no, offset).then_some(no));
                     self.passed.insert(no, offset);
                     self.open
@@ -284,6 +295,27 @@ impl RunCursor {
                 let replaces = if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
                 return Some(Event::new(place, replaces, record));
             }
+        }
+    }
+
+    /// The run to read in the turn of `no`: that one, or an earlier branch that has more. `None` if one must be waited for.
+    fn first_branch(&self, store: &Store, no: RunNo) -> Option<RunNo> {
+        let place = |no: RunNo| self.passed.get(&no).copied().unwrap_or(0);
+        let order = |no: RunNo| (store.rank_at(no, place(no)), no);
+        // A run that follows unread bytes has its turn after those.
+        let is_read = |(parent, len)| len <= place(parent) || self.dry.contains(&parent);
+        let is_next = |no: &RunNo| {
+            place(*no) < store[*no].end.min(store.shown_end(*no))
+                && (self.passed.contains_key(no) || store[*no].parent.is_none_or(is_read))
+        };
+        let mut others = store.other_branches(no).peekable();
+        if others.peek().is_none() || !store[no].rooted || !is_next(&no) || place(no) >= store[no].durable() {
+            return Some(no);
+        }
+        let earlier = others.filter(is_next).map(order).filter(|other| *other < order(no));
+        match earlier.filter(|(_, other)| !self.dry.contains(other) || store.is_arriving(*other)).min() {
+            Some((_, other)) => (!self.dry.contains(&other)).then_some(other),
+            None => Some(no),
         }
     }
 

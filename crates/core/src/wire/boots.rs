@@ -16,6 +16,8 @@ pub enum Boots {
     List { name: RunName, ancestries: Vec<Ancestry> },
     /// The nodes that have said that they do not know a boot, or not up to `seq`.
     Query { name: RunName, seq: u64, asked_in: BootId, signed: NodeSet },
+    /// The boot came after all of its stream that have a lower rank. The `asked` are to say that they have heard.
+    Rank { name: RunName, rank: u8, asked: NodeSet },
 }
 
 impl Boots {
@@ -24,7 +26,10 @@ impl Boots {
     pub const ROW_BYTES: usize = 13;
 
     pub fn name(&self) -> RunName {
-        let (Self::Ask { name, .. } | Self::List { name, .. } | Self::Query { name, .. }) = self;
+        let (Self::Ask { name, .. }
+        | Self::List { name, .. }
+        | Self::Query { name, .. }
+        | Self::Rank { name, .. }) = self;
         *name
     }
 
@@ -33,12 +38,17 @@ impl Boots {
             Self::Ask { .. } => ItemKind::AskBoots,
             Self::List { .. } => ItemKind::Boots,
             Self::Query { .. } => ItemKind::Query,
+            Self::Rank { .. } => ItemKind::Rank,
         };
         let RunName { kind, origin, boot } = self.name();
         out.extend([item.tag(&[]), kind.0, origin.0]);
         out.extend(boot.0);
         match self {
             Self::Ask { node, most, .. } => out.extend([node.0, *most]),
+            Self::Rank { rank, asked, .. } => {
+                out.push(*rank);
+                put_nodes(out, *asked);
+            }
             Self::List { ancestries, .. } => {
                 out.push(ancestries.len() as u8);
                 for ancestry in ancestries {
@@ -59,6 +69,8 @@ impl Boots {
         let name = RunName { kind: TypeId(input.byte()?), origin: take_node(input)?, boot: input.boot()? };
         Some(if item == ItemKind::AskBoots {
             Self::Ask { name, node: take_node(input)?, most: input.byte()? }
+        } else if item == ItemKind::Rank {
+            Self::Rank { name, rank: input.byte()?, asked: take_nodes(input)? }
         } else if item == ItemKind::Boots {
             let count = input.byte()?;
             let row = |_| {

@@ -372,7 +372,7 @@ impl<'a> Item<'a> {
                 range: take_range(input, 0)?,
                 is_skip: flags[0],
             },
-            ItemKind::AskBoots | ItemKind::Boots | ItemKind::Query => {
+            ItemKind::AskBoots | ItemKind::Boots | ItemKind::Query | ItemKind::Rank => {
                 Self::Boots(Boots::decode(input, kind)?)
             }
             ItemKind::Unknown => {

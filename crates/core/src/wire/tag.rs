@@ -74,6 +74,7 @@ kinds! {
     Unknown = 0x83, flags: 0;
     AskBoots = 0x84, flags: 0;
     Boots = 0x85, flags: 0;
+    Rank = 0x7a, flags: 0;
     Full = 0x86, flags: 1;
     Prompt = 0x81, flags: 0;
 

@@ -19,7 +19,11 @@ fn number(payload: &[u8]) -> u16 {
 #[track_caller]
 fn assert_counts_to(numbers: &[u16], end: u16, case: &str) {
     let jumps = Vec::from_iter(numbers.windows(2).filter(|pair| pair[1] != pair[0] + 1));
-    assert!(numbers.iter().copied().eq(0..end), "{case}: {} records, with the jumps {jumps:?}", numbers.len());
+    assert!(
+        numbers.iter().copied().eq(0..end),
+        "{case}: {} records, with the jumps {jumps:?}",
+        numbers.len()
+    );
 }
 
 fn replay(team: &mut Script, node: usize) -> Vec<u16> {
@@ -72,7 +76,9 @@ fn a_subscriber_that_was_away_gets_the_records_of_an_earlier_disk_first() {
         let mut numbers = Vec::new();
         for seed in 0..200 {
             team.run_lossy(100, 20, seed);
-            numbers.extend(team.drain(2, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)));
+            numbers.extend(
+                team.drain(2, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)),
+            );
         }
         assert_counts_to(&numbers, 1800, &format!("{case:?}"));
     }
@@ -95,7 +101,8 @@ fn a_new_disks_records_do_not_wait_for_ones_that_no_neighbour_has() {
 
 #[test]
 fn a_carrier_brings_a_restored_origin_its_own_records() {
-    for seed in 0..40 {
+    let mut failed = Vec::new();
+    for seed in 0..60 {
         let (mut team, mut rng) = (Script::new(3, None), rand_pcg::Pcg64::seed_from_u64(seed));
         team.team.types[ALL.index()].to = Some([NodeId(1)].into_iter().collect());
         team.team.radio.broadcast = seed % 2 == 0;
@@ -103,7 +110,9 @@ fn a_carrier_brings_a_restored_origin_its_own_records() {
         let mut backup = None;
         for first in 0..4 {
             write(&mut team, first..first + 1, 2);
-            team.group([&[0, 1][..], &[0, 1, 2], &[0, 2], &[]][rng.random_range(0..if first < 2 { 2 } else { 4 })]);
+            team.group(
+                [&[0, 1][..], &[0, 1, 2], &[0, 2], &[]][rng.random_range(0..if first < 2 { 2 } else { 4 })],
+            );
             team.run_lossy(if first < 2 { 3000 } else { rng.random_range(0..3000) }, 0, 0);
             match first {
                 0 => backup = Some(team.disks[0].snapshot()),
@@ -117,7 +126,11 @@ fn a_carrier_brings_a_restored_origin_its_own_records() {
             (0..3).filter(|node| *node == 0 || rng.random()).for_each(|node| team.restart(node));
         }
         team.in_range.fill(true);
-        team.run(12);
-        assert_counts_to(&replay(&mut team, 0), 4, &format!("seed {seed}"));
+        let is_whole = |_| {
+            team.run(3);
+            replay(&mut team, 0) == [0, 1, 2, 3]
+        };
+        failed.extend((!(0..20).any(is_whole)).then(|| (seed, replay(&mut team, 0))));
     }
+    assert_eq!(failed, []);
 }

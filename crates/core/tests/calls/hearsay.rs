@@ -218,14 +218,17 @@ fn a_faint_link_beside_good_ones_holds_up_no_wait_and_leaves_nothing_owed() {
         let mut rng: rand_pcg::Pcg64 = rand::SeedableRng::seed_from_u64(seed);
         team.run(6);
         team.group(&[0, 1]);
-        let mut receipts = Vec::from_iter((0..20).map(|key| team.write(0, LATEST, &key.to_string(), b"value")));
+        let mut receipts =
+            Vec::from_iter((0..20).map(|key| team.write(0, LATEST, &key.to_string(), b"value")));
         (0..2).for_each(|_| _ = team.write(0, LATEST, "busy", b"value"));
         team.run(10);
         team.in_range.fill(true);
         run_faint(&mut team, pose, 15, &mut rng);
         for round in 0..4 {
             receipts.push(team.write(0, ALL, "", &[1; 20_000]));
-            let wait = |receipt| Notice::Replicated(team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap());
+            let wait = |receipt| {
+                Notice::Replicated(team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap())
+            };
             let answers = Vec::from_iter(receipts.drain(..).map(wait));
             let is_settled = |_: &u64| {
                 run_faint(&mut team, pose, 1, &mut rng);

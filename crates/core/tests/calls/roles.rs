@@ -894,7 +894,8 @@ fn lose_records(team: &mut Script, group: &[usize]) -> [Notice; 2] {
     let unheard = team.write(0, ALL, "", b"unheard");
     team.replace_disk(0, SimDisk::new(9));
     team.group(group);
-    [heard, unheard].map(|receipt| Notice::Expired(team.nodes[0].wait_replicated(team.now, receipt).unwrap()))
+    let calls = [heard, unheard].map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
+    [Notice::Expired(calls[0]), Notice::Unconfirmed(calls[1])]
 }
 
 #[test]
@@ -960,7 +961,12 @@ fn a_dead_relay_with_the_only_copy_of_a_record_holds_up_no_later_one() {
 }
 
 /// Runs the team, and counts the records that a subscriber gets before any gap.
-fn count_arrivals(team: &mut Script, node: usize, subscription: rille_core::SubscriptionId, seconds: u64) -> usize {
+fn count_arrivals(
+    team: &mut Script,
+    node: usize,
+    subscription: rille_core::SubscriptionId,
+    seconds: u64,
+) -> usize {
     let mut events = Vec::new();
     for _ in 0..seconds * 10 {
         team.run_lossy(100, 0, 0);

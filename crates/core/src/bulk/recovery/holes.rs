@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{Role, Time};
+use rille_types::{NodeId, Role, Time};
 
 use crate::bulk::{Bulk, Context};
 use crate::wire::Ancestry;
@@ -58,6 +58,8 @@ impl Bulk {
             before.get(&no).copied().filter(|old| old.prefix == prefix).unwrap_or(fresh)
         };
         self.holes.stuck = open.map(|(no, run)| (no, stuck(no, run.prefix()))).collect();
+        let halted = self.holes.stuck.keys().copied().filter(|no| !self.is_being_filled(cx, *no)).collect();
+        cx.store.set_halted(halted);
         let patience = PATIENCE.max(self.intervals.idle_beacon * 2);
         let mut overdue: Vec<_> =
             self.holes.stuck.iter().map(|(no, stuck)| (stuck.idle_since, *no)).collect();
@@ -81,6 +83,22 @@ impl Bulk {
                     self.inquire(cx, no, hole);
                 }
             }
+        }
+    }
+
+    /// Whether the first hole of a run moves, or a neighbour has its bytes to send.
+    fn is_being_filled(&self, cx: &Context, no: RunNo) -> bool {
+        let (view, prefix) = (&self.views[no as usize], cx.store[no].prefix());
+        let sends =
+            |node: NodeId| view.nodes[node.index()].pruned <= prefix && !cx.store.refuses(no, prefix, node);
+        match self.holes.stands(cx.now, no) {
+            true => {
+                cx.store.limit(no).is_none()
+                    && (view.spread.at(prefix).done & cx.suppliers(no) & cx.store.owed_to(no))
+                        .iter()
+                        .any(sends)
+            }
+            false => !cx.suppliers(no).is_empty(),
         }
     }
 

@@ -15,7 +15,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 use super::gossip::LIFETIME;
 use crate::RecordId;
-use crate::bulk::summary::relayed_acks::is_nearer;
+use crate::bulk::summary::relayed_acks::{faint, is_nearer};
 use crate::bulk::{Bulk, Context};
 use crate::store::{Section, Store};
 use crate::wire::{Draft, Item, Probe, Subject};
@@ -84,13 +84,15 @@ impl Kept {
             - self.told[usize::from(self.is_carried)]
     }
 
-    /// Whether it is news to a node that has `old`, which is about the same record and nodes.
-    fn replaces(&self, old: &Self) -> bool {
+    /// Whether it is news to a node that has `old`, which is about the same record and nodes. It has come `from` a neighbour.
+    fn replaces(&self, old: &Self, from: Option<NodeId>) -> bool {
         let is_final = |kept: &Self| kept.probe.answer == Some(true);
         match (old.probe.answer, self.probe.answer) {
             _ if !(self.is_carried && old.is_carried) => true,
             _ if is_final(self) != is_final(old) => is_final(self),
-            (None, Some(_)) => old.until <= self.until + SAME_AGE,
+            // The origin asks again sooner than a carrier can bring its answer.
+            (None, Some(_)) => true,
+            (Some(_), None) if from.is_some_and(|from| !old.told[1].contains(from)) => false,
             _ => old.until + SAME_AGE < self.until,
         }
     }
@@ -199,7 +201,7 @@ impl Bulk {
     fn keep_probe(&mut self, cx: &Context, mut new: Kept, from: Option<NodeId>) {
         let Probes { kept, is_unsaved, .. } = &mut self.probes;
         if let Some(place) = kept.iter().position(|old| old.probe.is_like(&new.probe)) {
-            if !new.replaces(&kept[place]) {
+            if !new.replaces(&kept[place], from) {
                 // The sender of a question has yet to hear this answer. So may its origin, whatever that was sent.
                 let (old, origin) = (&mut kept[place], NodeSet::of(new.probe.origin));
                 for told in &mut old.told {
@@ -267,11 +269,6 @@ impl Bulk {
             _ => {}
         }
     }
-}
-
-/// The neighbours that are better reached through others.
-fn faint(cx: &Context) -> NodeSet {
-    cx.links.neighbours.iter().filter(|node| cx.links.hops_to(cx.now, *node) > 1).collect()
 }
 
 /// `None` if this node cannot tell yet.

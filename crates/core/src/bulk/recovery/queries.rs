@@ -75,10 +75,12 @@ impl Bulk {
             self.take_query(cx, key, NodeSet::EMPTY);
         }
         let (found, open): (Vec<_>, Vec<_>) = cx.store.queries().partition(is_found);
-        found.into_iter().for_each(|(place, _)| cx.store.end_query(place));
+        found.into_iter().for_each(|(place, _)| cx.store.end_query(place, NodeSet::EMPTY));
         for key in open.into_iter().take(MOST_OWN) {
             match self.queries.known.get(&key) {
-                Some(query) if query.fact.signed.covers(awaited) => cx.store.end_query(key.0),
+                Some(query) if query.fact.signed.covers(awaited) => {
+                    cx.store.end_query(key.0, query.fact.signed)
+                }
                 Some(query) => cx.store.note_denials(key.0, query.fact.signed),
                 None => self.take_query(cx, key, NodeSet::EMPTY),
             }

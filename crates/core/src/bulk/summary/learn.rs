@@ -121,6 +121,7 @@ impl Bulk {
     pub fn new_session(&mut self, cx: &Context, node: NodeId) {
         self.add_views(cx);
         self.names.forget(node);
+        self.ranks.forget(node);
         self.level.forget(node);
         self.standings.forget(node);
         self.digests.forget(node);

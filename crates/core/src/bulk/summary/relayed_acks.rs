@@ -4,7 +4,7 @@
 //! told to every teammate that does not hear its node, whenever that teammate is next in range, in a small share of the
 //! air. A teammate reports hearing a node for a while after that has left, so it is told the node's last changes again when
 //! it ceases to. What is lost all the same comes with a slow tour of all figures, debts first, or in answer to a lower figure.
-//! A wait tells its figure as a question, which goes on towards the node that it is about.
+//! A wait tells its figure as a question, which goes on towards the node that it is about. A neighbour on a faint link counts as far for that.
 //!
 //! An acknowledgement that is passed on only rises, except in a run with carriers, which must learn that a keeper has
 //! lost its disk. There a neighbour that sees one fall counts a *setback*, which voids that keeper's figures for the whole
@@ -49,6 +49,8 @@ pub struct RelayedAcks {
     stale_time: Duration,
     /// Each with the nodes that have told it with too few setbacks, or that may know more, and whether a wait asks for that.
     disputed: BTreeMap<Pair, (NodeSet, bool)>,
+    /// The [`faint`] neighbours, as of the last tick.
+    faint: NodeSet,
     /// For each outlet.
     rounds: Vec<OutletProgress>,
     air: Bucket,
@@ -78,6 +80,7 @@ impl RelayedAcks {
             overheard: BTreeMap::new(),
             stale_time: intervals.idle_beacon * STALE_BEACONS,
             disputed: BTreeMap::new(),
+            faint: NodeSet::EMPTY,
             rounds: vec![OutletProgress::default(); outlets],
             air: Bucket::new(SHARE, SHARE * BURST.as_secs_f64(), Time::ZERO),
             own: Vec::new(),
@@ -211,21 +214,22 @@ impl Bulk {
             // The fall may reach runs that lie beyond the teller's figure, and so have no stretch.
             stream_of(cx.store, no).into_iter().for_each(|no| self.note_acked(cx, no, node, Ack::default()));
         }
-        let known = cx.store[no].ack(node);
+        let (known, goes_on_alike) = (cx.store[no].ack(node), stretch.theirs.end == u64::MAX);
         // A neighbour speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
-        if !cx.links.neighbours.contains(node) || cx.store.has_carriers(no) {
+        if !(cx.links.neighbours - self.hearsay.faint).contains(node) || cx.store.has_carriers(no) {
+            // An origin that has all of the teller's run may lack a branch that has left it.
+            let has_all = theirs.to == u64::MAX && goes_on_alike;
             self.note_acked(
                 cx,
                 no,
                 node,
-                if theirs.to == u64::MAX { Ack::WRITER } else { stretch.ack(known, theirs, false) },
+                if has_all { Ack::WRITER } else { stretch.ack(known, theirs, false) },
             );
         }
         if has_fallen {
             self.note_setbacks(cx, no, node, setbacks);
         }
         // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
-        let goes_on_alike = stretch.theirs.end == u64::MAX;
         if theirs.to == u64::MAX || !(goes_on_alike || stretch.theirs.contains(&theirs.to)) {
             return;
         }
@@ -251,11 +255,13 @@ impl Bulk {
         }
     }
 
-    /// Asks `node` what it has of a run. If it is no neighbour, tells those how little is known, so that one that knows more says so.
+    /// Asks `node` what it has of a run. If it is far or faint, tells the neighbours how little is known, so that one that knows more says so.
     pub fn seek_ack(&mut self, now: Time, no: RunNo, node: NodeId) {
-        match self.neighbours.contains(node) {
-            true => self.seek_word(now, no, node),
-            false => _ = self.hearsay.disputed.insert((no, node), (self.neighbours, true)),
+        if self.neighbours.contains(node) {
+            self.seek_word(now, no, node);
+        }
+        if !(self.neighbours - self.hearsay.faint).contains(node) {
+            self.hearsay.disputed.insert((no, node), (self.neighbours - NodeSet::of(node), true));
         }
     }
 
@@ -267,6 +273,7 @@ impl Bulk {
 
     /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.
     pub(in crate::bulk) fn tend_carried(&mut self, cx: &mut Context) {
+        self.hearsay.faint = faint(cx);
         self.watch_ways(cx);
         cx.store.search_declined_bases();
         if let Some(no) = cx.store.drop_carried() {
@@ -370,9 +377,9 @@ impl Bulk {
         pairs.extend(round.debt.or_else(|| (0..count.min(256)).map(next_pair).find(is_news)));
         // That an origin has its run goes without saying, so it is told only in answer to a question.
         // Nor do neighbours tell unasked of a node that seems to be heard here.
-        if let Some(pair) =
-            round.debt.filter(|(no, node)| cx.store[*no].name.origin == *node || one_way(cx).contains(*node))
-        {
+        if let Some(pair) = round.debt.filter(|(no, node)| {
+            cx.store[*no].name.origin == *node || (one_way(cx) | faint(cx)).contains(*node)
+        }) {
             disputed.insert(pair, (listeners, true));
         }
         pairs.extend(
@@ -414,7 +421,7 @@ impl Bulk {
 /// The first pair after `last` whose node is in reach only through others, and is not known to have all of the run. A neighbour
 /// that is told that figure answers with a higher one. So these take the tour's turns, but for one in each lap.
 fn next_debt(cx: &Context, last: Option<Pair>) -> Option<Pair> {
-    let others = cx.store.teammates() - (cx.links.usual(cx.now) - one_way(cx));
+    let others = cx.store.teammates() - (cx.links.usual(cx.now) - one_way(cx) - faint(cx));
     let far = others - cx.links.out_of_reach(cx.now, others);
     let runs = cx.store.bulk_runs().take_while(|_| !far.is_empty());
     let mut debts = runs.flat_map(|(no, run)| {
@@ -430,9 +437,15 @@ fn one_way(cx: &Context) -> NodeSet {
     (cx.links.heard - cx.links.neighbours).iter().filter(is_lasting).collect()
 }
 
+/// The neighbours that are better reached through others, or better heard so.
+pub(in crate::bulk) fn faint(cx: &Context) -> NodeSet {
+    let far = cx.links.neighbours.iter().filter(|node| cx.links.hops_to(cx.now, *node) > 1);
+    far.collect::<NodeSet>() | (cx.links.neighbours - cx.links.well_heard(cx.store.me))
+}
+
 /// Whether this node is beside `target`, or nearer to it than `neighbour` is.
 pub(in crate::bulk) fn is_nearer(cx: &Context, target: NodeId, neighbour: NodeId) -> bool {
-    cx.links.neighbours.contains(target)
+    (cx.links.neighbours - faint(cx)).contains(target)
         || cx.links.hops_to(cx.now, target) < cx.links.hops_from(neighbour, target)
 }
 

@@ -185,6 +185,7 @@ impl Bulk {
         match *item {
             Boots::Ask { node, most, .. } if node == cx.store.me => self.lineage.asked(from, name, most),
             Boots::Ask { .. } => {}
+            Boots::Rank { rank, asked, .. } => self.ranks.take(cx, from, name, rank, asked),
             Boots::List { ref ancestries, .. } => {
                 for no in self.lineage.take_list(cx.store, from, name, ancestries) {
                     self.follow_boots(cx, no);

@@ -129,6 +129,7 @@ impl Node {
                 _ = self.waits.unplaced.entry(receipt.id.into()).or_default().insert(call, receipt)
             }
             Presence::Absent => self.end_wait(call, Notice::Expired(call)),
+            Presence::Unsure => self.end_wait(call, Notice::Unconfirmed(call)),
         }
         None
     }

@@ -50,7 +50,7 @@ impl Store {
         let must_yield = self[no].name.kind == self.schema.claims && !self.has_room(Class::MissionCritical);
         let old = must_yield
             .then(|| self.acked_in_range(no).min(self[no].durable().saturating_sub(self.claims_window())));
-        self.acked_by_all(no).max(old.unwrap_or(0))
+        self.acked_by_all(no).max(old.unwrap_or(0)).max(self.passed_by_observer(no))
     }
 
     /// The offset from which received claim messages are refused for want of room, if there is one.

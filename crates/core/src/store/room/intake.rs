@@ -1,7 +1,7 @@
 //! Which bytes of its teammates a node still takes when its own writes are refused.
 //!
 //! Invariant: but for the [`Transit`](crate::store::Transit) and bytes that this node has held before, all of them leave the
-//! transit's room alone. Nothing enters either room that a cursor here would keep there.
+//! transit's room alone, until values have taken that for good. Nothing enters either room that a cursor here would keep there.
 
 use rille_log::RunNo;
 use rille_types::{Policy, TypeId};
@@ -24,6 +24,7 @@ impl Store {
     fn step_end(&self, no: RunNo, class: Class) -> u64 {
         let is_pruned = self.schema[self[no].name.kind].policy == Policy::All;
         let has_room = match class {
+            _ if is_pruned && self.is_full_of_values() => self.fits_next_record(no),
             Class::MissionCritical if is_pruned => self.room_after_transit() > 0,
             Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
@@ -33,6 +34,19 @@ impl Store {
             true => self.acked_by_all(no).max(self[no].delivered).min(self[no].prefix()) + self.step_window(),
             false => 0,
         }
+    }
+
+    /// Whether the transit's room would be taken even without any `all` record.
+    fn is_full_of_values(&self) -> bool {
+        let lacking = (self.least_room() + self.transit_room()).saturating_sub(self.log.room());
+        let records = self.bulk_runs().filter(|(no, _)| self.has_records(*no));
+        lacking > 0 && records.map(|(no, _)| self.held_bytes(no, 0..u64::MAX)).sum::<u64>() * 9 / 8 < lacking
+    }
+
+    /// False if the record that has begun to arrive could not become whole, and so would keep its room.
+    fn fits_next_record(&self, no: RunNo) -> bool {
+        self[no].glimpsed.end.saturating_sub(self[no].prefix())
+            <= self.log.room().saturating_sub(self.least_room())
     }
 
     pub(super) fn step_window(&self) -> u64 {
@@ -88,6 +102,7 @@ impl Store {
         let after_pruning = || self.log.room() + self.bulk_runs().map(passing).sum::<u64>();
         self[no].prefix() < end
             && !self.is_relayed(no)
+            && !(self.has_records(no) && self.is_full_of_values() && self.log.room() > self.least_room())
             && (self.log.room() == 0 || after_pruning() < self.least_room() + self.largest_record())
     }
 

@@ -6,6 +6,8 @@
 //! 1. What a recipient has just acknowledged. So the start of what an absent one lacks stays.
 //! 2. Once key records have no room, the rest: the least urgent first, and what those in reach have before what they lack.
 //!
+//! A full observer prunes what only absent keepers lack. They can recall that through it.
+//!
 //! Invariant: values never take the last of a relay's room, nor key records the last of that.
 
 use std::cmp::Reverse;
@@ -88,9 +90,18 @@ impl Store {
         Some(if is_wanted { self[no].delivered + self.window(no) } else { 0 })
     }
 
-    /// The room that received values must leave.
-    pub(super) fn room_kept_from_values(&self) -> u64 {
-        self.least_room() + if self.role() == Role::Relay { self.step_room() } else { 0 }
+    /// How much of a run a full observer may prune whatever absent keepers lack, because one in reach has it.
+    pub(super) fn passed_by_observer(&self, no: RunNo) -> u64 {
+        let near = self.keepers(no) - self.out_of_reach();
+        let is_full = self.role() == Role::Observer && !self.has_room(Class::Key) && !self.log.wants_upkeep();
+        if is_full && self.has_records(no) && !near.is_empty() { self.acked_by(no, near) } else { 0 }
+    }
+
+    /// The room that the received values of a run must leave, for `all` records. A keeper must fit the largest value, though.
+    pub(super) fn room_kept_from_values(&self, no: RunNo) -> u64 {
+        let (next, prefix) = (&self[no].glimpsed, self[no].prefix());
+        let is_large = next.contains(&prefix) && next.end - next.start > self.largest_record() / 2;
+        self.least_room() + if is_large && self.role() != Role::Relay { 0 } else { self.step_room() }
     }
 
     /// Whether this node carries a run for no recipient that it could pass more on to.

@@ -141,7 +141,7 @@ impl Store {
             return None;
         }
         // The holes before any byte that is taken must still fit.
-        let kept = if self.is_ordered(no) { self.least_room() } else { self.room_kept_from_values() };
+        let kept = if self.is_ordered(no) { self.least_room() } else { self.room_kept_from_values(no) };
         let fitting = self[no].prefix() + self.log.room().saturating_sub(kept);
         Some(self.intake_end(no, class).min(fitting))
     }

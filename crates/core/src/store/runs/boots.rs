@@ -74,6 +74,9 @@ impl Store {
             };
             let (no, key) = (self.meet(name, ancestry), self.type_key(table::HEAD, kind));
             table::save(&mut self.log, &key, &no);
+            if self.has_records(no) {
+                self.note_writer(kind);
+            }
             no
         })
     }
@@ -138,10 +141,16 @@ impl Store {
 
     /// Whether what this boot writes next follows the byte before `end`.
     pub fn is_on_own_chain(&self, no: RunNo, end: u64) -> bool {
-        let (kind, origin) = (self[no].name.kind, self.me);
-        let start = self.runs.own_ancestry[kind.index()].parent();
-        let start = start.and_then(|(boot, seq)| self.locate(RecordId { kind, origin, boot, seq }));
-        self.is_of_this_boot(no, end) || start.is_some_and(|start| self.precedes((no, end), start))
+        self.own_tip(self[no].name.kind).is_some_and(|tip| self.precedes((no, end), tip))
+    }
+
+    /// The run and the position that this boot's next record of a type follows.
+    pub(super) fn own_tip(&self, kind: TypeId) -> Option<(RunNo, u64)> {
+        if let Some(no) = self.find(&RunName { kind, origin: self.me, boot: self.boot }) {
+            return Some((no, self[no].end));
+        }
+        let (boot, seq) = self.runs.own_ancestry[kind.index()].parent()?;
+        self.locate(RecordId { kind, origin: self.me, boot, seq })
     }
 
     /// Whether saying that a child is rooted says all that there is to say about this run.

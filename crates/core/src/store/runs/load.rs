@@ -7,7 +7,7 @@ use rille_types::{BootId, TypeId};
 
 use super::pages;
 use crate::store::table::{self, StoredRun};
-use crate::store::{Run, Store};
+use crate::store::{Run, Stage, Store};
 use crate::wire::{Ancestry, RunName};
 
 impl Store {
@@ -111,6 +111,7 @@ impl Store {
 
     /// Fixes what this boot's records of each type are to follow.
     pub(in crate::store) fn note_own_ancestry(&mut self) {
+        self.load_branches(self.first_stage() == Some(Stage::Behind));
         self.runs.own_ancestry = self.schema.ids().map(|kind| self.ancestry_of_next_run(kind)).collect();
     }
 

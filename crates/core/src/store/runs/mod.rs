@@ -11,6 +11,7 @@
 
 pub(super) mod acks;
 pub(super) mod boots;
+mod branches;
 pub(super) mod carry;
 mod declined;
 pub(super) mod given_up;
@@ -48,6 +49,7 @@ pub struct Runs {
     /// The runs by their first boots, and those that have later ones.
     by_name: BTreeMap<RunName, RunNo>,
     extended: BTreeSet<(TypeId, NodeId, RunNo)>,
+    by_stream: BTreeSet<(TypeId, NodeId, RunNo)>,
     /// For each type, its runs in order.
     by_kind: Vec<Vec<RunNo>>,
     /// For each type, what this boot's records follow.
@@ -61,6 +63,7 @@ pub struct Runs {
     /// The boots that teammates are being asked about: each with the place, and the boot in which that began.
     sought: BTreeMap<RunName, (RecordId, BootId)>,
     spare_witness: seek::SpareWitness,
+    branches: branches::Branches,
     pledges: Pledges,
     given_up: GivenUpByRun,
     last_records: missing::LastRecords,
@@ -73,6 +76,7 @@ impl Runs {
             by_number: Vec::new(),
             by_name: BTreeMap::new(),
             extended: BTreeSet::new(),
+            by_stream: BTreeSet::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
             own_ancestry: Vec::new(),
             staged: Vec::new(),
@@ -81,6 +85,7 @@ impl Runs {
             setbacks: BTreeMap::new(),
             sought: BTreeMap::new(),
             spare_witness: Default::default(),
+            branches: Default::default(),
             pledges: Pledges::load(log),
             given_up: GivenUpByRun::default(),
             last_records: Default::default(),
@@ -99,10 +104,15 @@ impl Runs {
         self.by_number.iter().enumerate().filter_map(|(no, run)| Some((no as RunNo, run.as_ref()?)))
     }
 
+    pub(super) fn of_stream(&self, kind: TypeId, origin: NodeId) -> impl Iterator<Item = RunNo> {
+        self.by_stream.range((kind, origin, 0)..=(kind, origin, RunNo::MAX)).map(|&(.., no)| no)
+    }
+
     fn insert(&mut self, no: RunNo, run: Run) {
         let name = run.name;
         self.by_name.extend((run.span(0).offset == 0).then_some((name, no)));
         self.extended.extend((run.span_count() > 1).then_some((name.kind, name.origin, no)));
+        self.by_stream.insert((name.kind, name.origin, no));
         self.by_kind[name.kind.index()].push(no);
         self.by_number.resize_with(self.by_number.len().max(no as usize + 1), || None);
         self.by_number[no as usize] = Some(run);

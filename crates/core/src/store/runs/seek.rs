@@ -24,6 +24,8 @@ pub enum Presence {
     Sought,
     /// No teammate knew it.
     Absent,
+    /// The same, but for relays or observers that were away.
+    Unsure,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,13 +92,16 @@ impl Store {
         let (name, key) = (place.into(), self.query_key(place.into()));
         let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
         let seq = self.nearest(name, place.seq).map_or(0, beyond);
-        let stored: Option<StoredQuery> = table::load(&self.log, &key);
+        let (stored, is_unsure): (Option<StoredQuery>, _) =
+            self.log.get(&key).map(table::decode_extended).unzip();
         if stored.is_none() && place.origin == self.me && (is_vouched || self.find(&name).is_some()) {
             self.note_lost_past();
         }
         let asked_in =
             stored.filter(|query| query.seq == seq).map_or(Some(self.boot), |query| query.asked_in);
-        let Some(boot) = asked_in else { return Presence::Absent };
+        let Some(boot) = asked_in else {
+            return if is_unsure == Some(true) { Presence::Unsure } else { Presence::Absent };
+        };
         table::save(&mut self.log, &key, &StoredQuery { seq, asked_in });
         self.runs.sought.insert(name, (RecordId { seq, ..place }, boot));
         Presence::Sought
@@ -141,8 +146,8 @@ impl Store {
         self.runs.sought.values().copied()
     }
 
-    /// Ends the query for a place that has turned up, or that no teammate knows.
-    pub fn end_query(&mut self, place: RecordId) {
+    /// Ends the query for a place that has turned up, or that the teammates who have `signed` do not know.
+    pub fn end_query(&mut self, place: RecordId, signed: NodeSet) {
         let key = self.query_key(place.into());
         self.runs.sought.remove(&place.into());
         self.runs.spare_witness.needless.remove(&place.into());
@@ -150,7 +155,9 @@ impl Store {
             Some(_) => self.log.delete(&key),
             None => {
                 tracing::info!(?place, "a client has presented a place that no teammate knows");
-                table::save(&mut self.log, &key, &StoredQuery { seq: place.seq, asked_in: None });
+                let answer =
+                    (StoredQuery { seq: place.seq, asked_in: None }, !signed.covers(self.teammates()));
+                table::save(&mut self.log, &key, &answer);
             }
         }
     }
