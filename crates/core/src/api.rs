@@ -296,8 +296,8 @@ pub enum Notice {
     Replicated(CallId),
     /// The record is lost, has been overtaken after a disk fault, or will not reach the nodes that the wait is for.
     Expired(CallId),
-    /// No answer can come any more, although the record may have arrived. It is time-sensitive and has expired, or the
-    /// named node has been retired.
+    /// No answer can come any more, although the record may have arrived. It is time-sensitive and has expired, the
+    /// named node has been retired, or only an absent relay or observer may have it.
     Unconfirmed(CallId),
     /// The team has retired this node and given up an earlier record of the stream, so this one is never replicated.
     Retired(CallId),

@@ -8,7 +8,7 @@
 //!
 //! A full observer prunes what only absent keepers lack. They can recall that through it.
 //!
-//! Invariant: values never take the last of a relay's room, nor key records the last of that.
+//! Invariant: values never take the last of a relay's room, nor key records the last of that. On other nodes only a large value does.
 
 use std::cmp::Reverse;
 use std::ops::Range;
