@@ -8,8 +8,6 @@
 
 **Fix.** That early pruning stops at the first record whose key is not a chunk's or an end's.
 
-A second tester showed that keys such as `1799493391334000.png` passed for chunks. The start that finds `files` set now notes where each run's plain records end. The key, now read strictly, decides only for those that arrive later.
-
 **Cost.** The chunks behind such a record stay until room is short.
 
-**Tests.** The script of this name, and `setting-files-prunes-records-keyed-by-time`, which failed without the note and held in ten runs of ten.
+**Test.** The script of this name.
