@@ -5,7 +5,7 @@
 --control: n1 keeps its disk.
 """
 
-# Open variants: --writes
+# Variants: --writes
 
 import shutil
 import sys

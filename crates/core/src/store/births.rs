@@ -123,9 +123,15 @@ impl Store {
 
     /// Leaves the ages of a type's records unknown, because the disk may not show what was last published of them.
     pub fn forget_births(&mut self, kind: TypeId) {
-        for note in self.births.notes.remove(&kind).unwrap_or_default() {
-            self.log.delete(&self.note_key(kind, &note));
-        }
+        self.forget_births_of(kind, |_| true);
+    }
+
+    /// The same for the records of some boots.
+    pub fn forget_births_of(&mut self, kind: TypeId, is_of: impl Fn(BootId) -> bool) {
+        let notes = self.births.notes.remove(&kind).unwrap_or_default();
+        let (forgotten, kept): (VecDeque<_>, _) = notes.into_iter().partition(|note| is_of(note.boot));
+        forgotten.iter().for_each(|note| self.log.delete(&self.note_key(kind, note)));
+        self.births.notes.insert(kind, kept);
     }
 
     fn drop_useless(&mut self, now: Time, kind: TypeId, notes: &mut VecDeque<BirthNote>) {

@@ -30,6 +30,8 @@ pub(super) struct Whole {
     pub earlier: Option<EarlierBoots>,
     /// The age that a survivor had when the feed's boot began.
     pub age_millis: u64,
+    /// Whether a survivor is [doubted](super::doubts).
+    pub is_doubted: bool,
     /// Whether its version may be ahead of its origin's clock.
     pub is_ahead: bool,
 }
@@ -49,9 +51,10 @@ impl Coder {
         record: &Record,
         earlier: Option<&EarlierBoots>,
         age: Duration,
+        is_doubted: bool,
     ) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
-        head.put_varint(age.as_millis() as u64);
+        head.put_varint(age.as_millis() as u64 * 2 + u64::from(is_doubted));
         Self::behind(head, def, record, earlier, true)
     }
 
@@ -106,7 +109,7 @@ impl Whole {
     pub fn decode(bytes: &Bytes, id: RecordId, is_latest: bool, expires: Option<Time>) -> Option<Self> {
         let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(bytes));
         let is_survivor = input.0.len() < bytes.len();
-        let (boot, age_millis) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
+        let (boot, age) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
         let seq = if is_latest { None } else { Some(input.varint()?) };
         let (time, word) = (input.varint().filter(|time| time >> 54 == 0)?, input.varint()?);
         let mut version = (time / 2 * VERSIONS_PER_MS) ^ FIRST_VERSION;
@@ -124,7 +127,13 @@ impl Whole {
         let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
         let id = RecordId { boot, seq, ..id };
         let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
-        (seq > 0).then_some(Self { record, earlier, age_millis, is_ahead: length % 2 == 1 })
+        (seq > 0).then_some(Self {
+            record,
+            earlier,
+            age_millis: age / 2,
+            is_doubted: age % 2 == 1,
+            is_ahead: length % 2 == 1,
+        })
     }
 }
 

@@ -117,7 +117,7 @@ impl Urgent {
         let is_held =
             self.thinning.get(&receipt.id.kind).is_some_and(|thinning| thinning.is_held(&receipt.key));
         is_held && receipt.id.boot == self.boot
-            || self.revivals.awaits(receipt.id.kind)
+            || self.revivals.has(receipt.id.kind)
             || self.stand_in(now, receipt).is_some()
     }
 

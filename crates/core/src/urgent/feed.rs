@@ -46,7 +46,7 @@ pub struct Feed {
     /// It is then only acknowledged, since a neighbour may have more of it.
     pub is_lasting: bool,
     pub has_survived: bool,
-    /// The boot of a stream's current feed, if that has survivors and follows some of this one's records.
+    /// The boot of a stream's current feed, if that follows some of this one's records and lacks some of its survivors.
     pub heir: Option<BootId>,
     /// The nodes that [can fill none of its holes](super::inquiries), and whether those are given up.
     pub drained: NodeSet,
@@ -240,7 +240,7 @@ impl Feed {
     }
 
     /// Whether `node` takes its parts. An origin takes back the lasting records of its earlier boots, which it may have lost: all
-    /// values, and a stream of which it sends no survivors.
+    /// values, and a stream that its survivors do not replace.
     pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
         !self.has_survived
             && (node != self.origin
@@ -352,6 +352,17 @@ impl Feed {
             self.waiting.extract_if(dead.clone(), |_, _| true).for_each(drop);
         }
         if self.done.get(&dead.start).is_none_or(|done| done.end < dead.end) {
+            // A value that can no longer become whole is not relayed, and so must not keep a listener's frontier back.
+            for index in self.position(dead.start).saturating_sub(1)..self.position(dead.end) {
+                let first = self.parts[index].first();
+                if self.is_latest
+                    && first + self.parts[index].count > dead.start
+                    && self.record_at(first).is_none()
+                {
+                    let start = self.position(first);
+                    self.parts.range_mut(start..=index).for_each(|part| part.superseded = true);
+                }
+            }
             self.done.insert(dead);
             self.note_change();
         }
@@ -394,6 +405,11 @@ impl Feed {
         let head = self.parts.get(start).filter(|part| part.seq == first && part.index == 0)?;
         let end = start.checked_add(usize::try_from(head.count).ok()?)?;
         self.parts.get(end - 1).filter(|last| last.seq == first + head.count - 1).map(|_| start..end)
+    }
+
+    /// Whether the record that starts with part `first` is here, and nothing has superseded it.
+    pub fn sends(&self, first: u64) -> bool {
+        self.record_at(first).is_some_and(|parts| !self.parts[parts.start].superseded)
     }
 
     /// The plain bytes of a whole record.

@@ -136,9 +136,16 @@ impl Urgent {
     pub(super) fn holdings(&self, now: Time, links: &Links, audience: NodeSet) -> Holdings {
         let (askers, listeners) = (self.questions[links.radio].askers(audience), audience & links.heard);
         let is_quiet = |feed: &Feed| now > feed.updated + links.intervals.fast_beacon * QUIET_BEACONS;
-        // An acknowledgement that names no boot is taken for the origin's present one.
-        let may_be_past = |feed: &Feed| {
-            feed.is_outlived(links) || !links.heard.contains(feed.origin) && now > feed.updated + UNHEARD_TIME
+        // An acknowledgement that names no boot is taken for the origin's present one. For a lasting type that mistake would outlast
+        // the frame: a hole would be given up, or this node called level.
+        let has_sibling = |feed: &Feed| {
+            let first = self.feeds.partition_point(|it| (it.kind, it.origin) < (feed.kind, feed.origin));
+            self.feeds.get(first + 1).is_some_and(|it| (it.kind, it.origin) == (feed.kind, feed.origin))
+        };
+        let may_be_past = |feed: &Feed| match links.heard.contains(feed.origin) {
+            _ if feed.is_outlived(links) => true,
+            true => feed.is_lasting && !feed.is_latest && has_sibling(feed),
+            false => feed.is_lasting || now > feed.updated + UNHEARD_TIME,
         };
         let asked_islands = (links.intervals.frame_bytes / 8).min(ASKED_ISLANDS);
         let holding = |(index, feed): (usize, &Feed)| {

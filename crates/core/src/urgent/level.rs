@@ -94,7 +94,10 @@ impl Urgent {
     /// Whether this node has shown all the values that a neighbour had, at some time since it booted.
     pub fn is_level(&self, now: Time, kind: TypeId) -> bool {
         self.schema[kind].policy != Policy::Latest
-            || self.level.is_answered(kind) && !self.revivals.awaits(kind) && !self.level.withholds(now, kind)
+            || self.level.is_answered(kind)
+                && !self.revivals.has(kind)
+                && !self.doubts.is_open(kind)
+                && !self.level.withholds(now, kind)
     }
 
     /// Whether there is a type that no neighbour has named.
@@ -175,10 +178,7 @@ impl Urgent {
         let feeds = self.feeds.iter().filter(|feed| (feed.kind, feed.origin) == (kind, id.origin));
         let holders = feeds.filter_map(|feed| Some((feed, feed.newest(&owed.key)?)));
         let holders = holders.filter(|(_, (version, _))| *version >= owed.version);
-        // The origin sends only the one that has superseded the others.
-        let heir = holders.max_by_key(|(feed, (version, _))| {
-            (feed.is_current, (id.origin == self.me).then_some((*version, feed.youngest)))
-        });
+        let heir = holders.max_by_key(|(feed, (_, first))| (feed.sends(*first), feed.is_current));
         let Some((feed, (_, newest))) = heir else { return false };
         if !feed.is_for(links, node) {
             return feed.boot == session.boot || !feed.is_within_hops(links, node);

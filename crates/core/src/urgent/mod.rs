@@ -16,6 +16,7 @@ mod coding;
 mod confirm;
 mod congestion;
 mod dating;
+mod doubts;
 mod feed;
 mod feedback;
 mod fill;
@@ -63,6 +64,7 @@ use self::coder::Whole;
 pub use self::coder::{Coder, Coders};
 use self::confirm::{Confirmations, ConfirmedCopies};
 use self::dating::Dating;
+use self::doubts::Doubts;
 use self::feed::Feed;
 use self::feedback::Questions;
 pub use self::fill::Filled;
@@ -116,6 +118,7 @@ pub struct Urgent {
     /// Until the first session, the `all` types whose parts wait for it, since it may date records that come before them.
     undated: Option<BTreeSet<TypeId>>,
     pub revivals: Revivals,
+    doubts: Doubts,
     confirmations: Confirmations,
     copies: ConfirmedCopies,
     /// For each radio.
@@ -165,7 +168,8 @@ impl Urgent {
             boots,
             inquiries: PastInquiries::default(),
             undated: Some(BTreeSet::new()),
-            revivals: Revivals::load(store),
+            revivals: Revivals::default(),
+            doubts: Doubts::load(store),
             confirmations: Confirmations::default(),
             hubs: radios().map(|_| Hubs::default()).collect(),
             questions: radios().map(|_| Questions::default()).collect(),
@@ -308,7 +312,7 @@ impl Urgent {
         // An empty feed is kept a while, so that a late copy of one of its parts is known for what it is.
         self.feeds.retain(|feed| feed.is_current || !feed.parts.is_empty() || now - feed.updated < BRIEF);
         self.find_inherited(now);
-        self.revive_doubted(now, store);
+        self.close_doubts(now, store);
     }
 
     /// The bytes of living records that `node` has not acknowledged.

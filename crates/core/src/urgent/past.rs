@@ -55,6 +55,7 @@ impl Urgent {
         let is_successor =
             |other: &Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
         !feed.is_current
+            && node != feed.origin
             && self
                 .active_feeds()
                 .any(|(_, other)| is_successor(other) && other.acks[node.index()].is_empty())

@@ -81,7 +81,7 @@ impl Urgent {
             feed.follows.extend(earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)));
         }
         self.choose_current(index, part.relayed.is_none());
-        let Some(Whole { record, earlier, is_ahead, .. }) = whole else {
+        let Some(Whole { record, earlier, is_ahead, is_doubted, .. }) = whole else {
             self.post_in_order(now, index);
             return is_doubtful;
         };
@@ -91,7 +91,7 @@ impl Urgent {
         }
         let stamp = Stamp { version: record.version, is_ahead };
         if self.feeds[index].is_latest {
-            self.accept_value(now, store, index, (record, stamp), part);
+            self.accept_value(now, store, index, (record, stamp), part, is_doubted);
         } else {
             store.clock.hear(kind, "", stamp);
             self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
@@ -181,6 +181,7 @@ impl Urgent {
         feed: usize,
         (record, stamp): (Record, Stamp),
         part: &Part,
+        is_doubted: bool,
     ) {
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
@@ -188,10 +189,11 @@ impl Urgent {
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
         // written since, or its origin has just said that it is the newest.
-        let is_newest = part.relayed.is_none() && !part.superseded;
+        let may_be_vouched = !part.superseded && !is_doubted;
+        let is_newest = part.relayed.is_none() && may_be_vouched;
         if !is_newest && !self.is_guarded(&record) {
             self.level.withhold(&record);
-            self.feeds[feed].unshown.extend((!part.superseded).then_some(part.first()));
+            self.feeds[feed].unshown.extend(may_be_vouched.then_some(part.first()));
             return;
         }
         let must_wait = self.note_shown(now, store, &record) || !is_below_ceiling;

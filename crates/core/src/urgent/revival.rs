@@ -4,10 +4,9 @@
 //! - No part of a stream leaves, and its new records stay out of the feed, so that they follow the survivors.
 //! - No wait for one of its records is given up, and neither this node nor a neighbour becomes level in it.
 //!
-//! A disk that may be a backup may lack newer values, so its own are *doubted*. Lasting ones are revived once a teammate has given
-//! back what it has, and floors keep them from any node that has shown a newer one. Brief ones have neither guard, and are dropped.
+//! Values from a disk that may be a backup are sent like the others, and [shown here later](super::doubts).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rille_log::work;
@@ -20,7 +19,7 @@ use super::{Coder, Post, Urgent, Whole, assemble};
 use crate::Record;
 use crate::intervals::ms;
 use crate::store::runs::reader::Reader;
-use crate::store::{Section, Stage, Store, Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
+use crate::store::{Store, Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
 
 /// The records that one step reads or publishes, over all types, which takes a few milliseconds.
 const STEP_RECORDS: usize = 4096;
@@ -29,8 +28,8 @@ const RECORD_BYTES: usize = 256;
 /// The time from one step to the next. It is short, since the type's own new records wait for the last.
 const STEP_GAP: Duration = ms(8);
 
+#[derive(Default)]
 pub struct Revivals {
-    doubted: BTreeSet<TypeId>,
     types: BTreeMap<TypeId, Revival>,
     next_step: Time,
 }
@@ -69,33 +68,6 @@ enum RevivalStage {
 }
 
 impl Revivals {
-    /// The store's birth notes must have been loaded.
-    pub(super) fn load(store: &mut Store) -> Self {
-        let schema = store.schema.clone();
-        if store.first_stage() == Some(Stage::Behind) {
-            for kind in schema.urgent_latest() {
-                let key = store.type_prefix(kind);
-                if !schema.is_lasting(kind) {
-                    store.forget_births(kind);
-                } else if !store.boots_with_births(&key).is_empty() {
-                    store.save(Section::UrgentHold, &key, &true);
-                }
-            }
-        }
-        let is_doubted =
-            |kind: &TypeId| store.load(Section::UrgentHold, &store.type_prefix(*kind)) == Some(true);
-        Self {
-            doubted: schema.urgent_latest().filter(is_doubted).collect(),
-            types: BTreeMap::new(),
-            next_step: Time::ZERO,
-        }
-    }
-
-    /// Whether survivors of a type have yet to be published.
-    pub(super) fn awaits(&self, kind: TypeId) -> bool {
-        self.has(kind) || self.doubted.contains(&kind)
-    }
-
     pub fn due(&self) -> Time {
         if self.types.is_empty() { Time::NEVER } else { self.next_step }
     }
@@ -106,20 +78,7 @@ impl Revivals {
 }
 
 impl Urgent {
-    /// Begins to publish the doubted values of the types in which a teammate has given back all that it has.
-    pub(super) fn revive_doubted(&mut self, now: Time, store: &mut Store) {
-        let kinds: Vec<_> =
-            self.revivals.doubted.extract_if(.., |kind| self.level.is_answered(*kind)).collect();
-        for kind in kinds {
-            store.delete(Section::UrgentHold, &store.type_prefix(kind));
-            self.begin_revival(now, store, kind);
-        }
-    }
-
     pub(super) fn begin_revival(&mut self, now: Time, store: &mut Store, kind: TypeId) {
-        if self.revivals.doubted.contains(&kind) {
-            return;
-        }
         if let Some(revival) = self.revivals.types.get_mut(&kind) {
             revival.is_outdated = true;
             return;
@@ -277,7 +236,6 @@ impl Urgent {
             Policy::All => revival.has_new,
             Policy::Latest => {
                 revival.newest.get(&record.key) == Some(&record.version)
-                    && self.is_unsent(revival, &record)
                     && record.version >= self.board.floor(&record)
             }
         };
@@ -285,14 +243,17 @@ impl Urgent {
             return Some(0);
         }
         let earlier = self.boots.before(now, record.id);
-        if def.policy != Policy::None {
+        if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
             let age = Duration::from_micros((self.born.0 as i64 - born).max(0) as u64);
-            let coder = Coder::of_survivor(def, &record, earlier.as_ref(), age);
+            let coder =
+                Coder::of_survivor(def, &record, earlier.as_ref(), age, self.doubts.covers(record.id));
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.
             self.add_to_feed(now - DEADLINE, Outgoing { record: record.clone(), coder, born, since });
         }
-        self.post(now, Post::new(record, earlier));
+        if !self.doubts.hides(record.id) {
+            self.post(now, Post::new(record, earlier));
+        }
         Some(bytes)
     }
 }

@@ -24,9 +24,9 @@ impl Feed {
         self.follows.insert(boot);
     }
 
-    /// Whether it has survivors from the disk that wrote an earlier feed.
+    /// Whether survivors from the disk that wrote an earlier feed are still coming in it.
     fn is_heir_of(&self, past: &Feed) -> bool {
-        self.survivors_end > 0
+        self.frontier() < self.survivors_end
             && past.follows.iter().chain([&past.boot]).any(|boot| self.follows.contains(boot))
     }
 

@@ -118,3 +118,59 @@ fn a_value_that_is_written_between_two_suspicions_is_delivered() {
         }
     }
 }
+
+#[test]
+fn a_brief_value_outlasts_a_suspicion() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 10);
+    team.run(21);
+    team.group(&[]);
+    team.write(0, kind, "drill", b"unsent");
+    restart_suspected(&mut team, false);
+    team.group(&[0, 1]);
+    team.run(3);
+    (0..2).for_each(|node| assert_eq!(team.history(node, kind), [Some(b"unsent".into())], "{node}"));
+}
+
+#[test]
+fn a_backups_brief_value_follows_its_successor_nowhere() {
+    for restarts in 0..2 {
+        let (mut team, kind) = team(3, true, Policy::Latest, 10);
+        team.write(0, kind, "drill", b"old");
+        let backup = team.disks[0].snapshot();
+        team.write(0, kind, "drill", b"new");
+        team.run(1);
+        team.restart_process(1);
+        team.disks[0] = backup;
+        restart_suspected(&mut team, false);
+        team.run(2);
+        for _ in 0..restarts {
+            (0..2).for_each(|node| team.restart_process(node));
+        }
+        team.run(2);
+        (0..3).for_each(|node| assert!(!team.history(node, kind).contains(&Some(b"old".into())), "{node}"));
+    }
+}
+
+#[test]
+fn an_origin_that_writes_on_passes_on_the_records_that_its_disk_has_lost() {
+    for (broadcast, has_backup) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 600);
+        team.group(&[0, 1]);
+        team.write(0, kind, "", b"saved");
+        let disk = if has_backup { team.disks[0].snapshot() } else { rille_log::SimDisk::new(9) };
+        team.write(0, kind, "", b"lost");
+        team.run(1);
+        team.group(&[]);
+        team.disks[0] = disk;
+        if has_backup {
+            restart_suspected(&mut team, false)
+        } else {
+            team.restart_process(0)
+        }
+        team.write(0, kind, "", b"new");
+        play(&mut team, 10_000, |from, to, _| from == 0 || to == 0);
+        let mut given: Vec<_> = team.history(2, kind).into_iter().flatten().collect();
+        given.sort();
+        assert_eq!(given, [&b"lost"[..], b"new", b"saved"], "{broadcast} {has_backup}");
+    }
+}

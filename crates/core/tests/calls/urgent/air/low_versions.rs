@@ -134,7 +134,11 @@ fn a_new_disks_survivors_come_with_the_records_that_follow_them() {
         assert_eq!(payloads(&mut team, 1, kind), records(["old", "first", "second"]), "{broadcast}");
         meet(&mut team, &[0, 2]);
         for node in [0, 2] {
-            assert_eq!(payloads(&mut team, node, kind), records(["first", "second"]), "{broadcast} {node}");
+            assert_eq!(
+                payloads(&mut team, node, kind),
+                records(["first", "second", "old"]),
+                "{broadcast} {node}"
+            );
         }
     }
 }

@@ -29,6 +29,7 @@ mod survivors;
 mod total;
 mod type_tables;
 mod upgrades;
+mod value_histories;
 mod versions;
 mod waits;
 

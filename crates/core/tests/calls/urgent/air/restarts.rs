@@ -141,6 +141,8 @@ fn a_new_record_does_not_wait_for_undated_ones_from_before_a_power_cut_and_they_
     for broadcast in [false, true] {
         let (mut team, kind, all) = after_a_power_cut(broadcast, 1, false);
         team.group(&[0, 2]);
+        // It forgets the record that node 1 has given back.
+        team.restart_process(0);
         team.call_write(0, kind, &[("", b"new")]).unwrap();
         (0..250).for_each(|_| team.step());
         let (subscription, mut token) = team.subscribe(2, kind, Start::Token(Token::default()));

@@ -1,0 +1,82 @@
+//! Keeps the own values on a disk that may be a backup from following newer ones, which it may lack (P4).
+//!
+//! They are *doubted*. They are sent at once, and say so: a teammate shows one only where its floors would tell of a newer one.
+//! This node has lost such floors, and shows them once a teammate has given back what it has.
+//!
+//! Invariant: a suspicion alone drops no value, and keeps none from a teammate.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rille_types::{BootId, Time, TypeId};
+use serde::{Deserialize, Serialize};
+
+use super::Urgent;
+use crate::RecordId;
+use crate::store::{Section, Stage, Store};
+
+pub struct Doubts {
+    types: BTreeMap<TypeId, Doubt>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Doubt {
+    /// Whether no teammate has given back its values yet.
+    is_open: bool,
+    /// The boots that had living values when the suspicion arose.
+    boots: BTreeSet<BootId>,
+}
+
+impl Doubts {
+    /// The store's birth notes must have been loaded.
+    pub(super) fn load(store: &mut Store) -> Self {
+        let mut types = BTreeMap::new();
+        for kind in store.schema.clone().urgent_latest() {
+            let key = store.type_prefix(kind);
+            let boots = store.boots_with_births(&key);
+            if store.first_stage() == Some(Stage::Behind) && !boots.is_empty() {
+                store.save(Section::UrgentHold, &key, &Doubt { is_open: true, boots });
+            }
+            types.extend(store.load(Section::UrgentHold, &key).map(|doubt| (kind, doubt)));
+        }
+        Self { types }
+    }
+
+    /// Notes that a teammate has had a value which the disk does not know. Teammates give back no brief values, so nothing would
+    /// tell which of those have been replaced.
+    pub(super) fn take_proof(&self, store: &mut Store) {
+        for (&kind, doubt) in &self.types {
+            if !store.schema.is_lasting(kind) {
+                store.forget_births_of(kind, |boot| doubt.boots.contains(&boot));
+            }
+        }
+    }
+
+    /// Whether an own value may have a successor that the disk lacks.
+    pub(super) fn covers(&self, id: RecordId) -> bool {
+        self.types.get(&id.kind).is_some_and(|doubt| doubt.boots.contains(&id.boot))
+    }
+
+    pub(super) fn is_open(&self, kind: TypeId) -> bool {
+        self.types.get(&kind).is_some_and(|doubt| doubt.is_open)
+    }
+
+    /// Whether an own value may not be shown here yet.
+    pub(super) fn hides(&self, id: RecordId) -> bool {
+        self.is_open(id.kind) && self.covers(id)
+    }
+}
+
+impl Urgent {
+    /// Begins to show the doubted values of the types in which a teammate has given back all that it has.
+    pub(super) fn close_doubts(&mut self, now: Time, store: &mut Store) {
+        let mut closed = Vec::new();
+        for (&kind, doubt) in &mut self.doubts.types {
+            if doubt.is_open && self.level.is_answered(kind) {
+                doubt.is_open = false;
+                store.save(Section::UrgentHold, &store.type_prefix(kind), doubt);
+                closed.push(kind);
+            }
+        }
+        closed.into_iter().for_each(|kind| self.begin_revival(now, store, kind));
+    }
+}
