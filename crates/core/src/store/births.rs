@@ -186,6 +186,11 @@ impl Store {
         self.drop_dead_raises();
     }
 
+    /// The highest version that the last commit knew. Own records are sent only once they are saved, so none that the disk knows is higher.
+    pub fn saved_top(&self) -> u64 {
+        super::refined(table::load(&self.log, &[table::CLOCK]).unwrap_or(0))
+    }
+
     /// The boots that have notes, of the type with this [prefix](Self::type_prefix).
     pub fn boots_with_births(&self, prefix: &[u8]) -> BTreeSet<BootId> {
         let notes = table::tagged(&self.log, table::BIRTHS).filter(|(key, _)| key.starts_with(prefix));

@@ -16,6 +16,8 @@ use crate::store::{Section, Stage, Store};
 
 pub struct Doubts {
     types: BTreeMap<TypeId, Doubt>,
+    /// No own value that the disk knew at the start has a higher version.
+    top: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,14 +40,14 @@ impl Doubts {
             }
             types.extend(store.load(Section::UrgentHold, &key).map(|doubt| (kind, doubt)));
         }
-        Self { types }
+        Self { types, top: store.saved_top() }
     }
 
-    /// Notes that a teammate has had a value which the disk does not know. Teammates give back no brief values, so nothing would
-    /// tell which of those have been replaced.
-    pub(super) fn take_proof(&self, store: &mut Store) {
+    /// Takes the highest own version that a teammate has had. One that the disk does not know ends the doubted brief values,
+    /// since teammates give none back, and nothing would tell which have been replaced.
+    pub(super) fn take_top(&self, store: &mut Store, top: u64) {
         for (&kind, doubt) in &self.types {
-            if !store.schema.is_lasting(kind) {
+            if top > self.top && !store.schema.is_lasting(kind) {
                 store.forget_births_of(kind, |boot| doubt.boots.contains(&boot));
             }
         }

@@ -124,9 +124,7 @@ impl Urgent {
         (from, greeting): (NodeId, Greeting),
         unposted: impl Iterator<Item = &'a Record>,
     ) -> Option<Vec<Record>> {
-        if greeting.top > store.clock.saved_top {
-            self.doubts.take_proof(store);
-        }
+        self.doubts.take_top(store, greeting.top);
         let stage = self.hold.stage;
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
         if greeting.top > top {
