@@ -70,7 +70,7 @@ fn history(seed: u64) -> Result<(), String> {
     }
     team.group(&[0, 1, 2]);
     let cuts = [&[][..], &[(0, 2), (2, 0)], &[(1, 2), (2, 1)], &[(0, 1)], &[(1, 0)]][rng.random_range(0..5)];
-    team.cut = cuts.iter().copied().collect();
+    team.cut = cuts.to_vec();
     team.run(20);
     team.nodes.iter().for_each(Node::check_invariants);
     for node in 0..3 {
