@@ -285,8 +285,7 @@ impl History {
             });
             twins.max_by_key(|entry| entry.write.called)
         };
-        let twin =
-            twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.may_change_epoch(id.origin)));
+        let twin = twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.has_epochs()));
         let is_its_call = |call: &&mut Call| {
             twin.is_none()
                 && (call.origin, call.kind, call.write.content, call.turned_up)
@@ -318,10 +317,12 @@ impl History {
         Ok(Match { entry, first_sight: None })
     }
 
-    /// Any node may repeat a `latest` value as it is. Only an origin that has had to hold it may give it a higher version.
+    /// Any node may repeat a `latest` value as it is, or after a fault with the same time in a later epoch. Only an origin that has
+    /// had to hold it may give it any higher version.
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
+        let is_lifted = self.has_epochs() && copied % EPOCH == written % EPOCH;
         self.policies[id.kind.index()] == Policy::Latest
-            && (copied == written || copied > written && self.may_change_epoch(id.origin))
+            && (copied == written || copied > written && (is_lifted || self.may_change_epoch(id.origin)))
     }
 
     /// Whether some node has had cause to start an epoch.

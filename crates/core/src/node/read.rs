@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use super::Node;
 use super::write::check_name;
@@ -128,9 +128,10 @@ impl Node {
         {
             let found =
                 page.binary_search_by(|keyed| keyed.key.cmp(&floor.key)).ok().map(|index| &page[index]);
-            let seen = Version::from(floor.version);
-            let reaches =
-                |value: &Current| value.version.reaches(seen) && rank(value) >= (seen, floor.origin);
+            let reaches = |value: &Current| {
+                let seen = self.store.counted_against(*value, floor.origin, floor.version.into());
+                value.version.reaches(seen) && rank(value) >= (seen, floor.origin)
+            };
             let meets =
                 |value: &Current| reaches(value) && (!read.each_origin || rank(value).1 == floor.origin);
             if !found

@@ -136,7 +136,7 @@ impl Store {
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         self.wall_ms = wall_ms;
         table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
-        self.versions.save(&mut self.log, self.me);
+        self.versions.save(&mut self.log);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();
         self.values.begin_commit();

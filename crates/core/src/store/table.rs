@@ -114,7 +114,7 @@ pub const INCOMPLETE: u8 = b'?';
 /// Type number and a key's hash: the origins whose brief time-sensitive values of such keys have been shown.
 /// Type number alone: the version up to which some may be missing.
 pub const RIVALS: u8 = b'/';
-/// Type number, a refined version and a key: the place of the own [coarse](super::values::coarse) value that has been copied.
+/// Type number, a refined version and a key: the place of the own [coarse](super::values::lift) value that has been copied.
 pub const ORIGINAL: u8 = b':';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
 /// incarnation: where that `none` stream ended in the backup.

@@ -277,14 +277,14 @@ impl RunCursor {
                 Some(Record { id: RecordId { kind, origin, .. }, key, version, .. })
                     if let Some(early) = store.early.above(kind, &key, origin, version.into()) =>
                 {
-                    let is_due = floors.admit(kind, origin, &key, early.version);
+                    let is_due = floors.admit_bulk(store, (kind, origin, &key), early.version);
                     is_due.then(|| store.fetch(early)).flatten().map(|content| {
                         floors.present(Floor { kind, key, origin, version: early.version.number() });
                         (place, Some(deferred.record(store[early.run].id_at(early.end), content)))
                     })
                 }
                 Some(Record { id, ref key, version, .. })
-                    if floors.admit(id.kind, id.origin, key, version) =>
+                    if floors.admit_bulk(store, (id.kind, id.origin, key), version.into()) =>
                 {
                     Some((place, record))
                 }

@@ -11,11 +11,13 @@ use crate::codec::{Put, Take};
 pub const FAN_OUT: usize = 8;
 /// The most entries in a list. It then fits beside the other items in the least room that a frame has for them.
 pub const LIST_ENTRIES: usize = 5;
+/// The most faults beside a standing. That then takes no more room than a list.
+pub const MOST_FAULTS: usize = 9;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
     /// `asks`: the listeners are to tell theirs.
-    Standing { standing: Standing, asks: bool },
+    Standing { standing: Standing, faults: Vec<Fault>, asks: bool },
     /// The sender is in a hold, and asks about this boot of its own.
     Question(Option<BootId>),
     /// Follows the sender's standing in its frame.
@@ -37,6 +39,16 @@ pub struct Standing {
     pub epoch: u64,
     /// The nodes that have been answered by a teammate, and so may have sent values.
     pub met: NodeSet,
+}
+
+/// A disk fault, real or suspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    /// The epoch that it began.
+    pub epoch: u64,
+    pub node: NodeId,
+    /// The latest time in the node's bulk versions from before, as far as is known.
+    pub past_ms: u64,
 }
 
 /// What a neighbour says to a node in a hold.
@@ -102,10 +114,16 @@ pub struct Listed {
 impl ValueItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Standing { standing, asks } => {
+            Self::Standing { standing, faults, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
                 out.put_varint(standing.epoch);
                 put_nodes(out, standing.met);
+                out.extend((standing.epoch > 0).then_some(faults.len() as u8));
+                for fault in faults {
+                    out.put_varint(fault.epoch);
+                    out.push(fault.node.0);
+                    out.put_varint(fault.past_ms);
+                }
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -145,10 +163,22 @@ impl ValueItem {
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
-            ItemKind::Standing => Self::Standing {
-                standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
-                asks: flags[0],
-            },
+            ItemKind::Standing => {
+                let standing = Standing { epoch: input.varint()?, met: take_nodes(input)? };
+                let count = if standing.epoch > 0 { input.byte()? } else { 0 };
+                let fault = |_| {
+                    Some(Fault {
+                        epoch: input.varint()?,
+                        node: take_node(input)?,
+                        past_ms: input.wide_varint()?,
+                    })
+                };
+                Self::Standing {
+                    standing,
+                    faults: (0..count).map(fault).collect::<Option<_>>()?,
+                    asks: flags[0],
+                }
+            }
             ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
@@ -288,7 +318,8 @@ mod tests {
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
             let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
-            items.push(ValueItem::Standing { standing, asks: flag });
+            let faults = vec![Fault { epoch: 511, node, past_ms: 1 << 42 }; MOST_FAULTS * usize::from(flag)];
+            items.push(ValueItem::Standing { standing, faults, asks: flag });
             items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
             items.push(ValueItem::Answer { node, answer });
             items.push(ValueItem::Listing { node, kind, scope, bucket, contents });

@@ -154,7 +154,7 @@ fn a_held_deletion_removes_teammates_values_although_its_node_has_written_the_ke
     team.run(2);
     team.in_range[0] = false;
     strike(&mut team, Fault::Emptied, &backup);
-    team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+    team.nodes[0].delete(team.now, team.wall_ms + 1, LATEST, "key", 0).unwrap();
     put(&mut team, 0, 0, "fresh");
     assert_ends_with(&mut team, "fresh");
     for node in &mut team.nodes {
@@ -699,6 +699,8 @@ fn a_write_on_a_silent_backup_wins_if_the_past_shows_in_its_own_boot() {
 fn a_write_on_a_silent_backup_that_loses_after_a_restart_is_reported() {
     let (mut team, receipt) = write_on_a_silent_backup();
     team.restart(0);
+    // By the meeting, nothing shows any more that the clock has gone back.
+    team.wall_ms += 2 * HOUR_MS;
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     assert_ends_with(&mut team, "old");
     assert!(team.notices[0].contains(&Notice::Expired(call)));

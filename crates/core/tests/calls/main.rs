@@ -27,6 +27,7 @@ mod left_out;
 mod level;
 mod links;
 mod messages;
+mod missed_faults;
 mod newcomers;
 mod open_values;
 mod overload;

@@ -10,7 +10,6 @@ use rille_types::{NodeId, Policy, TypeId};
 use crate::team::*;
 
 const TODAY_MS: u64 = 1_800_000_000_000;
-const HOUR_MS: u64 = 3_600_000;
 
 fn met(size: usize) -> Script {
     let mut team = Script::new(size, None);
@@ -33,20 +32,6 @@ fn assert_later_wins(team: &mut Script, kind: TypeId) {
 
 #[test]
 #[should_panic(expected = "the earlier write has won")]
-fn a_group_that_has_missed_a_fault_wins_by_its_time() {
-    let mut team = met(4);
-    team.group(&[0, 1]);
-    team.replace_disk(0, team.disks[0].copy_files());
-    team.run(5);
-    write_at(&mut team, 0, LATEST, 5000, "earlier");
-    team.group(&[2, 3]);
-    team.run(20);
-    write_at(&mut team, 2, LATEST, 26_000, "later");
-    assert_later_wins(&mut team, LATEST);
-}
-
-#[test]
-#[should_panic(expected = "the earlier write has won")]
 fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
     let mut team = met(2);
     let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
@@ -57,37 +42,6 @@ fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
     write_at(&mut team, 0, kind, 61_000, "earlier");
     write_at(&mut team, 1, kind, 62_000, "later");
     assert_later_wins(&mut team, kind);
-}
-
-#[test]
-#[should_panic(expected = "the earlier write has won")]
-fn a_write_after_an_unnoticed_restore_wins_across_a_restart() {
-    let mut team = met(2);
-    let image = team.disks[0].snapshot();
-    write_at(&mut team, 0, LATEST, HOUR_MS, "earlier");
-    team.group(&[]);
-    team.replace_disk(0, image);
-    write_at(&mut team, 0, LATEST, 2000, "later");
-    team.restart(0);
-    assert_later_wins(&mut team, LATEST);
-}
-
-#[test]
-#[should_panic(expected = "the earlier write has won")]
-fn a_write_after_faults_back_to_back_wins() {
-    let mut team = met(3);
-    team.group(&[0, 1]);
-    for seed in [7, 8] {
-        team.replace_disk(0, SimDisk::new(seed));
-        team.run(7);
-    }
-    write_at(&mut team, 0, LATEST, 1000, "earlier");
-    team.group(&[0, 2]);
-    team.replace_disk(0, SimDisk::new(9));
-    team.run(7);
-    write_at(&mut team, 0, LATEST, 9000, "later");
-    team.restart(0);
-    assert_later_wins(&mut team, LATEST);
 }
 
 #[test]

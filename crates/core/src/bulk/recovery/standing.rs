@@ -1,7 +1,8 @@
 //! Spreads the team's epoch, and asks the question that ends a hold (`store/values/hold`).
 //!
 //! A node tells its [`Standing`] until each neighbour has told one that has as much. So an epoch floods the team, and a
-//! team that has had no fault exchanges one item with each new boot.
+//! team that has had no fault exchanges one item with each new boot. A neighbour that may not know of a fault is told in every
+//! frame, since it must before it ranks a value of that epoch.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use rille_types::{BootId, NodeId, NodeSet, PerNode, Time};
 
 use super::gossip::Untold;
 use crate::bulk::Context;
-use crate::wire::{Draft, Item, Standing, ValueItem};
+use crate::wire::{Draft, Fault, Item, Standing, ValueItem};
 
 /// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);
@@ -22,10 +23,11 @@ pub struct Standings {
     askers: Untold,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct PeerStanding {
     /// The last that it told.
     standing: Option<Standing>,
+    faults: Vec<Fault>,
     /// The question of its hold, until that is answered.
     question: Option<Option<BootId>>,
     /// When it may be asked again.
@@ -38,12 +40,20 @@ impl Standings {
         self.askers.remove(NodeSet::of(node));
     }
 
-    pub fn take_standing(&mut self, cx: &mut Context, from: NodeId, standing: Standing, asks: bool) {
-        self.peers[from].standing = Some(standing);
+    pub fn take_standing(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        (standing, faults): (Standing, &[Fault]),
+        asks: bool,
+    ) {
+        let peer = &mut self.peers[from];
+        (peer.standing, peer.faults) = (Some(standing), faults.to_vec());
         if asks {
             self.askers.add(NodeSet::of(from));
         }
         cx.store.versions.learn(standing);
+        cx.store.versions.learn_faults(faults);
     }
 
     pub fn take_question(&mut self, from: NodeId, boot: Option<BootId>) {
@@ -53,14 +63,19 @@ impl Standings {
     pub fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let (standing, question) = (cx.store.versions.standing(), cx.store.hold_question());
         let any = |test: &dyn Fn(&PeerStanding) -> bool| listeners.iter().any(|node| test(&self.peers[node]));
-        let lags = |peer: &PeerStanding| peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs);
+        let faults = cx.store.versions.faults();
+        let misses_fault = |peer: &PeerStanding| faults.has_news_for(&peer.faults);
+        let lags = |peer: &PeerStanding| {
+            peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs) || misses_fault(peer)
+        };
         let asks = any(&|peer| peer.ask_at <= cx.now && lags(peer));
         let question = question.filter(|_| any(&|peer| peer.ask_at <= cx.now));
         let is_wanted = asks
             || question.is_some()
             || self.askers.is_due(listeners)
-            || any(&|peer| peer.question.is_some());
-        if !is_wanted || !draft.push(&Item::Value(ValueItem::Standing { standing, asks })) {
+            || any(&|peer| peer.question.is_some() || misses_fault(peer));
+        let item = || Item::Value(ValueItem::Standing { standing, faults: faults.list().to_vec(), asks });
+        if !is_wanted || !draft.push(&item()) {
             return;
         }
         self.askers.remove(listeners);

@@ -18,8 +18,8 @@ use rille_types::TypeId;
 use rustc_hash::FxHashMap;
 
 use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
-use super::coarse::refined;
 use super::digest::key_hash;
+use super::lift::refined;
 
 /// With more leads than this in one type, the clock passes them all.
 const MOST_LEADS: usize = 1 << 18;

@@ -85,14 +85,14 @@ impl Store {
     fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         // One search of the table finds all three.
-        let (mut old, mut tombstone, mut has_coarse) = (None, None, new.version.is_coarse());
+        let (mut old, mut tombstone, mut is_misranked) = (None, None, false);
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
-            has_coarse |= value.version.is_coarse();
+            is_misranked |= self.are_misranked(value, new);
         }
-        has_coarse |= self.early.of_key(kind, plain_key(key)).any(|value| value.version.is_coarse());
-        let must_wait = has_coarse && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
+        is_misranked |= self.early.of_key(kind, plain_key(key)).any(|value| self.are_misranked(value, new));
+        let must_wait = is_misranked && self.schema.is_bulk(kind) && self.waits_for_lifting(key, new);
         if !must_wait {
             self.enter(content, new, (old, tombstone), again);
         }
@@ -111,7 +111,7 @@ impl Store {
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if self.is_of_this_boot(new.run, new.end) {
             self.versions.entered(kind, key, content.version);
-        } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) && origin == self.me {
+        } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) {
             self.fall_behind();
         }
         if let Some(tombstone) = tombstone.filter(|tombstone| self.deletes(*tombstone, key, new)) {
@@ -177,7 +177,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[loser.run].name;
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
-            || loser.version.is_misranked(winner.version)
+            || self.is_lifted_copy(winner, loser)
             || !self.has_overtaken(self.original(key, winner), (loser.run, loser.end))
             || self.versions.is_pending(kind, key)
         {
@@ -194,7 +194,8 @@ impl Store {
             );
             self.values.overtaken += 1;
         }
-        again.map(|content| Content { version: winner.version.refined() + 1, ..content })
+        let version = Version::from(winner.version.refined() + 1).join(loser.version).number();
+        again.map(|content| Content { version, ..content })
     }
 
     /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.

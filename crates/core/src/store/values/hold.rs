@@ -16,7 +16,7 @@ mod fresh;
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet, Version};
 use serde::{Deserialize, Serialize};
 
 use self::copying::CopyLap;
@@ -283,7 +283,7 @@ impl Store {
         let writes = self.roles().readers().contains(self.me);
         let hold = self.hold.as_mut().expect("a hold");
         if writes && hold.epoch != Some(self.versions.standing().epoch) {
-            self.versions.start_epoch(self.me);
+            self.versions.start_epoch(hold.top.into());
             hold.epoch = Some(self.versions.standing().epoch);
             tracing::info!(epoch = hold.epoch, "starting a new epoch");
         }
@@ -292,7 +292,9 @@ impl Store {
 
     /// Takes a neighbour's answer, after its [`Standing`].
     pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
-        self.suspect_past(self.hold.as_ref().is_some_and(|hold| answer.top > hold.top));
+        self.suspect_past(
+            self.hold.as_ref().is_some_and(|hold| Version::from(answer.top).exceeds(hold.top.into())),
+        );
         match self.hold_stage() {
             Some(Stage::Start | Stage::NewLog) => return self.set_stage(Stage::Ending),
             Some(Stage::Behind | Stage::Newcomer) => {}
@@ -315,6 +317,7 @@ impl Store {
             true => drop(self.release_hold()),
             false => self.save_hold(),
         }
+        self.versions.hear_of_past(self.me, answer.top.into());
     }
 
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.

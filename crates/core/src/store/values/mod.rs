@@ -6,13 +6,14 @@
 
 pub(super) mod ceiling;
 pub mod clock;
-pub(super) mod coarse;
 mod contested;
 pub(super) mod current;
 mod damage;
 pub mod digest;
 pub(super) mod enter;
+pub(super) mod faults;
 pub(super) mod hold;
+pub(super) mod lift;
 pub(super) mod stale;
 mod steps;
 pub mod tombstone;
@@ -23,10 +24,10 @@ use std::collections::BTreeSet;
 
 use rille_log::RunNo;
 
-use self::coarse::RefinedCopies;
 use self::contested::Contested;
 use self::damage::Damage;
 use self::digest::Digests;
+use self::lift::LiftedCopies;
 pub use self::steps::EntryBudget;
 
 /// What is kept in memory about the table of current values. The entries themselves are in the log.
@@ -36,7 +37,7 @@ pub struct ValueTable {
     put_off: BTreeSet<RunNo>,
     contested: Contested,
     damage: Damage,
-    refined: RefinedCopies,
+    lifted: LiftedCopies,
     overtaken: u64,
 }
 
@@ -47,7 +48,7 @@ impl ValueTable {
             put_off: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
-            refined: RefinedCopies::default(),
+            lifted: LiftedCopies::default(),
             overtaken: 0,
         }
     }

@@ -1,22 +1,24 @@
 //! Gives `latest` writes their versions (P4).
 //!
 //! A version is an *epoch*, a time and a counter. The team stays in epoch 0 until a disk fails. The node that has lost its past
-//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
+//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold). Teammates' values keep
+//! the rank of their times: see [`lift`](super::lift).
 //!
 //! Invariants:
 //! - A bulk record's version never changes. A write that needs a higher one is written again.
-//! - A write's version is above every version of its key that is in the table or on its way there.
+//! - A write's version is above every version of its key that is in the table or on its way there, in epoch and in time.
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, PerNode, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
-use super::coarse::refined;
+use super::faults::Faults;
+use super::lift::refined;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
-use crate::wire::Standing;
+use crate::wire::{Fault, Standing};
 use crate::{Floor, MAX_VERSION};
 
 pub(super) const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
@@ -28,11 +30,15 @@ impl Standing {
 }
 
 pub struct Versions {
+    me: NodeId,
     standing: Standing,
-    /// The epoch in the last commit that was begun.
-    saved_epoch: u64,
-    /// For each origin, the highest version heard from it, [refined].
+    faults: Faults,
+    /// The epoch and the faults in the last commit that was begun.
+    saved: (u64, Faults),
+    /// For each origin, the highest version heard from it, [refined]. This node's has the latest time too.
     tops: Vec<u64>,
+    /// The same for the other versions that this boot has heard of.
+    heard: PerNode<Version>,
     /// The teammates whose tops have risen since the last commit began.
     risen: NodeSet,
     /// For each type and key, the highest version that this node has written and not yet entered in the table. A
@@ -46,15 +52,19 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
+        let ((standing, own_top), faults): ((Standing, _), Faults) =
+            log.get(&[table::STANDING]).map(table::decode_extended).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
         tops[me.index()] = own_top;
         Self {
+            me,
             standing,
-            saved_epoch: standing.epoch,
+            saved: (standing.epoch, faults.clone()),
+            faults,
             tops: tops.into_iter().map(refined).collect(),
+            heard: PerNode::default(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
             shown: 0,
@@ -62,17 +72,18 @@ impl Versions {
         }
     }
 
-    pub fn save(&mut self, log: &mut Log, me: NodeId) {
-        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
-        self.saved_epoch = self.standing.epoch;
+    pub fn save(&mut self, log: &mut Log) {
+        let me = self.me;
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me), &self.faults));
+        self.saved = (self.standing.epoch, self.faults.clone());
         for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
             table::save(log, &[table::STANDING, node.0], &self.top(node));
         }
     }
 
-    /// Whether a sleep would forget an epoch.
+    /// Whether a sleep would forget an epoch or a fault.
     pub(in crate::store) fn is_unsaved(&self) -> bool {
-        self.saved_epoch != self.standing.epoch
+        self.saved.0 != self.standing.epoch || self.saved.1 != self.faults
     }
 
     pub fn standing(&self) -> Standing {
@@ -81,6 +92,21 @@ impl Versions {
 
     pub fn learn(&mut self, standing: Standing) {
         self.standing = self.standing.join(standing);
+    }
+
+    pub fn faults(&self) -> &Faults {
+        &self.faults
+    }
+
+    /// Takes the faults that a neighbour has told, and adds what this node has heard of their pasts.
+    pub fn learn_faults(&mut self, faults: &[Fault]) {
+        for fault in faults.iter().filter(|fault| (1..=self.standing.epoch).contains(&fault.epoch)) {
+            self.faults.add(*fault);
+            if let Some(top) = self.tops.get(fault.node.index()).filter(|_| fault.node != self.me) {
+                self.faults.hear(fault.node, (*top).into());
+                self.faults.hear(fault.node, self.heard[fault.node]);
+            }
+        }
     }
 
     /// The version that stands for a Unix time in the present epoch.
@@ -101,20 +127,37 @@ impl Versions {
         self.last_local = self.last_local.max(version);
     }
 
-    /// Returns whether the version is above the origin's top.
+    /// Notes a bulk version. Returns whether it is this node's, and shows a write that the disk did not know.
     pub(in crate::store) fn hear(&mut self, origin: NodeId, version: Version) -> bool {
-        let (top, version) = (&mut self.tops[origin.index()], version.refined());
-        let has_risen = std::mem::replace(top, version.max(*top)) < version;
-        if has_risen {
-            self.risen.insert(origin);
+        let top = Version::from(self.top(origin));
+        if origin != self.me {
+            self.faults.hear(origin, version);
+            self.raise_top(origin, version);
+        } else if version > top || !self.faults.has_had_fault(origin, version) {
+            // A teammate may lift any of these, and its copy must not pass for a write.
+            self.raise_top(origin, top.join(version));
         }
-        has_risen
+        origin == self.me && version.exceeds(top)
     }
 
-    /// Starts an epoch above all that have been heard of.
-    pub(super) fn start_epoch(&mut self, me: NodeId) {
+    /// Notes any version, which may be of a past that a fault has taken or will take.
+    pub fn hear_of_past(&mut self, origin: NodeId, version: Version) {
+        self.faults.hear(origin, version);
+        self.heard[origin] = self.heard[origin].max(version);
+    }
+
+    fn raise_top(&mut self, origin: NodeId, version: Version) {
+        if self.top(origin) < version.refined() {
+            self.tops[origin.index()] = version.refined();
+            self.risen.insert(origin);
+        }
+    }
+
+    /// Starts an epoch above all that have been heard of. `past` is the own top from before the fault, as far as the disk has it.
+    pub(super) fn start_epoch(&mut self, past: Version) {
         self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
-        self.hear(me, self.at(0).into());
+        self.faults.add(Fault { epoch: self.standing.epoch, node: self.me, past_ms: past.wall_ms() });
+        self.raise_top(self.me, self.at(0).into());
     }
 
     /// Whether a write or a deletion of the key is on its way to the table.
@@ -152,12 +195,12 @@ impl Versions {
 }
 
 pub fn epoch_of(version: impl Into<Version>) -> u64 {
-    rille_types::epoch_of(version.into().refined())
+    version.into().epoch()
 }
 
 /// The same time of the epoch that begins at `start`.
 pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
-    start + version.refined().saturating_sub(FIRST_VERSION) % VERSIONS_PER_EPOCH
+    version.in_epoch(epoch_of(start)).number()
 }
 
 /// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
@@ -171,9 +214,9 @@ impl Store {
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
-        let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
-        let seen = known.fold(floor_of(after), u64::max);
-        let version = self.versions.at(wall_ms).max(seen + 1);
+        let known = self.all_of_key(kind, key).map(|value| value.version).chain(pending.map(Version::from));
+        let seen = known.fold(floor_of(after).into(), Version::join);
+        let version = Version::from(seen.number() + 1).join(self.versions.at(wall_ms).into()).number();
         self.begin_write(kind, key, version);
         version
     }
@@ -206,10 +249,12 @@ impl Store {
 
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
-        let given =
-            if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
         let (version, is_shared) = (refined(version), self.schema[kind].policy != Policy::None);
-        if is_shared && origin == self.me && version > given.max(self.versions.shown) {
+        let is_unknown = match self.schema.is_bulk_latest(kind) {
+            true => Version::from(version).exceeds(self.versions.top(self.me).into()),
+            false => version > self.clock.top(),
+        };
+        if is_shared && origin == self.me && is_unknown && version > self.versions.shown {
             self.versions.shown = version;
             self.note_lost_past();
         }

@@ -11,8 +11,8 @@ use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, TypeId, Version, version_at};
 use serde::{Deserialize, Serialize};
 
+use crate::store::Store;
 use crate::store::table::{self, Current};
-use crate::store::{Store, epoch_of};
 use crate::wire::{Ancestry, Greeting, RunName};
 
 /// Whose word this disk has had since its fault.
@@ -80,16 +80,24 @@ impl Store {
         table::load(&self.log, &self.type_key(table::FRESH, kind))
     }
 
-    /// Whether an own value is fresh, and `other` is of the past that the fault took.
+    /// Whether an own value is newer than `other`, which has the higher version and is from another disk of this node.
     ///
-    /// One that follows the first fresh write shows that this disk has been restored without knowing, and a copy does
-    /// not say what it follows. One of a later epoch than the past's is what a later disk of this node would have written.
+    /// A fresh value is newer than the past that the fault took. One that follows the first fresh write shows that this disk has
+    /// been restored without knowing. One of a later epoch than the past's may be a later disk's, so there the clock decides.
+    ///
+    /// After a restore that went unnoticed, the clock decides too. If `other` is ahead of the present, the clock has gone back, and
+    /// this disk's branch is the one that was written since.
     pub(in crate::store) fn is_fresher(&self, value: Current, other: Current) -> bool {
-        let Some(first) = self.first_fresh_byte(self[value.run].name.kind) else { return false };
-        let (epoch, past_epoch) = (epoch_of(value.version), self.greeters().unwrap_or_default().past_epoch);
-        (epoch..=epoch.max(past_epoch)).contains(&epoch_of(other.version))
-            && self.precedes(first, (value.run, value.end))
-            && !self.precedes(first, (other.run, other.end))
+        let first = self.first_fresh_byte(self[value.run].name.kind);
+        let is_fresh = |it: Current| first.is_some_and(|first| self.precedes(first, (it.run, it.end)));
+        let (epoch, past_epoch) = (value.version.epoch(), self.greeters().unwrap_or_default().past_epoch);
+        let is_of_past = (epoch..=epoch.max(past_epoch)).contains(&other.version.epoch())
+            || other.version.time() < value.version.time();
+        let has_gone_back = (value.version.wall_ms()..other.version.wall_ms()).contains(&self.wall_ms)
+            && self[other.run].rooted
+            && (is_fresh(value) || self.greeters().is_none());
+        // A copy does not say what it follows.
+        (is_fresh(value) && !is_fresh(other) && is_of_past || has_gone_back)
             && self[other.run].ancestry != Ancestry::Proxy
     }
 
@@ -98,7 +106,7 @@ impl Store {
     pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: Version) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
         let shows_past =
-            origin == self.me && version.refined() > self.versions.top(origin) && !self.is_current(no);
+            origin == self.me && version.exceeds(self.versions.top(origin).into()) && !self.is_current(no);
         if shows_past && self.first_fresh_byte(kind).is_some() {
             self.versions.hear(origin, version);
             self.fall_behind();
