@@ -292,6 +292,7 @@ impl Node {
                 StoreEvent::HoldMoved => self.follow_hold(now),
             }
         }
+        self.urgent.board.follow_faults(now, self.store.versions.faults());
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, if self.wants.is_fresh(now) { Class::Claims } else { class });
         }

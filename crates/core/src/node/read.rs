@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
+use crate::store::{PAGE_BYTES, PAGE_KEYS, epoch_of, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
@@ -64,10 +64,14 @@ impl Node {
                 break;
             }
             bytes += record.payload.len() as u64;
+            let counted = |&Floor { origin, version, .. }: &Floor| {
+                let (faults, epoch) = (self.store.versions.faults(), epoch_of(record.version));
+                faults.counted_in(epoch, origin, version.into(), origin == record.id.origin).refined()
+            };
             let outranks = |floor: &Floor| match read.each_origin {
-                true => floor.origin == record.id.origin && refined(floor.version) > record.version,
+                true => floor.origin == record.id.origin && counted(floor) > record.version,
                 false => {
-                    (refined(floor.version), floor.origin) > (record.version, record.id.origin)
+                    (counted(floor), floor.origin) > (record.version, record.id.origin)
                         && (floor.origin == record.id.origin || self.dead_marks.may_live(now, floor))
                 }
             };

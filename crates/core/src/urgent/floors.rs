@@ -161,6 +161,9 @@ impl Urgent {
                 self.hold.hear(NodeId(*origin), None, floor);
             }
         }
+        for ((.., origin), floor, _) in self.board.floors().filter(|((.., origin), ..)| *origin != self.me) {
+            store.versions.hear_of_past(origin, floor.into());
+        }
         for (kind, key, floor) in undated {
             if store.has_room(Class::MissionCritical) {
                 self.stage_floor(now, store, (kind, &key), floor);
@@ -199,7 +202,7 @@ impl Urgent {
         for (kind, key, first) in
             slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
         {
-            let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
+            let version = store.restamp_urgent(kind, &key, first.into(), self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
             if with_values && self.has_floors(kind) && store.has_room(Class::MissionCritical) {
                 store.raise_survivor(kind, &key, first, version);

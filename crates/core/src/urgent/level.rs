@@ -125,10 +125,11 @@ impl Urgent {
     }
 
     fn owed_page(&self, now: Time, kind: TypeId, first: &str) -> OwedPage {
-        let note = |Record { id, key, version, expires, .. }: &Record| OwedValue {
+        let note = |Record { id, key, expires, .. }: &Record| OwedValue {
             key: key.clone(),
             origin: id.origin,
-            version: *version,
+            // As its origin gave it, and as the feeds have it.
+            version: id.seq,
             expires: *expires,
             part: None,
         };

@@ -1,10 +1,12 @@
 //! A node's disk fault orders only its own writes: those of teammates that have not heard of it still win by their times.
 
+use std::time::Duration;
+
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Subscribe, Token, Write};
 use rille_log::SimDisk;
-use rille_types::{NodeId, TypeId, epoch_of};
+use rille_types::{NodeId, Policy, TypeId, epoch_of};
 
 use crate::team::*;
 
@@ -236,7 +238,10 @@ fn play_history(seed: u64, mut team: Script, kind: TypeId) {
                 let read = Read { kind, keys: Keys::One("key".into()), each_origin: false, floors: vec![] };
                 for record in team.nodes[node].read(team.now, &read).into_iter().flat_map(|it| it.records) {
                     let written: u64 = str::from_utf8(&record.payload).unwrap().parse().unwrap();
-                    assert!(written >= *shown, "seed {seed}, step {step}: node {node} went back to {written}");
+                    assert!(
+                        written >= *shown,
+                        "seed {seed}, step {step}: node {node} went back to {written}"
+                    );
                     *shown = written;
                 }
             }
@@ -253,5 +258,53 @@ fn play_history(seed: u64, mut team: Script, kind: TypeId) {
 
 #[test]
 fn with_right_clocks_the_last_write_wins_and_no_reader_goes_back() {
-    (0..std::env::var("N").map_or(12, |n| n.parse().unwrap())).for_each(|seed| play_history(seed, met(4), LATEST));
+    (0..std::env::var("N").map_or(12, |n| n.parse().unwrap()))
+        .for_each(|seed| play_history(seed, met(4), LATEST));
+}
+
+fn met_with_urgent_type(size: usize) -> (Script, TypeId) {
+    let mut team = met(size);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(3600));
+    team.run(7);
+    (team, kind)
+}
+
+#[test]
+fn the_same_holds_for_time_sensitive_values() {
+    for seed in 0..std::env::var("N").map_or(12, |n| n.parse().unwrap()) {
+        let (team, kind) = met_with_urgent_type(4);
+        play_history(seed, team, kind);
+    }
+}
+
+#[test]
+fn a_time_sensitive_write_that_has_missed_a_fault_wins_by_its_time() {
+    for is_held in [false, true] {
+        let (mut team, kind) = met_with_urgent_type(4);
+        strike(&mut team, true);
+        if is_held {
+            team.group(&[]);
+            team.replace_disk(0, SimDisk::new(10));
+        }
+        write_at(&mut team, 0, kind, 20_000, "earlier");
+        team.group(&[2, 3]);
+        write_at(&mut team, 2, kind, 30_000, "later");
+        team.wall_ms += 10_000;
+        assert_all_read(&mut team, kind, "later");
+        (0..4).for_each(|node| team.restart_process(node));
+        assert_all_read(&mut team, kind, "later");
+        write_at(&mut team, 1, kind, 0, "reply");
+        assert_all_read(&mut team, kind, "reply");
+    }
+}
+
+#[test]
+fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
+    let (mut team, kind) = met_with_urgent_type(2);
+    team.group(&[]);
+    write_at(&mut team, 0, LATEST, 60_000, "commit");
+    team.restart_process(0);
+    write_at(&mut team, 0, kind, 61_000, "earlier");
+    write_at(&mut team, 1, kind, 62_000, "later");
+    assert_all_read(&mut team, kind, "later");
 }

@@ -1,11 +1,10 @@
 //! Open bugs of `latest` values, which `docs/known-issues.md` lists. Each test asserts the right behaviour, and is expected to fail.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rille_core::Node;
 use rille_log::{Log, SimDisk};
-use rille_types::{NodeId, Policy, TypeId};
+use rille_types::NodeId;
 
 use crate::team::*;
 
@@ -16,32 +15,6 @@ fn met(size: usize) -> Script {
     team.wall_ms = TODAY_MS;
     team.run(7);
     team
-}
-
-fn write_at(team: &mut Script, node: usize, kind: TypeId, after_ms: u64, payload: &str) {
-    team.wall_ms = TODAY_MS + after_ms;
-    team.write(node, kind, "key", payload.as_bytes());
-    team.run(1);
-}
-
-fn assert_later_wins(team: &mut Script, kind: TypeId) {
-    team.in_range.fill(true);
-    team.run(20);
-    assert_eq!(team.get(1, kind, "key").unwrap(), b"later", "the earlier write has won");
-}
-
-#[test]
-#[should_panic(expected = "the earlier write has won")]
-fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
-    let mut team = met(2);
-    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
-    team.run(7);
-    team.group(&[]);
-    write_at(&mut team, 0, LATEST, 60_000, "");
-    team.restart_process(0);
-    write_at(&mut team, 0, kind, 61_000, "earlier");
-    write_at(&mut team, 1, kind, 62_000, "later");
-    assert_later_wins(&mut team, kind);
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! - That holds across restarts. A boot's versions start above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
 //! - No restart moves a clock. A boot's first versions count as ahead, until the ceiling's headroom has passed in real time.
+//!   A type with floors gets none of that lead, since a commit saves the clock before any of its values is shown.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub struct VersionClock {
     reading: u64,
     /// The lead that every key has, and how long it is until the clock may pass that.
     common_lead: (u64, Duration),
+    /// The part of that lead which the types with floors have too.
+    floored_lead: u64,
     leads: BTreeMap<TypeId, Leads>,
 }
 
@@ -54,11 +57,18 @@ pub struct Stamp {
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
-        let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
-        let mut clock =
-            Self { top, near_top, reading: 1, common_lead: Default::default(), leads: BTreeMap::new() };
+        let saved = refined(near_top.unwrap_or(top));
+        let near_top = saved.max(refined(ceiling));
+        let mut clock = Self {
+            top,
+            near_top,
+            reading: 1,
+            common_lead: Default::default(),
+            floored_lead: 0,
+            leads: BTreeMap::new(),
+        };
         clock.outrank(near_top);
-        clock
+        Self { floored_lead: saved, ..clock }
     }
 
     pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
@@ -67,7 +77,12 @@ impl VersionClock {
 
     /// The lowest version that a record may get.
     pub fn lowest(&self) -> u64 {
-        self.reading.max(self.common_lead.0.saturating_add(1))
+        self.lowest_of(true)
+    }
+
+    fn lowest_of(&self, has_floors: bool) -> u64 {
+        let lead = if has_floors { self.floored_lead } else { self.common_lead.0 };
+        self.reading.max(lead.saturating_add(1))
     }
 
     /// Whether the next boot's clock may start below a version that this one has given out or heard.
@@ -88,7 +103,8 @@ impl VersionClock {
 
     /// Makes every later write outrank `version`, which a restart may have put ahead of every clock.
     pub fn outrank(&mut self, version: u64) {
-        if version >= self.lowest() {
+        self.floored_lead = self.floored_lead.max(version);
+        if version >= self.lowest_of(false) {
             self.reading = self.reading.max(version.saturating_sub(HEADROOM));
             self.common_lead = (version, HEADROOM_TIME);
         }
@@ -116,9 +132,15 @@ impl VersionClock {
     }
 
     /// Stamps a write whose client has seen `after`. `wall` is the wall clock as a version.
-    pub(super) fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
+    pub(super) fn stamp(
+        &mut self,
+        (kind, has_floors): (TypeId, bool),
+        key: &str,
+        after: u64,
+        wall: u64,
+    ) -> Stamp {
         self.reading = self.reading.max(wall);
-        let lowest_of_all = self.lowest();
+        let lowest_of_all = self.lowest_of(has_floors);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);
         let lowest = lowest_of_all.max(after.max(lead) + 1);
@@ -128,7 +150,8 @@ impl VersionClock {
             given.insert(version..version + 1);
         }
         if lowest == lowest_of_all {
-            self.common_lead.0 = version;
+            self.common_lead.0 = self.common_lead.0.max(version);
+            self.floored_lead = if has_floors { version } else { self.floored_lead };
         }
         self.hear(kind, key, stamp);
         stamp
@@ -160,7 +183,7 @@ mod tests {
         let mut clock = VersionClock::start((0, None), 0);
         let mut stamp = |key, after, wall| {
             clock.sweep(Duration::ZERO);
-            clock.stamp(TypeId(0), key, after, wall).version
+            clock.stamp((TypeId(0), false), key, after, wall).version
         };
         let versions =
             [("a", 101, 10), ("b", 101, 11), ("c", 0, 12), ("a", 0, 13), ("c", 0, 102), ("b", 0, 200)];
@@ -172,7 +195,7 @@ mod tests {
         let ceiling = rille_types::version_at(0, 60_000);
         let mut clock = VersionClock::start((0, None), ceiling);
         for second in 1..=6 {
-            let Stamp { version, is_ahead } = clock.stamp(TypeId(0), &second.to_string(), 0, 0);
+            let Stamp { version, is_ahead } = clock.stamp((TypeId(0), false), &second.to_string(), 0, 0);
             assert_eq!((version, is_ahead), (ceiling + second, second < 6));
             clock.sweep(Duration::from_secs(1));
         }
@@ -185,6 +208,6 @@ mod tests {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }
         clock.sweep(Duration::ZERO);
-        assert!(clock.leads.is_empty() && clock.stamp(TypeId(0), "7", 0, 10).version > 1000);
+        assert!(clock.leads.is_empty() && clock.stamp((TypeId(0), false), "7", 0, 10).version > 1000);
     }
 }

@@ -44,15 +44,17 @@ impl Faults {
         joined.0 != theirs
     }
 
-    /// Whether an origin's version keeps its time's rank in a later epoch. With `passes_pasts`, only its origin's own faults
-    /// prevent that. An epoch whose fault is forgotten, or was never told by an older release, may have been anybody's.
-    pub(super) fn may_lift(&self, origin: NodeId, version: Version, epoch: u64, passes_pasts: bool) -> bool {
+    /// What an origin's version counts as beside those of `epoch`: its time there, if it may be lifted. With `passes_pasts`, only
+    /// its origin's own faults prevent that. A fault that is forgotten, or that an older release never told, may be anybody's.
+    pub fn counted_in(&self, epoch: u64, origin: NodeId, version: Version, passes_pasts: bool) -> Version {
         let forgotten = if self.0.len() == MOST_FAULTS { self.0[0].epoch } else { 0 };
         let is_passed =
             |fault: &Fault| fault.node != origin && (passes_pasts || fault.past_ms < version.wall_ms());
-        (version.epoch() + 1..=epoch).all(|epoch| {
+        let may_enter = |epoch| {
             let mut faults = self.0.iter().filter(|fault| fault.epoch == epoch).peekable();
             epoch > forgotten && faults.peek().is_some() && faults.all(is_passed)
-        })
+        };
+        let rises = version.epoch() < epoch && (version.epoch() + 1..=epoch).all(may_enter);
+        if rises { version.in_epoch(epoch) } else { version }
     }
 }

@@ -32,19 +32,12 @@ pub fn refined(version: u64) -> u64 {
 pub(super) struct LiftedCopies(BTreeMap<(RunNo, u64, Version), Current>);
 
 impl Store {
-    /// What an origin's version counts as beside those of `epoch`: its time there, if it [may be lifted](super::faults).
-    pub fn counted_in(&self, epoch: u64, origin: NodeId, version: Version, passes_pasts: bool) -> Version {
-        let rises =
-            version.epoch() < epoch && self.versions.faults().may_lift(origin, version, epoch, passes_pasts);
-        if rises { version.in_epoch(epoch) } else { version }
-    }
-
-    /// The same beside an entry. One origin's writes keep their order in any case. So do values of which one has been lifted
-    /// already, by a node that knew less of a fault's past.
+    /// What an origin's version counts as beside an entry. One origin's writes keep their order in any case. So do values of
+    /// which one has been lifted already, by a node that knew less of a fault's past.
     pub fn counted_against(&self, entry: Current, origin: NodeId, version: Version) -> Version {
         let run = &self[entry.run];
         let passes_pasts = run.name.origin == origin || run.ancestry == Ancestry::Proxy;
-        self.counted_in(entry.version.epoch(), origin, version, passes_pasts)
+        self.versions.faults().counted_in(entry.version.epoch(), origin, version, passes_pasts)
     }
 
     /// The version that a value needs, if it is as late as a rival with a higher number.

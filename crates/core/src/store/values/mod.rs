@@ -11,7 +11,7 @@ pub(super) mod current;
 mod damage;
 pub mod digest;
 pub(super) mod enter;
-pub(super) mod faults;
+pub mod faults;
 pub(super) mod hold;
 pub(super) mod lift;
 pub(super) mod stale;

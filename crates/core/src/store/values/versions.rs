@@ -10,7 +10,9 @@
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{FIRST_VERSION, NodeId, NodeSet, PerNode, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
+use rille_types::{
+    FIRST_VERSION, NodeId, NodeSet, PerNode, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at,
+};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
@@ -221,23 +223,46 @@ impl Store {
         version
     }
 
-    /// The version of a new write of a shared time-sensitive type.
-    pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
+    /// The version of a new write of a shared time-sensitive type. `shown` joins those that the node has of its key.
+    pub fn stamp_urgent(
+        &mut self,
+        kind: TypeId,
+        key: &str,
+        after: u64,
+        wall_ms: u64,
+        shown: impl Fn() -> Version,
+    ) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        self.stamp_on_clock(kind, key, after, self.versions.at(wall_ms))
+        // A teammate's value may come before the news of its epoch. The last epoch is that of made-up versions.
+        let heard = Some(epoch_of(self.clock.lowest())).filter(|epoch| *epoch < LAST_EPOCH);
+        let (epoch, mut after) = (self.versions.standing.epoch.max(heard.unwrap_or(0)), floor_of(after));
+        if epoch > 0 {
+            // The clock is above what it has heard, but after a fault not always in time.
+            after = shown().join(after.into()).join(version_at(epoch, 0).into()).number();
+        }
+        self.stamp_on_clock(kind, key, after, version_at(epoch, wall_ms))
     }
 
     fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
-        let stamp = self.clock.stamp(kind, key, floor_of(after), wall);
+        let has_floors = self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind);
+        let stamp = self.clock.stamp((kind, has_floors), key, floor_of(after), wall);
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
         stamp
     }
 
-    /// The version under which a held time-sensitive value is written again. One that `may_have_replies` only passes the clock.
-    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, may_have_replies: bool) -> Stamp {
-        self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { self.versions.at(self.wall_ms) })
+    /// The version under which a held time-sensitive value is written again: its `first` one's time in the present epoch, or above
+    /// the clock. One that `may_have_replies` only passes the clock.
+    pub fn restamp_urgent(
+        &mut self,
+        kind: TypeId,
+        key: &str,
+        first: Version,
+        may_have_replies: bool,
+    ) -> Stamp {
+        let after = if may_have_replies { 0 } else { moved_to_epoch(first, self.versions.at(0)) - 1 };
+        self.stamp_on_clock(kind, key, after, 0)
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
