@@ -308,7 +308,9 @@ impl History {
             return Err("no application wrote it under that identity, and it cannot be a copy");
         }
         let was_sent = !NodeSet::of(id.origin).covers(entry.write.given);
-        let is_raised = record.version > entry.write.version && entry.write.saved() != Time::NEVER;
+        let is_raised = record.version > entry.write.version
+            && entry.write.saved() != Time::NEVER
+            && !self.is_lifted(entry.write.version, record.version);
         if self.is_urgent[id.kind.index()] && is_raised && was_sent && self.conditions.are_met() {
             return Err("it was written again under a higher version, after a teammate had got it");
         }
@@ -320,9 +322,13 @@ impl History {
     /// Any node may repeat a `latest` value as it is, or after a fault with the same time in a later epoch. Only an origin that has
     /// had to hold it may give it any higher version.
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
-        let is_lifted = self.has_epochs() && copied % EPOCH == written % EPOCH;
+        let is_lifted = self.is_lifted(written, copied);
         self.policies[id.kind.index()] == Policy::Latest
             && (copied == written || copied > written && (is_lifted || self.may_change_epoch(id.origin)))
+    }
+
+    fn is_lifted(&self, written: u64, copied: u64) -> bool {
+        self.has_epochs() && copied % EPOCH == written % EPOCH
     }
 
     /// Whether some node has had cause to start an epoch.

@@ -198,7 +198,7 @@ impl Board {
         let stays = |copy: &Post| post.is_early || !copy.is_early && copy.lives(now);
         if let Some(copy) = copy.and_then(|number| self.posts.get_mut(&number)).filter(|copy| stays(copy)) {
             // Each copy has its own bound on the age.
-            if copy.record.id == post.record.id {
+            if copy.record.id == post.record.id || copy.record.version != post.record.version {
                 copy.record.expires = copy.record.expires.max(post.record.expires);
                 copy.keep_until = copy.keep_until.max(post.keep_until);
             }
@@ -218,9 +218,7 @@ impl Board {
         }
         self.has_epochs |= shown.epoch() > 0;
         let contested = (self.has_epochs && policy == Policy::Latest).then(|| key.clone());
-        post.is_on_clock &= shown.number() == *version;
-        post.record.version = shown.number();
-        self.append(post);
+        self.append(if shown.number() == *version { post } else { post.lifted(shown) });
         contested.into_iter().for_each(|key| self.lift_rivals(now, kind, key));
     }
 

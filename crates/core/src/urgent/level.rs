@@ -125,11 +125,11 @@ impl Urgent {
     }
 
     fn owed_page(&self, now: Time, kind: TypeId, first: &str) -> OwedPage {
-        let note = |Record { id, key, expires, .. }: &Record| OwedValue {
+        let note = |value @ Record { id, key, expires, .. }: &Record| OwedValue {
             key: key.clone(),
             origin: id.origin,
             // As its origin gave it, and as the feeds have it.
-            version: id.seq,
+            version: self.board.floor(value),
             expires: *expires,
             part: None,
         };

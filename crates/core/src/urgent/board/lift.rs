@@ -1,18 +1,28 @@
 //! Lets a time-sensitive value win by its time, though its writer had not heard of a teammate's disk fault (P4).
 //!
-//! Each node shows such a value under the same time of its rival's epoch, as `store/values/lift` does with a copy. Here nothing
-//! is written or sent: the record's identity and its floor keep the version that its origin gave it.
+//! Each node shows a copy of such a value, under the same time of its rival's epoch. Unlike those of `store/values/lift`, it is
+//! neither saved nor sent: feeds and floors keep the version that its origin gave it.
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId, Version};
+use rille_types::{BootId, NodeId, Time, TypeId, Version, epoch_of};
 
 use super::{Board, KeySlot, Post};
-use crate::Record;
 use crate::store::values::faults::Faults;
+use crate::{Record, RecordId};
 
 /// How long a value may be ahead of the news of its epoch's fault, which comes in another frame.
 const NEWS_TIME: Duration = Duration::from_secs(5);
+
+impl Post {
+    /// A value's version is its identity in its boot, which may give that one to another key. So the copy names another boot.
+    pub(super) fn lifted(&self, version: Version) -> Self {
+        let epochs = version.epoch() - epoch_of(self.record.version);
+        let boot = BootId::from_u64(self.record.id.boot.to_u64() + (epochs << 32));
+        let id = RecordId { boot, seq: version.number(), ..self.record.id };
+        Self::new(Record { id, version: version.number(), ..self.record.clone() }, None)
+    }
+}
 
 impl Board {
     pub(super) fn slots_of(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (NodeId, &KeySlot)> {
@@ -62,10 +72,10 @@ impl Board {
             slot.shown = shown;
             let Some(number) = slot.post else { continue };
             if let Some(post) = self.posts.get(&number).filter(|post| post.lives(now)) {
-                let record = Record { version: shown.number(), ..post.record.clone() };
+                let copy = post.lifted(shown);
                 slot.post = Some(self.next);
                 self.supersede(now, number);
-                self.append(Post::new(record, None));
+                self.append(copy);
             }
         }
     }
