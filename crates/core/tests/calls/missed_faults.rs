@@ -258,8 +258,7 @@ fn play_history(seed: u64, mut team: Script, kind: TypeId) {
 
 #[test]
 fn with_right_clocks_the_last_write_wins_and_no_reader_goes_back() {
-    (0..std::env::var("N").map_or(12, |n| n.parse().unwrap()))
-        .for_each(|seed| play_history(seed, met(4), LATEST));
+    (0..12).for_each(|seed| play_history(seed, met(4), LATEST));
 }
 
 fn met_with_urgent_type(size: usize) -> (Script, TypeId) {
@@ -271,7 +270,7 @@ fn met_with_urgent_type(size: usize) -> (Script, TypeId) {
 
 #[test]
 fn the_same_holds_for_time_sensitive_values() {
-    for seed in 0..std::env::var("N").map_or(12, |n| n.parse().unwrap()) {
+    for seed in 0..12 {
         let (team, kind) = met_with_urgent_type(4);
         play_history(seed, team, kind);
     }

@@ -8,6 +8,7 @@
 //! - A version is above all that its key has had here. The records of an `all` type count as one key.
 //! - That holds across restarts. A boot's versions start above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
+//! - A new epoch does not take the clock back in time, since values of the one before may be lifted into it.
 //! - No restart moves a clock. A boot's first versions count as ahead, until the ceiling's headroom has passed in real time.
 //!   A type with floors gets none of that lead, since a commit saves the clock before any of its values is shown.
 
@@ -15,15 +16,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use rille_types::TypeId;
+use rille_types::{TypeId, Version, epoch_of};
 use rustc_hash::FxHashMap;
 
 use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
 use super::digest::key_hash;
 use super::lift::refined;
+use super::versions::LAST_EPOCH;
 
 /// With more leads than this in one type, the clock passes them all.
 const MOST_LEADS: usize = 1 << 18;
+
+/// A version that is behind neither, in epoch or in time. The last epoch is that of made-up versions, which have no time.
+pub(super) fn later(one: u64, other: u64) -> u64 {
+    let is_plain = epoch_of(one) == epoch_of(other) || epoch_of(one.max(other)) >= LAST_EPOCH;
+    if is_plain { one.max(other) } else { Version::from(one).join(other.into()).number() }
+}
 
 pub struct VersionClock {
     /// The highest version given out or seen. Every commit saves it.
@@ -57,8 +65,7 @@ pub struct Stamp {
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
-        let saved = refined(near_top.unwrap_or(top));
-        let near_top = saved.max(refined(ceiling));
+        let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
         let mut clock = Self {
             top,
             near_top,
@@ -68,7 +75,7 @@ impl VersionClock {
             leads: BTreeMap::new(),
         };
         clock.outrank(near_top);
-        Self { floored_lead: saved, ..clock }
+        Self { floored_lead: refined(top).min(near_top), ..clock }
     }
 
     pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
@@ -80,9 +87,9 @@ impl VersionClock {
         self.lowest_of(true)
     }
 
-    fn lowest_of(&self, has_floors: bool) -> u64 {
+    pub(super) fn lowest_of(&self, has_floors: bool) -> u64 {
         let lead = if has_floors { self.floored_lead } else { self.common_lead.0 };
-        self.reading.max(lead.saturating_add(1))
+        later(self.reading, lead.saturating_add(1))
     }
 
     /// Whether the next boot's clock may start below a version that this one has given out or heard.
@@ -91,7 +98,7 @@ impl VersionClock {
     }
 
     fn note(&mut self, version: u64) {
-        self.top = self.top.max(version);
+        self.top = later(self.top, version);
         if version <= (self.reading + HEADROOM).max(self.near_top + LEAD_HEADROOM) {
             self.near_top = self.near_top.max(version);
         }
@@ -111,9 +118,20 @@ impl VersionClock {
         self.note(version);
     }
 
+    /// The same time, in the clock's epoch if that is a later one.
+    pub(super) fn in_own_epoch(&self, version: u64) -> u64 {
+        match epoch_of(self.reading) {
+            epoch if epoch > epoch_of(version) && epoch < LAST_EPOCH => {
+                Version::from(version).in_epoch(epoch).number()
+            }
+            _ => version,
+        }
+    }
+
     /// Moves the clock past `version`.
     fn raise(&mut self, version: u64) {
-        self.reading = self.reading.max(version.saturating_add(1));
+        let version = self.in_own_epoch(version);
+        self.reading = later(self.reading, version.saturating_add(1));
         self.note(version);
     }
 
@@ -139,7 +157,7 @@ impl VersionClock {
         after: u64,
         wall: u64,
     ) -> Stamp {
-        self.reading = self.reading.max(wall);
+        self.reading = later(self.reading, wall);
         let lowest_of_all = self.lowest_of(has_floors);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);

@@ -15,7 +15,7 @@ use rille_types::{
 };
 use rustc_hash::FxHashMap;
 
-use super::clock::Stamp;
+use super::clock::{Stamp, later};
 use super::faults::Faults;
 use super::lift::refined;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
@@ -233,19 +233,21 @@ impl Store {
         shown: impl Fn() -> Version,
     ) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        // A teammate's value may come before the news of its epoch. The last epoch is that of made-up versions.
-        let heard = Some(epoch_of(self.clock.lowest())).filter(|epoch| *epoch < LAST_EPOCH);
-        let (epoch, mut after) = (self.versions.standing.epoch.max(heard.unwrap_or(0)), floor_of(after));
-        if epoch > 0 {
-            // The clock is above what it has heard, but after a fault not always in time.
-            after = shown().join(after.into()).join(version_at(epoch, 0).into()).number();
+        let (wall, mut after) = (self.versions.at(wall_ms), floor_of(after));
+        if epoch_of(wall.max(after).max(self.clock.top())) > 0 {
+            // The key's versions and the clock may be in different epochs.
+            let clock = later(self.clock.lowest_of(self.has_floors(kind)), wall);
+            after = later(later(after, shown().number()), clock.max(FIRST_VERSION + 1) - 1);
         }
-        self.stamp_on_clock(kind, key, after, version_at(epoch, wall_ms))
+        self.stamp_on_clock(kind, key, after, wall)
+    }
+
+    fn has_floors(&self, kind: TypeId) -> bool {
+        self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 
     fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
-        let has_floors = self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind);
-        let stamp = self.clock.stamp((kind, has_floors), key, floor_of(after), wall);
+        let stamp = self.clock.stamp((kind, self.has_floors(kind)), key, floor_of(after), wall);
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }

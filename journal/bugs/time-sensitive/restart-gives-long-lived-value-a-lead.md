@@ -1,0 +1,13 @@
+# A quick restart put a long-lived value ahead of later ones
+
+**Found by** a model's reading of this journal.
+
+**How it showed.** For 4 s after a restart, a node's time-sensitive write beat one that a teammate made a second later.
+
+**Cause.** Every key started at the ceiling, which covers values that were shown without a commit.
+
+**Fix.** Values that live over 10 s are shown only after a commit, so their types start at the saved clock. Briefer ones keep the lead: the node may have shown a value up to there.
+
+**Cost.** None.
+
+**Test.** `a_quick_restart_gives_a_time_sensitive_write_no_lead`, which was an expected failure before.
