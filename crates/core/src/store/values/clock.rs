@@ -112,7 +112,8 @@ impl VersionClock {
     pub fn outrank(&mut self, version: u64) {
         self.floored_lead = self.floored_lead.max(version);
         if version >= self.lowest_of(false) {
-            self.reading = self.reading.max(version.saturating_sub(HEADROOM));
+            self.reading =
+                self.reading.max(version.saturating_sub(HEADROOM.min(Version::from(version).time())));
             self.common_lead = (version, HEADROOM_TIME);
         }
         self.note(version);
@@ -217,6 +218,13 @@ mod tests {
             assert_eq!((version, is_ahead), (ceiling + second, second < 6));
             clock.sweep(Duration::from_secs(1));
         }
+    }
+
+    #[test]
+    fn a_clock_that_starts_in_1970_enters_a_new_epoch_at_its_beginning() {
+        let mut clock = VersionClock::start((0, None), rille_types::version_at(0, 3000));
+        let version = clock.stamp((TypeId(0), false), "key", 0, rille_types::version_at(1, 0)).version;
+        assert_eq!(version, rille_types::version_at(1, 3000) + 1);
     }
 
     #[test]

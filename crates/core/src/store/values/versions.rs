@@ -237,7 +237,7 @@ impl Store {
         if epoch_of(wall.max(after).max(self.clock.top())) > 0 {
             // The key's versions and the clock may be in different epochs.
             let clock = later(self.clock.lowest_of(self.has_floors(kind)), wall);
-            after = later(later(after, shown().number()), clock.max(FIRST_VERSION + 1) - 1);
+            after = later(later(after, shown().number()) + 1, clock) - 1;
         }
         self.stamp_on_clock(kind, key, after, wall)
     }
