@@ -58,15 +58,16 @@ impl Store {
         let mut must_wait = false;
         for (value, version) in self.wrongly_beaten(key, new) {
             if self[value.run].name.origin == self.me && self.hold.is_some() {
-                // A held value must not leave, and the hold may give it another version.
-                must_wait |= value != new;
+                // A held value must not leave, and the hold may give it another version. Its end waits for own records.
+                must_wait |= self[new.run].name.origin != self.me;
             } else if let Some(copy) = self.lifted_copy(value, version) {
                 // A start enters all that an earlier boot may have shown.
                 if self[copy.run].durable() < copy.end && self.first_stage.is_none() {
                     self.values.put_off.insert(new.run);
                     must_wait = true;
                 }
-            } else {
+            } else if self.is_intact(value) {
+                // A damaged one is lifted by the teammate that still has it.
                 self.wait_for_room(new.run);
                 must_wait = true;
             }
