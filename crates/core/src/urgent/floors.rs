@@ -143,6 +143,7 @@ impl Urgent {
 
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
+        self.board.follow_faults(now, store.versions.faults());
         let mut undated = Vec::new();
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
