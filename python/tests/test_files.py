@@ -440,3 +440,14 @@ def test_a_removal_by_name_is_not_repeated(alone: Node, tmp_path: Path) -> None:
         alone.client.remove_file("file", "plan")
     restarter.join()
     assert len(alone.client.transfers()) == 1
+
+
+def test_taking_a_file_again_by_its_id_needs_no_origin(team: list[Node], tmp_path: Path, inbox: Path) -> None:
+    lander, rover, _ = team
+    (path := tmp_path / "plan").write_bytes(b"x")
+    sent = lander.client.send_file("file", path)
+    rover.client.receive_file("file", "plan", id=sent.id, into=inbox, timeout=LONG)
+    rover.client.remove_file("file", "plan", id=sent.id)
+    lander.kill()
+    again = rover.client.receive_file("file", "plan", id=sent.id, into=inbox, timeout=LONG)
+    assert [file.state for file in (again, *rover.client.transfers())] == [Transfer.STATE_REMOVED] * 2

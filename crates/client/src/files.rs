@@ -126,6 +126,14 @@ impl Client {
 
         let mut request =
             FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), offset: 0 };
+        // The node would ask again for a file that has been taken.
+        if let Some(id) = id
+            && let Some(file) = self.transfer(id).await?
+            && (file.state(), file.kind.as_str(), file.name.as_str()) == (State::Removed, kind, name)
+            && has_content(path, &file).await.map_err(unwritable)?
+        {
+            return sync_folder(folder).await.map(|()| file).map_err(unwritable);
+        }
         let (file, mut data) = self.fetch_piece(&request).await?;
         if has_content(path, &file).await.map_err(unwritable)? {
             return sync_folder(folder).await.map(|()| file).map_err(unwritable);

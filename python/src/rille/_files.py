@@ -67,7 +67,8 @@ async def receive(
     # Before the wait, which may take hours.
     handle = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        piece, path = await fetch(), folder / request.name
+        path = folder / request.name
+        piece = await _taken_before(connection, request, path, deadline) or await fetch()
         file, data = piece.file, piece.data
         if not _has_content(path, file):
             draft, checksum = _new_draft(folder, file.id), hashlib.sha256()
@@ -94,6 +95,19 @@ async def receive(
         return file
     finally:
         os.close(handle)
+
+
+async def _taken_before(
+    connection: Connection, request: proto.FileRequest, path: Path, deadline: Deadline
+) -> proto.FilePiece | None:
+    """The file with the request's id, if it has left the node for `path`. The node would ask for it again."""
+    if request.id:
+        known = await connection.call("GetTransfer", request, proto.Transfers, timeout=deadline.left())
+        for file in known.transfers:
+            is_gone = (file.state, file.kind, file.name) == (file.STATE_REMOVED, request.kind, request.name)
+            if is_gone and _has_content(path, file):
+                return proto.FilePiece(file=file)
+    return None
 
 
 def _put_in_place(draft: Path, folder: int, path: Path) -> None:

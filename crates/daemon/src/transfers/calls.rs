@@ -85,12 +85,20 @@ impl Worker {
             && self.check(&file.kind, &file.name).and_then(|()| self.check_sendable(&file.kind)).is_ok()
     }
 
-    fn check_sendable(&self, kind: &str) -> Result<()> {
+    /// Refuses what teammates would never hear of.
+    fn check_writer(&self) -> Result<()> {
         if self.shared.with_boot(|boot, _| boot.node.retired().contains(self.shared.identity.me))? {
             Err(refusal(Refusal::Retired))
         } else if self.catalog.is_relay() {
-            Err(Status::invalid_argument("this node is a relay, and a relay sends no files"))
-        } else if !self.catalog.has_recipients(kind) {
+            Err(Status::invalid_argument("this node is a relay, and a relay sends no files, nor cancels any"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_sendable(&self, kind: &str) -> Result<()> {
+        self.check_writer()?;
+        if !self.catalog.has_recipients(kind) {
             Err(Status::invalid_argument(format!(
                 "{kind:?} has no recipient: its `to` names only this node, relays or retired nodes"
             )))
@@ -162,6 +170,10 @@ impl Worker {
         if request.id == 0 && self.sender.is_behind() {
             return Ok(None);
         }
+        // Its manifest may be on its way.
+        if request.offset == 0 && request.id != 0 && self.manifest(request.id).is_none() {
+            return Ok(None);
+        }
         let gone = || Status::invalid_argument(format!("{name:?} has been cancelled or removed"));
         // By its name alone, a file that is gone stands for the next of that name.
         let await_next = || if request.id == 0 { Ok(None) } else { Err(gone()) };
@@ -187,7 +199,8 @@ impl Worker {
             ))),
             State::Removed if !is_meant || self.catalog.source(file.id) != Some(Source::Kept) => await_next(),
             State::Offered | State::Removed | State::Delivered => {
-                self.receiver.ask_for(&self.shelf, file.id, &self.catalog.manifests[&file.id].0);
+                let is_taken = self.is_taken(&file);
+                self.receiver.ask_for(&self.shelf, file.id, &self.catalog.manifests[&file.id].0, is_taken);
                 Ok(None)
             }
             _ => Ok(None),
@@ -197,7 +210,7 @@ impl Worker {
     fn remove(&mut self, request: &FileRequest) -> Result<()> {
         self.check(&request.kind, &request.name)?;
         let mut files = self.named(request);
-        if files.is_empty() && request.id == 0 {
+        if files.is_empty() && self.manifest(request.id).is_none() {
             return Err(Status::invalid_argument(format!(
                 "the node knows no file {:?} of that type",
                 request.name
@@ -222,7 +235,7 @@ impl Worker {
         };
         let manifest = self.manifest(file.id).expect("it has just been listed").clone();
         let removed = match file.origin == self.catalog.me {
-            true => self.sender.cancel(&self.shelf, file.id, manifest),
+            true => self.check_writer().map(|()| self.sender.cancel(&self.shelf, file.id, manifest))?,
             false => self.receiver.remove(&self.shelf, file.id, &manifest),
         };
         removed.map_err(disk_failure)

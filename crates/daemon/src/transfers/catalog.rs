@@ -49,7 +49,9 @@ impl Catalog {
         if record.key == CANCELLED {
             self.cancelled_ms = self.cancelled_ms.max(postcard::from_bytes(&record.payload).ok()?);
         }
-        let (id, note) = (parse_id(&record.key)?, postcard::from_bytes(&record.payload).ok()?);
+        // A recipient's note of 0.6.0 lacks the last flag. What is left over is ignored.
+        let note = postcard::from_bytes(&[&record.payload[..], &[0]].concat()).ok()?;
+        let id = parse_id(&record.key)?;
         if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
             let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
             let is_sound = *origin == record.id.origin

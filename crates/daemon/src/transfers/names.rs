@@ -34,7 +34,7 @@ impl Worker {
 
     /// Must succeed before a program gets any of a file.
     pub fn hand_over(&mut self, id: FileId) -> Result<()> {
-        self.receiver.note_handed_over(id);
+        self.receiver.note_handed_over(&self.shelf, id);
         self.mark_superseded(id)
     }
 
@@ -47,8 +47,13 @@ impl Worker {
         files[..last_taken].iter().try_for_each(|file| self.receiver.supersede(&self.shelf, file.id))
     }
 
-    fn is_taken(&self, file: &Transfer) -> bool {
-        file.state() == State::Removed && file.bytes == file.size
-            || self.receiver.files.get(&file.id).is_some_and(|it| it.is_handed_over)
+    /// Whether a program may have had it.
+    pub fn is_taken(&self, file: &Transfer) -> bool {
+        match self.receiver.files.get(&file.id) {
+            Some(here) => here.is_handed_over,
+            None => {
+                self.catalog.progress(file.id, &self.catalog.me).is_some_and(|own| own.is_taken(file.size))
+            }
+        }
     }
 }

@@ -72,6 +72,15 @@ pub struct Progress {
     pub stage: Stage,
     pub bytes: u64,
     pub ask: Option<Ask>,
+    /// Whether it was removed before any program had read it.
+    pub is_dropped_unread: bool,
+}
+
+impl Progress {
+    /// Whether a program may have had the file, which has `size` bytes, before it was removed.
+    pub fn is_taken(&self, size: u64) -> bool {
+        self.stage == Stage::Removed && self.bytes == size && !self.is_dropped_unread
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -154,9 +154,9 @@ impl Receiver {
     }
 
     /// Asks for a file that is only offered, or that was removed here.
-    pub fn ask_for(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) {
+    pub fn ask_for(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest, is_handed_over: bool) {
         let file = self.begin(shelf, id, manifest);
-        file.is_wanted = true;
+        (file.is_wanted, file.is_handed_over) = (true, is_handed_over);
         // If the origin is past that pass, it answers with a marker.
         file.ask = file.lacking(0).filter(|_| file.stage == Stage::Receiving);
     }
@@ -223,10 +223,12 @@ impl Receiver {
         self.drop_unless_whole(shelf, id)
     }
 
-    pub fn note_handed_over(&mut self, id: FileId) {
-        self.files
-            .entry(id)
-            .and_modify(|file| file.is_unsaved |= !std::mem::replace(&mut file.is_handed_over, true));
+    pub fn note_handed_over(&mut self, shelf: &Shelf, id: FileId) {
+        if let Some(file) = self.files.get_mut(&id).filter(|file| !file.is_handed_over) {
+            (file.is_handed_over, file.is_unsaved) = (true, true);
+            // Taking files is what frees a full disk. The next tick tries again.
+            let _ = file.save(shelf, id);
+        }
     }
 
     /// Durably takes a file's name from it.
@@ -271,8 +273,9 @@ impl Receiver {
                     continue;
                 }
                 file.is_wanted = true;
-                if catalog.progress(id, &catalog.me).is_some_and(|own| own.stage == Stage::Removed) {
-                    file.stage = Stage::Removed;
+                if let Some(own) = catalog.progress(id, &catalog.me).filter(|own| own.stage == Stage::Removed)
+                {
+                    (file.stage, file.is_handed_over) = (Stage::Removed, own.is_taken(file.manifest.size));
                     continue;
                 }
             }
@@ -281,7 +284,12 @@ impl Receiver {
                 file.find_room(shelf, id);
                 file.told_at = Instant::now();
             }
-            let progress = Progress { stage: file.stage, bytes: file.bytes(), ask: file.ask.clone() };
+            let progress = Progress {
+                stage: file.stage,
+                bytes: file.bytes(),
+                ask: file.ask.clone(),
+                is_dropped_unread: file.stage == Stage::Removed && !file.is_handed_over,
+            };
             if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
                 if !std::mem::replace(&mut file.is_being_checked, true) {
                     let shelf = shelf.clone();

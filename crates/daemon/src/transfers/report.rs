@@ -11,7 +11,7 @@ impl Worker {
         let no_room = self.receiver.files.values().find(|file| file.stage == Stage::NoRoom);
         let problems = [
             own().next().filter(|_| catalog.is_relay()).map(|file| {
-                format!("The file {:?} waits, since a relay sends none. Make this node a member, or cancel the file.", file.name)
+                format!("The file {:?} waits, since a relay sends none. Make this node a member.", file.name)
             }),
             own().find(|file| !catalog.has_recipients(&file.kind)).map(|file| {
                 format!("The file {:?} has no recipient left, and this node keeps it. Give its type one, or cancel the file.", file.name)

@@ -47,6 +47,22 @@ pub struct Outgoing {
     pub is_cancelled: bool,
 }
 
+impl Outgoing {
+    /// Saves the epoch of its note before a later file gets one. If the log is lost, a file without an epoch counts as the last.
+    fn take_epoch(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
+        if let Some((told, _)) =
+            catalog.manifests.get(&id).filter(|(told, _)| told.epoch != self.manifest.epoch)
+        {
+            let manifest = Manifest { epoch: told.epoch, ..self.manifest.clone() };
+            if !self.is_cancelled {
+                shelf.save(id, &Saved::Outgoing(Self { manifest: manifest.clone(), ..self.clone() }))?;
+            }
+            self.manifest = manifest;
+        }
+        Ok(())
+    }
+}
+
 #[derive(Default)]
 pub struct Sender {
     pub files: BTreeMap<FileId, Outgoing>,
@@ -146,9 +162,7 @@ impl Sender {
             }
             let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
             file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
-            if let Some((told, _)) = catalog.manifests.get(&id) {
-                file.is_unsaved |= std::mem::replace(&mut file.manifest.epoch, told.epoch) != told.epoch;
-            }
+            file.take_epoch(catalog, shelf, id)?;
             let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
             let notes: Vec<_> = recipients
                 .filter(|node| !catalog.retired.contains(*node))
@@ -177,6 +191,7 @@ impl Sender {
             };
             if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
                 catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await?;
+                file.take_epoch(catalog, shelf, id)?;
             }
             if file.is_cancelled || is_delivered {
                 shelf.remove_all(id)?;

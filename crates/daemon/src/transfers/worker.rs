@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rille_client::proto::{FilePiece, FileRequest};
 use rille_client::{Client, Event, Record, Start, Subscription, Transfer};
 use rille_types::FILE_NOTES;
@@ -85,6 +85,8 @@ impl Worker {
     }
 
     async fn serve(&mut self, calls: &mut mpsc::Receiver<Call>) -> Result<()> {
+        let boot_of = |shared: &Shared| shared.with_boot(|boot, _| boot.id).ok();
+        let boot = boot_of(&self.shared);
         let (mut notes, mut chunks) = self.open().await?;
         let mut tick_at = Instant::now();
         loop {
@@ -92,7 +94,7 @@ impl Worker {
             let outcome = tokio::select! {
                 call = calls.recv() => {
                     let Some(call) = call else { return Ok(()) };
-                    if matches!(call, Call::List(..) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
+                    if matches!(call, Call::List(..) | Call::Remove(..) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
                         self.refresh(self.catalog.is_relay()).await?;
                     }
                     self.answer(call);
@@ -110,6 +112,8 @@ impl Worker {
                 () = self.sender.replicated() => Ok(()),
                 Some(id) = async { turn } => self.sender.write_chunk(&self.catalog, &self.shelf, id).await,
                 () = sleep_until(tick_at) => {
+                    // The catalog may have notes that the log has lost.
+                    ensure!(boot_of(&self.shared) == boot, "the log is being opened again");
                     tick_at = Instant::now() + TICK;
                     self.tick(&chunks).await
                 }
@@ -137,6 +141,7 @@ impl Worker {
                 }
                 Some(Saved::Incoming(mut file)) => {
                     if !has_bytes && file.stage != Stage::NoRoom {
+                        file.is_handed_over |= file.stage == Stage::Whole;
                         file.stage = Stage::Removed;
                     }
                     self.receiver.files.insert(id, file);
