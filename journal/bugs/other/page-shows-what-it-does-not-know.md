@@ -11,6 +11,6 @@ Charts ran on through a pause, a stale page said "0 s ago", and "never" read as 
 **Fix.** A link is gone only once an end that heard the other has ceased to, and up only on a word under 30 s old. Otherwise it is unknown, and the alarm names who is silent.
 The rest were faults of display.
 
-**What is left.** Nodes give different drain times for a teammate that has stopped. Text that changes loses its selection.
+**What is left.** Text that changes loses its selection.
 
 **Test.** `python/tests/test_view.py`.

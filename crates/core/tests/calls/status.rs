@@ -129,3 +129,24 @@ fn the_drain_time_of_a_teammate_behind_a_dead_relay_counts_no_way_that_has_gone(
         }
     }
 }
+
+#[test]
+fn the_drain_time_of_a_teammate_that_has_stopped_stays_that_of_a_neighbour() {
+    let mut script = crate::bulletins::line(5, true);
+    script.cut.clear();
+    script.run(10);
+    script.in_range[4] = false;
+    (0..5).for_each(|_| drop(script.write(0, ALL, "", &[1; 50_000])));
+    script.run(10);
+    let drains =
+        |script: &mut Script| [0, 1, 2, 3].map(|node| script.nodes[node].status(script.now).peers[3].drain);
+    let at_first = drains(&mut script)[0];
+    for second in 0..40 {
+        script.run(1);
+        let drains = drains(&mut script);
+        assert!(
+            drains.iter().all(|it| it.abs_diff(at_first) < at_first / 4),
+            "{at_first:?}, and {drains:?} after {second} s"
+        );
+    }
+}

@@ -302,7 +302,10 @@ fn hops_through(store: &Store, links: &Links, relay: NodeId, node: NodeId) -> Op
     let at = |hops| beyond.iter().find(|other| distance(*other) == hops);
     let onward: Vec<_> = (1..distance(node)).filter_map(at).chain([node]).collect();
     // Distances to a node that has gone count up for a while, with no nodes along the way.
-    if usize::from(distance(node)) > onward.len() + SPARE_HOPS {
+    let is_unheard = |other| !links.neighbours.iter().any(|it| links.session(it).hears.contains(other));
+    if usize::from(distance(node)) > onward.len() + SPARE_HOPS
+        || unheard.contains(onward[0]) && is_unheard(onward[0])
+    {
         return None;
     }
     // The relay's report of the next hop is all that is heard of the rest.
