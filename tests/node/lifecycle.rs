@@ -29,7 +29,7 @@ async fn sigterm_stops_a_node_that_has_open_calls() {
     assert_eq!(eventually("a pending claim", pending).await.subject, "ridge");
 
     assert!(a.stop().await.success());
-    assert!(matches!(claim.await.unwrap(), Err(Error::NodeDown { cause, .. }) if cause.contains("stopping")));
+    assert!(matches!(claim.await.unwrap(), Err(Error::OutcomeUnknown(cause)) if cause.contains("stopping")));
     assert!(!team.dir("a").socket().exists());
 }
 

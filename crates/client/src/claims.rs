@@ -219,16 +219,13 @@ async fn repeated<T, F: Future<Output = Result<T>>>(
     is_final: fn(&Error) -> bool,
 ) -> Result<T> {
     let doubt = match call(Repeat::Never).await {
-        Err(doubt @ Error::OutcomeUnknown(_)) => doubt,
+        Err(Error::OutcomeUnknown(doubt)) => doubt,
         answer => return answer,
     };
     match call(Repeat::Safe).await {
-        Err(Error::NodeDown { socket, cause }) => {
-            Err(Error::NodeDown { socket, cause: format!("{cause}; before that, {doubt}") })
+        Err(refusal) if !is_final(&refusal) => {
+            Err(Error::OutcomeUnknown(format!("{doubt}; its repeat ended so: {refusal}")))
         }
-        Err(refusal) if !is_final(&refusal) => Err(Error::OutcomeUnknown(format!(
-            "the node restarted during the call, and answers its repeat so: {refusal}"
-        ))),
         answer => answer,
     }
 }

@@ -14,7 +14,7 @@ from . import _commands, _files
 from . import rille_pb2 as proto
 from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, M
-from ._errors import Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, Retired
+from ._errors import Error, Invalid, OutcomeUnknown, Overtaken, Retired
 from ._progress import Floors, refined, token_from_bytes
 from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
@@ -415,6 +415,6 @@ async def _repeated(call: Callable[..., Awaitable[M]], timeout: float | None, *f
         try:
             return await call(timeout=deadline.left(), once=False)
         except Error as refusal:
-            if isinstance(refusal, (NodeDown, *final)):
+            if isinstance(refusal, final):
                 raise
-            raise OutcomeUnknown(f"{doubt}; its repeat was answered so: {refusal}") from refusal
+            raise OutcomeUnknown(f"{doubt}; its repeat ended so: {refusal}") from refusal
