@@ -5,10 +5,9 @@ The first plan then takes the name. It is a race with a tick of one second, so t
 --control: the log stays.
 """
 
-import os
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, verdict
+from files_lab import CONTROL, Team, folder, made, verdict
 
 team = Team("lander", "rover")
 lander, rover = team.start()
