@@ -248,12 +248,18 @@ pub struct ClaimWatch {
     told: BTreeMap<String, Task>,
 }
 
+/// How far a task has come. After a disk fault, a node knows less than it has told.
+fn stage(task: &Task) -> (u64, bool) {
+    (task.fence, matches!(task.state(), proto::task::State::Free | proto::task::State::Completed))
+}
+
 impl ClaimWatch {
     /// The next task that is new or has changed. Cancelling this call loses nothing.
     pub async fn next(&mut self) -> Result<Task> {
         loop {
             while let Some(task) = self.received.pop_front() {
-                if self.told.insert(task.name.clone(), task.clone()).as_ref() != Some(&task) {
+                if self.told.get(&task.name).is_none_or(|told| *told != task && stage(told) <= stage(&task)) {
+                    self.told.insert(task.name.clone(), task.clone());
                     return Ok(task);
                 }
             }

@@ -231,6 +231,11 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         self._received.extend(events.events)
 
 
+def _stage(task: Task) -> tuple[int, bool]:
+    """How far a task has come. After a disk fault, a node knows less than it has told."""
+    return task.fence, task.state in ("free", "completed")
+
+
 class AsyncClaimWatch(ResumingStream[Task]):
     """An asynchronous iterator of every known task, and then of each change."""
 
@@ -251,6 +256,7 @@ class AsyncClaimWatch(ResumingStream[Task]):
 
     def _take(self, message: bytes) -> None:
         for task in tasks_from(proto.Tasks.FromString(message)):
-            if self._told.get(task.name) != task:
+            told = self._told.get(task.name)
+            if told is None or (told != task and _stage(told) <= _stage(task)):
                 self._told[task.name] = task
                 self._received.append(task)
