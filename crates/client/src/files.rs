@@ -19,6 +19,8 @@ use crate::{Client, Error, Result, Transfer};
 /// The most of a file that one call carries. With more, the call would wait its turn among the large ones.
 #[doc(hidden)]
 pub const PIECE_BYTES: usize = 192 << 10;
+/// The offset that asks for a file without any of its data.
+pub const PEEK_OFFSET: u64 = u64::MAX;
 /// After this long, an empty piece tells the node that an upload goes on.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The longest name that Linux's file systems take.
@@ -126,13 +128,12 @@ impl Client {
 
         let mut request =
             FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), offset: 0 };
-        // The node would ask again for a file that has been taken.
-        if let Some(id) = id
-            && let Some(file) = self.transfer(id).await?
-            && (file.state(), file.kind.as_str(), file.name.as_str()) == (State::Removed, kind, name)
-            && has_content(path, &file).await.map_err(unwritable)?
-        {
-            return sync_folder(folder).await.map(|()| file).map_err(unwritable);
+        // A call that must fail reads nothing, and one that is repeated does not ask for a taken file again.
+        if fs::symlink_metadata(path).await.is_ok() {
+            let (file, _) = self.fetch_piece(&FileRequest { offset: PEEK_OFFSET, ..request.clone() }).await?;
+            if has_content(path, &file).await.map_err(unwritable)? && file.state() == State::Removed {
+                return sync_folder(folder).await.map(|()| file).map_err(unwritable);
+            }
         }
         let (file, mut data) = self.fetch_piece(&request).await?;
         if has_content(path, &file).await.map_err(unwritable)? {

@@ -52,7 +52,7 @@ pub use claims::{ClaimWatch, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
 pub use commands::{Request, Requests};
 pub use error::{Error, Result};
-pub use files::{PIECE_BYTES, Sending, check_file_name};
+pub use files::{PEEK_OFFSET, PIECE_BYTES, Sending, check_file_name};
 pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};
 pub use read::{Scan, Value, Values};
 pub use record::{Deletion, Event, NewRecord, Receipt, Record};

@@ -16,6 +16,8 @@ from ._errors import Invalid
 
 # The most of a file that one call carries.
 _PIECE_BYTES = 192 << 10
+# The offset that asks for a file without any of its data.
+_PEEK_OFFSET = 2**64 - 1
 # After so many seconds, an empty piece tells the node that an upload goes on, and other tasks get a turn.
 _LONGEST_PAUSE = 0.01
 
@@ -100,14 +102,12 @@ async def receive(
 async def _taken_before(
     connection: Connection, request: proto.FileRequest, path: Path, deadline: Deadline
 ) -> proto.FilePiece | None:
-    """The file with the request's id, if it has left the node for `path`. The node would ask for it again."""
-    if request.id:
-        known = await connection.call("GetTransfer", request, proto.Transfers, timeout=deadline.left())
-        for file in known.transfers:
-            is_gone = (file.state, file.kind, file.name) == (file.STATE_REMOVED, request.kind, request.name)
-            if is_gone and _has_content(path, file):
-                return proto.FilePiece(file=file)
-    return None
+    """The file, if it has left the node for `path`. It raises if something else is there."""
+    if not os.path.lexists(path):
+        return None
+    peek = proto.FileRequest(kind=request.kind, name=request.name, id=request.id, offset=_PEEK_OFFSET)
+    piece = await connection.call("ReceiveFile", peek, proto.FilePiece, timeout=deadline.left())
+    return piece if _has_content(path, piece.file) and piece.file.state == piece.file.STATE_REMOVED else None
 
 
 def _put_in_place(draft: Path, folder: int, path: Path) -> None:

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use rille_client::proto::transfer::State;
 use rille_client::proto::{FilePiece, FileRequest};
-use rille_client::{Error, PIECE_BYTES, Transfer, check_file_name};
+use rille_client::{Error, PEEK_OFFSET, PIECE_BYTES, Transfer, check_file_name};
 use rille_core::Refusal;
 use tonic::{Result, Status};
 
@@ -170,8 +170,9 @@ impl Worker {
         if request.id == 0 && self.sender.is_behind() {
             return Ok(None);
         }
+        let is_peek = request.offset == PEEK_OFFSET;
         // Its manifest may be on its way.
-        if request.offset == 0 && request.id != 0 && self.manifest(request.id).is_none() {
+        if (request.offset == 0 || is_peek) && request.id != 0 && self.manifest(request.id).is_none() {
             return Ok(None);
         }
         let gone = || Status::invalid_argument(format!("{name:?} has been cancelled or removed"));
@@ -181,7 +182,9 @@ impl Worker {
             return await_next();
         };
         let is_meant = request.id != 0 || file.offered || file.bytes < file.size;
+        let is_known = file.state() == State::Whole || file.state() == State::Removed && request.id != 0;
         match file.state() {
+            _ if is_peek && is_known => Ok(Some(FilePiece { file: Some(file), ..Default::default() })),
             State::Whole => {
                 if request.offset == 0 {
                     self.hand_over(file.id).map_err(disk_failure)?;

@@ -107,8 +107,10 @@ impl Worker {
             };
             (state, manifest.size)
         } else {
-            // The chunks of a delivered file may still be on their way, until its origin's last marker comes.
-            let is_gone = source == Some(Source::Lost) || catalog.retired.contains(&manifest.origin);
+            // The chunks of a delivered file may still be on their way, until its origin's last marker comes. Only recipients get that.
+            let is_gone = source == Some(Source::Lost)
+                || source == Some(Source::Delivered) && !catalog.is_for_me(manifest)
+                || catalog.retired.contains(&manifest.origin);
             match (self.receiver.files.get(&id), told(&catalog.me)) {
                 (Some(file), _) if is_gone && !file.stage.is_done() && file.bytes() < manifest.size => {
                     (State::Lost, file.bytes())
