@@ -7,10 +7,11 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use rille_client::{Client, Error, Event, Receipt, Start, Token};
+use rille_client::{Client, Error, Event, NewRecord, Start, Token};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::drops::Drops;
 use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Life, Position, Positions, PublisherId};
@@ -19,6 +20,8 @@ use crate::state::{State, StateFile};
 
 /// A node that takes longer to show a trace of the topic is believed to have one.
 const SEARCH: Duration = Duration::from_secs(3);
+/// The pause before a node is asked again about a write.
+const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Ledger<'a> {
     client: Client,
@@ -48,6 +51,7 @@ impl Entries {
         let (saved, open): (Old, Option<(Vec<u8>, u32, Old)>) = file.load();
         let open = open.map(|(after, first_checksum, old)| Attempt {
             after,
+            first_place: 0,
             first_checksum,
             positions: upgrade(old).collect(),
             turn: 0,
@@ -59,13 +63,14 @@ impl Entries {
     }
 }
 
-/// A write to an `all` or `none` type whose outcome is not known yet.
+/// A write whose outcome is not known yet.
 #[derive(Serialize, Deserialize)]
 struct Attempt {
     /// The token of all that the node held before it.
     after: Vec<u8>,
-    /// The node's boot at that time.
+    /// The only boot of the node that can have saved it.
     boot: Option<u64>,
+    first_place: usize,
     first_checksum: u32,
     positions: Vec<Position>,
     turn: u64,
@@ -119,29 +124,27 @@ impl<'a> Ledger<'a> {
         self.entries.turn
     }
 
-    /// Runs the write of `batch`. After an error the batch is not saved, or is safe to write again.
-    pub async fn enter(
-        &mut self,
-        batch: &[Waiting],
-        write: impl Future<Output = Result<Vec<Receipt>, Error>>,
-    ) -> Result<(), Error> {
-        let positions = batch.iter().filter_map(|waiting| waiting.change.position);
-        if !self.route.has_backlog() {
-            // No older message may follow these, even if the bridge never learns that they are saved.
-            self.entries.saved.extend(positions.clone().map(|it| Position { number: it.number - 1, ..it }));
-            self.store().await;
-            write.await?;
-            self.entries.saved.extend(positions);
-            self.store().await;
-            return Ok(());
+    /// Writes the `records` of `batch`. After an error the batch is not saved, or is safe to write again.
+    pub async fn enter(&mut self, batch: &[Waiting], records: Vec<NewRecord>) -> Result<(), Error> {
+        if self.file.is_none() {
+            return self.client.write_batch_made_at(records, batch[0].arrived).await.map(drop);
         }
-        let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
-        let boot = Some(self.client.status().await?.boot);
-        let first_checksum = crc32fast::hash(&batch[0].change.payload);
-        let positions = positions.filter(|_| self.route.has_history()).collect();
-        self.entries.open =
-            Some(Attempt { after, boot, first_checksum, positions, turn: batch[batch.len() - 1].turn });
+        // A stream ends with its boot, whereas a call would wait for the next.
+        let (writer, mut receipts) = self.client.write_stream().await?;
+        let positions = batch.iter().filter_map(|waiting| waiting.change.position);
+        self.entries.open = Some(Attempt {
+            after: self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes(),
+            boot: Some(self.client.status().await?.boot),
+            first_place: batch[0].change.place,
+            first_checksum: crc32fast::hash(&records[0].payload),
+            positions: positions.filter(|_| self.route.has_history()).collect(),
+            turn: batch[batch.len() - 1].turn,
+        });
         self.store().await;
+        let write = async {
+            writer.send(records).await?;
+            receipts.next().await.unwrap_or_else(|| Err(Error::OutcomeUnknown("the node has stopped".into())))
+        };
         let outcome = write.await.map(drop);
         if let Err(Error::OutcomeUnknown(_)) = outcome {
             return if self.settle().await { Ok(()) } else { outcome };
@@ -150,27 +153,44 @@ impl<'a> Ledger<'a> {
         outcome
     }
 
-    /// Finds out whether the open attempt was saved. If the node cannot say, a repeat is better than a loss.
+    /// Waits until the node says whether the open attempt was saved.
     async fn settle(&mut self) -> bool {
         let Some(attempt) = &self.entries.open else { return false };
-        // A replay has only what is saved, and an empty batch waits for that. If it fails, the node has stopped saving.
-        let _ = self.client.write_batch([]).await;
-        let is_saved = self.is_saved(attempt).await.unwrap_or(false);
+        let drops = Drops::default();
+        let is_saved = loop {
+            match self.is_saved(attempt).await {
+                Ok(is_saved) => break is_saved,
+                Err(cause) => drops.note_delay(&self.route.topic, "bridge", cause),
+            }
+            sleep(RETRY).await;
+        };
         self.close(is_saved).await;
         is_saved
     }
 
-    /// A batch is saved whole or not at all, so its first message stands for it.
     async fn is_saved(&self, attempt: &Attempt) -> Result<bool, Error> {
-        // A node that is being refilled gets its earlier boots' messages, which may have the same payload.
-        let current = self.client.status().await?.boot;
+        // A replay has only what is saved, and an empty batch waits for that.
+        if let Err(cause @ Error::OutcomeUnknown(_)) = self.client.write_batch([]).await {
+            return Err(cause);
+        }
+        match self.has_first(attempt).await {
+            // If the node has the type, the token is a former team's or the log is damaged. A repeat is better than a loss.
+            Err(_) => self.client.replay([&self.route.kind], Start::Now).await.map(|_| false),
+            answer => answer,
+        }
+    }
+
+    /// A batch is saved whole or not at all, so its first message stands for it.
+    async fn has_first(&self, attempt: &Attempt) -> Result<bool, Error> {
+        let key = latches::key(&self.route.topic, attempt.first_place);
         let start = Start::Token(Token::from_bytes(&attempt.after)?);
         let mut events = self.client.replay([&self.route.kind], start).await?;
         while let Some(event) = events.next().await? {
+            // A node that is being refilled gets its earlier boots' messages, which may have the same payload.
             if let Event::Record(record) = event
                 && record.id.origin == self.me
-                && attempt.boot.is_none_or(|boot| [boot, current].contains(&record.id.boot))
-                && record.key == self.route.topic
+                && attempt.boot.is_none_or(|boot| boot == record.id.boot)
+                && record.key == key
                 && crc32fast::hash(&record.payload) == attempt.first_checksum
             {
                 return Ok(true);

@@ -60,7 +60,7 @@ impl Senders {
     fn recognise(&mut self, samples: &[Sample], seen: &Positions) -> Vec<PublisherId> {
         let mut publishers = Vec::new();
         for sample in samples.iter().filter(|it| it.number.is_none()) {
-            // While a write is under way, the ledger has a number that is one too low.
+            // While a write is under way, the ledger of version 0.6.0 has a number that is one too low.
             if let Some(known) = seen.iter().find(|it| (it.number..=it.number + 1).contains(&sample.time)) {
                 self.names.insert(sample.publisher, known.publisher);
                 publishers.push(known.publisher);
