@@ -69,7 +69,7 @@ impl Bridge {
             // The state is read only now, as a bridge that had a spool has gone on changing it.
             self.delivered.values().for_each(Delivered::reload);
             try_join_all(spoolers.into_iter().map(|(route, spooler)| {
-                Outbound::open(&self.client, route, &self.me, &self.state, spooler, shares.get(&route.kind))
+                Outbound::open(self, route, spooler, shares.get(&route.kind))
             }))
             .await
         };

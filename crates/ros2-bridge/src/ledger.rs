@@ -11,12 +11,13 @@ use rille_client::{Client, Error, Event, NewRecord, Start, Token};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::bridge::Bridge;
 use crate::drops::Drops;
 use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Life, Position, Positions, PublisherId};
 use crate::routes::Route;
-use crate::state::{State, StateFile};
+use crate::state::StateFile;
 
 /// A node that takes longer to show a trace of the topic is believed to have one.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -77,7 +78,8 @@ struct Attempt {
 }
 
 impl<'a> Ledger<'a> {
-    pub async fn open(client: &Client, route: &'a Route, me: &'a str, state: &State) -> Self {
+    pub async fn open(bridge: &'a Bridge, client: &Client, route: &'a Route) -> Self {
+        let Bridge { me, state, owner, .. } = bridge;
         let [file, old] = ["ledger", "saved"].map(|it| state.file_of_type(&route.topic, &route.kind, it));
         let mut entries = if file.path().exists() { file.load() } else { Entries::upgraded(&old) };
         if !route.has_history() {
@@ -86,7 +88,9 @@ impl<'a> Ledger<'a> {
         let file = (route.has_history() || route.has_backlog()).then_some(file);
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;
+        // A node cannot tell when a refill has brought all of a backlog, so that one's absence proves no new team.
         if ledger.entries.saved.iter().next().is_some()
+            && (owner.has_new_team || !route.has_backlog())
             && matches!(timeout(SEARCH, ledger.is_foreign()).await, Ok(Ok(true)))
         {
             ledger.entries.saved = Positions::default();
@@ -97,8 +101,7 @@ impl<'a> Ledger<'a> {
 
     /// Whether the node has never had a message of the topic, as in a team that was made anew.
     async fn is_foreign(&self) -> Result<bool, Error> {
-        let status = self.client.status().await?;
-        if status.catching_up.contains(&self.route.kind) || self.route.has_backlog() && !status.recovered {
+        if self.client.status().await?.catching_up.contains(&self.route.kind) {
             return Ok(false);
         }
         let is_topic = |key: &str| latches::place(&self.route.topic, key).is_some();

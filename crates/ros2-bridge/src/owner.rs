@@ -24,20 +24,22 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct Owner {
     client: Client,
     kinds: BTreeSet<String>,
-    /// It is noted among the boots.
-    key_hash: Option<u64>,
+    node: NodeDir,
+    /// Whether the node has another key than the last run's, and none of its records.
+    pub has_new_team: bool,
     file: StateFile,
     noted: RefCell<BTreeSet<u64>>,
 }
 
 impl Owner {
     /// If `state` has no directory yet, it gets that which the node had at another path.
-    pub async fn claim(client: &Client, node: &NodeDir, routes: &[Route], state: &State) -> Result<Self> {
+    pub async fn claim(client: &Client, node: NodeDir, routes: &[Route], state: &State) -> Result<Self> {
         let kinds = routes.iter().map(|route| route.kind.clone()).collect();
-        let owner = Self {
+        let mut owner = Self {
             client: client.clone(),
             kinds,
-            key_hash: key_hash(node),
+            node,
+            has_new_team: false,
             file: file(state),
             noted: RefCell::default(),
         };
@@ -47,6 +49,9 @@ impl Owner {
                 break;
             }
         }
+        let noted: BTreeSet<u64> = owner.file.load();
+        owner.has_new_team =
+            key_hash(&owner.node).is_some() && !noted.is_empty() && owner.boots().await?.is_disjoint(&noted);
         Ok(owner)
     }
 
@@ -76,7 +81,7 @@ impl Owner {
             .iter()
             .filter(|mark| mark.boot > 0 && mark.seq > 0)
             .map(|mark| mark.boot)
-            .chain(self.key_hash)
+            .chain(key_hash(&self.node))
             .collect())
     }
 }
