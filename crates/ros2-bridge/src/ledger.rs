@@ -81,7 +81,7 @@ impl<'a> Ledger<'a> {
     pub async fn open(bridge: &'a Bridge, client: &Client, route: &'a Route) -> Self {
         let Bridge { me, state, owner, .. } = bridge;
         let [file, old] = ["ledger", "saved"].map(|it| state.file_of_type(&route.topic, &route.kind, it));
-        let mut entries = if file.path().exists() { file.load() } else { Entries::upgraded(&old) };
+        let mut entries = file.find().unwrap_or_else(|| Entries::upgraded(&old));
         if !route.has_history() {
             entries.saved = Positions::default();
         }
@@ -94,8 +94,9 @@ impl<'a> Ledger<'a> {
             && matches!(timeout(SEARCH, ledger.is_foreign()).await, Ok(Ok(true)))
         {
             ledger.entries.saved = Positions::default();
-            ledger.store().await;
         }
+        // This also sets its room aside, before the disk can fill.
+        ledger.store().await;
         ledger
     }
 

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,8 +10,9 @@ use anyhow::{Context, Result};
 use rille_client::Status;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
+
+use crate::slots;
 
 /// The directory for one node's bridge.
 pub struct State(PathBuf);
@@ -71,10 +71,11 @@ impl StateFile {
     }
 
     pub fn load<T: DeserializeOwned + Default>(&self) -> T {
-        let load = || match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
-            bytes => anyhow::Ok(postcard::from_bytes(&bytes?)?),
-        };
+        self.find().unwrap_or_default()
+    }
+
+    pub fn find<T: DeserializeOwned>(&self) -> Option<T> {
+        let load = || anyhow::Ok(slots::read(&self.path)?.map(|it| postcard::from_bytes(&it)).transpose()?);
         load()
             .inspect_err(|cause| tracing::warn!("cannot read {}: {cause}", self.path.display()))
             .unwrap_or_default()
@@ -86,7 +87,7 @@ impl StateFile {
             let writing = self.writing.clone().lock_owned().await;
             tokio::task::spawn_blocking(move || {
                 let _writing = writing;
-                replace(&path, &bytes)
+                slots::write(&path, &bytes)
             })
             .await?
         };
@@ -108,14 +109,4 @@ pub fn make_directory(directory: &Path) -> Result<()> {
         File::open(parent)?.sync_all()?;
     }
     Ok(())
-}
-
-fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
-    let directory = path.parent().context("it is in no directory")?;
-    make_directory(directory)?;
-    let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(File::open(directory)?.sync_all()?)
 }
