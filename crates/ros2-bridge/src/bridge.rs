@@ -98,6 +98,7 @@ impl Bridge {
             join_all(self.delivered.values().map(Delivered::store)).await;
             let _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))).await;
             join_all(outbound.iter().map(Outbound::spooled)).await;
+            join_all(outbound.iter().map(Outbound::store_marks)).await;
             self.owner.note().await;
         };
         tokio::select! {

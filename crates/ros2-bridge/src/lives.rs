@@ -6,17 +6,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::positions::{Life, Mark, Positions, PublisherId};
+use crate::positions::{Life, Mark, Position, Positions, PublisherId};
 use crate::senders::Message;
 
 /// How many of a topic's last messages are known by their marks.
-const RECENT: usize = 1 << 14;
+pub const RECENT: usize = 1 << 14;
 /// For this many [ticks](Lives::tick) messages wait for a known one. A lost port and a heartbeat together take 9 s.
 const DOUBT_TICKS: u32 = 12;
 
 pub struct Lives {
     known: Positions,
-    recent: VecDeque<Mark>,
+    /// The last messages, newest first, each with the first of its publisher.
+    recent: VecDeque<Life>,
+    /// How many of them [`take_new`](Self::take_new) has yet to give.
+    new: usize,
     has_history: bool,
     /// How far each history has got that is known to come again.
     replays: BTreeMap<PublisherId, i64>,
@@ -35,10 +38,29 @@ impl Lives {
         Self {
             known,
             recent: VecDeque::new(),
+            new: 0,
             has_history,
             replays: BTreeMap::new(),
             doubts: BTreeMap::new(),
         }
+    }
+
+    /// Takes the marks that earlier runs have stored, from the oldest on.
+    pub fn recall(&mut self, marks: Vec<Life>) {
+        self.recent = marks.into_iter().rev().collect();
+    }
+
+    /// Takes note of a message whose life is known.
+    pub fn note(&mut self, position: Position) {
+        self.known.advance(position);
+        self.recent.push_front(position.life);
+        self.recent.truncate(RECENT);
+        self.new = RECENT.min(self.new + 1);
+    }
+
+    /// The marks since the last call, from the oldest on.
+    pub fn take_new(&mut self) -> Vec<Life> {
+        self.recent.range(..std::mem::take(&mut self.new)).rev().copied().collect()
     }
 
     /// Gives the messages whose publishers are now known, each with that one's [`Life`].
@@ -82,10 +104,11 @@ impl Lives {
         let is_replayed = self.replays.get(&publisher).is_some_and(|number| mark.number > *number);
         // Of two ROS nodes that listen, one can bring what the other has missed.
         let fills_gap = is_hand_over && mark.stamp <= last.stamp;
-        if is_replayed || fills_gap || self.recent.contains(&mark) {
+        if is_replayed || fills_gap {
             return Some(true);
         }
-        (!self.has_history).then_some(false)
+        let twin = self.recent.iter().find(|it| it.last.number == mark.number && it.first == first);
+        twin.map(|twin| twin.last == mark).or((!self.has_history).then_some(false))
     }
 
     /// Whether it was stamped during the known life of its id. That is no proof, but a reason to wait for one.
@@ -99,15 +122,14 @@ impl Lives {
         let mut life = self.known.get(publisher).filter(|_| is_same).map(|it| it.life);
         for Message { position, .. } in &mut messages {
             let life = life.get_or_insert(position.life);
+            position.life.first = life.first;
             if self.has_history && position.number < life.last.number {
                 self.replays.insert(publisher, position.number);
+                self.known.advance(*position);
             } else {
                 self.replays.remove(&publisher);
+                self.note(*position);
             }
-            position.life.first = life.first;
-            self.known.advance(*position);
-            self.recent.push_front(position.life.last);
-            self.recent.truncate(RECENT);
         }
         messages
     }
@@ -118,11 +140,8 @@ impl Lives {
         self.release(DOUBT_TICKS)
     }
 
-    /// Gives all messages that are in doubt, but for histories that look old. Their publishers offer those to the next run.
+    /// Gives all messages that are in doubt. The next run may not get them again.
     pub fn finish(&mut self) -> Vec<Message> {
-        let mut doubts = std::mem::take(&mut self.doubts);
-        doubts.retain(|_, doubt| !doubt.messages.iter().all(|it| self.looks_old(it)));
-        self.doubts = doubts;
         self.release(0)
     }
 

@@ -6,8 +6,7 @@ history takes over 15 s. The bridge restarts once. Expected: the node has each s
 --brief: the link has 100 Mbps, and the bridge restarts again 2 s later. --control: it has 100 Mbps, and the bridge restarts once.
 --frozen: the publisher is frozen for 20 s while its history is on the way.
 """
-# Variants: --brief
-# Open variants: --frozen
+# Variants: --brief, --frozen
 
 import signal
 import subprocess
