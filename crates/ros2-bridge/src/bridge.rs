@@ -141,7 +141,7 @@ impl Bridge {
                     ros.linger(&self.routes).await;
                     return Err(failure);
                 }
-                () = ros.name_the_mute(&self.routes) => {}
+                _turn = ros.deaf(&self.routes).then(|()| self.part()) => {}
                 _turn = ros.half_blind().then(|()| self.part()) => {}
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
             }

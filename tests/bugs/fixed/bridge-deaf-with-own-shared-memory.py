@@ -8,16 +8,14 @@ Two plain ROS nodes fail alike. --control: they share /dev/shm.
 import time
 
 from clients_lab import CONTROL, robots
-from connectors_lab import SOURCED, need, verdict
+from connectors_lab import SOURCED, until, verdict
 
-_, rover = robots(2, [{"name": "/notes", "type": "finding"}])
+lander, rover = robots(2, [{"name": "/notes", "type": "finding"}])
 apart = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
 rover.start_bridge(prefix=SOURCED if CONTROL else apart + SOURCED)
-notes = rover.program().publisher("/notes")
+program = rover.program()
+notes, heard = program.publisher("/notes"), program.subscriber("/n0/notes")
+lander.put("finding", "/notes", "theirs")
 stored = lambda: rover.stored("finding", "/notes")
-need(
-    lambda: notes.write("note") or time.sleep(1) or stored() or "/dev/shm" in rover.warnings(),
-    "a note is saved, or the log says why not",
-    90,
-)
-verdict(bool(stored()), f"the node has {stored()}; the bridge logged {rover.warnings()!r}")
+holds = until(lambda: notes.write("note") or time.sleep(1) or "note" in stored() and heard.got, 90)
+verdict(holds, f"the node has {stored()}, and the program {heard.texts}; log: {rover.warnings()!r}")
