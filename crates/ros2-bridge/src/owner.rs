@@ -44,9 +44,15 @@ impl Owner {
             noted: RefCell::default(),
         };
         for other in state.namesakes() {
-            if !owner.boots().await?.is_disjoint(&file(&other).load()) {
+            if !state.path().exists() && !owner.boots().await?.is_disjoint(&file(&other).load()) {
                 state.take_over(&other)?;
-                break;
+            } else if other.has_idle_spool() {
+                tracing::warn!(
+                    "messages of a node with this name wait in {}, and nothing shows that it was this node; if it was, stop \
+                     the bridge and put that directory in the place of {}",
+                    other.path().display(),
+                    state.path().display()
+                );
             }
         }
         let noted: BTreeSet<u64> = owner.file.load();

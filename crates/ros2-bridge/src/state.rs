@@ -33,12 +33,21 @@ impl State {
         Ok(own)
     }
 
-    /// The directories of nodes with the same name at other paths or in other teams, unless this one exists.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The directories of nodes with the same name at other paths or in other teams.
     pub fn namesakes(&self) -> Vec<Self> {
         let name = |path: &Path| Some(path.file_name()?.to_str()?.split_once('-')?.1.to_owned());
-        let root = self.0.parent().filter(|_| !self.0.exists());
-        let paths = root.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| name(path) == name(&self.0)).map(Self).collect()
+        let paths = self.0.parent().into_iter().flat_map(entries);
+        paths.filter(|path| *path != self.0 && name(path) == name(&self.0)).map(Self).collect()
+    }
+
+    /// Whether it has spooled messages that no bridge is saving.
+    pub fn has_idle_spool(&self) -> bool {
+        let is_idle = |spool: &Path| File::open(spool).is_ok_and(|it| it.try_lock().is_ok());
+        entries(&self.0).any(|it| entries(&it).next().is_some() && is_idle(&it))
     }
 
     pub fn take_over(&self, other: &Self) -> Result<()> {
@@ -55,6 +64,10 @@ impl State {
     pub fn file_of_type(&self, topic: &str, kind: &str, extension: &str) -> StateFile {
         self.file(topic, &format!("{:08x}.{extension}", crc32fast::hash(kind.as_bytes())))
     }
+}
+
+fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
 /// One value. A fault of the file is logged, and stops no topic.
