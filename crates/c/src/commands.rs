@@ -1,13 +1,17 @@
 //! Commands and their replies.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::time::Instant;
 
 use crate::arguments::{required, text, time_limit};
 use crate::client::Client;
-use crate::error::{Code, guard};
+use crate::error::{Code, Result, guard};
 use crate::owned::{Bytes, close, give, offer, open};
 use crate::polled::Polled;
 use crate::write::{NewRecord, copy, rille_write};
+
+/// How long a call gives the node to hand over a command that is there, whatever its own limit.
+const HAND_OVER_MS: i32 = 50;
 
 /// A command, as its addressee gets it.
 #[repr(C)]
@@ -26,7 +30,28 @@ pub struct Request {
 
 /// The commands of one type for this node.
 pub struct Requests {
-    requests: Polled<rille_client::Requests, rille_client::Request>,
+    requests: Polled<rille_client::Requests, Option<rille_client::Request>>,
+}
+
+impl Requests {
+    fn next(&mut self, timeout_ms: i32) -> Result<rille_client::Request> {
+        let called = Instant::now();
+        loop {
+            let is_taking = self.requests.idle.as_ref().is_some_and(rille_client::Requests::is_taking);
+            let least = if is_taking { HAND_OVER_MS } else { 0 };
+            let left = time_limit(timeout_ms).map(|limit| limit.saturating_sub(called.elapsed()));
+            let limit_ms = left.map_or(-1, |left| least.max(left.as_micros().div_ceil(1000) as i32));
+            let step = self.requests.next(limit_ms, |mut requests| {
+                Box::pin(async move {
+                    let request = requests.advance().await;
+                    (requests, request)
+                })
+            });
+            if let Some(request) = step? {
+                return Ok(request);
+            }
+        }
+    }
 }
 
 /// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and gives the reply. The command is handed
@@ -71,8 +96,9 @@ pub unsafe extern "C" fn rille_serve(
     }
 }
 
-/// Gives the next command. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits. Free the request with
-/// `rille_free`. One thread at a time.
+/// Gives the next command. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits for a command to come. One that has
+/// come takes a call to the node, which gets up to 50 ms beyond the limit. Free the request with `rille_free`.
+/// One thread at a time.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_requests_next(
     requests: Option<&mut Requests>,
@@ -81,12 +107,7 @@ pub unsafe extern "C" fn rille_requests_next(
 ) -> Code {
     unsafe {
         give("request", request, |storage| {
-            let request = required("requests", requests)?.requests.next(timeout_ms, |mut requests| {
-                Box::pin(async move {
-                    let request = requests.next().await;
-                    (requests, request)
-                })
-            })?;
+            let request = required("requests", requests)?.next(timeout_ms)?;
             Ok(Request {
                 caller: storage.text(request.caller),
                 size: request.payload.len(),

@@ -4,15 +4,19 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
 use crate::connection::{Repeat, check_size};
-use crate::proto::{NewCommand, TakeCommandRequest};
+use crate::proto::{NewCommand, TakeCommandRequest, TakenCommand};
 use crate::{Client, Error, Receipt, Result, clock};
 
 /// How long the node keeps one request for a command open. Each costs a call, and lets the node note its uptime.
 const WAIT: Duration = Duration::from_secs(10);
 /// The same for the request that takes a command which is there. Another program may have been quicker.
-const TAKING: Duration = Duration::from_millis(100);
+const TAKING: Duration = Duration::from_millis(5);
+/// The pause between two looks while a command is there that the program has yet to ask for.
+const LOOKING: Duration = Duration::from_millis(50);
 /// How long beyond the client's patience a frozen node is given to save a command that has no timeout.
 const SAVING: Duration = Duration::from_secs(10);
 
@@ -61,72 +65,95 @@ impl Client {
     /// serve a type, each command goes to one of them.
     pub async fn serve(&self, kind: &str) -> Result<Requests> {
         let mut patient = self.separate();
-        take(patient.clone(), self.clone(), kind.into(), Some(Duration::ZERO)).await?;
+        patient.ask(kind, Duration::ZERO, true).await?;
         patient.connection.patience = Duration::MAX;
-        Ok(Requests { client: self.clone(), patient, kind: kind.into(), taking: None, has_more: false })
+        Ok(Requests { client: self.clone(), patient, kind: kind.into(), stage: Stage::Idle })
     }
-}
 
-/// Asks through `taker` for a command that `client` can reply to, and whether another is there. There is no `wait` for one that is.
-async fn take(
-    taker: Client,
-    client: Client,
-    kind: String,
-    wait: Option<Duration>,
-) -> Result<(Option<Request>, bool)> {
-    let ask = async |wait: Duration, peek| {
-        let request = &TakeCommandRequest { kind: kind.clone(), wait_us: wait.as_micros() as u64, peek };
-        taker
-            .connection
+    async fn ask(&self, kind: &str, wait: Duration, peek: bool) -> Result<TakenCommand> {
+        let request = &TakeCommandRequest { kind: kind.into(), wait_us: wait.as_micros() as u64, peek };
+        self.connection
             .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await })
             .await
-    };
-    // The long wait takes nothing, since it stays open when the program turns to other work.
-    if let Some(wait) = wait
-        && !ask(wait, true).await?.is_ready
-    {
-        return Ok((None, false));
     }
-    let taken = ask(TAKING, false).await?;
-    let request = taken.command.map(|command| Request {
-        caller: command.caller,
-        payload: command.payload,
-        deadline: Duration::from_micros(command.deadline_us),
-        kind,
-        reply_key: command.reply_key,
-        client,
-    });
-    Ok((request, taken.is_ready))
 }
 
-type Taking = Pin<Box<dyn Future<Output = Result<(Option<Request>, bool)>> + Send>>;
+/// Has the node get each command ready, and tells of that. It takes none, since the program may have turned to other work.
+async fn look(client: Client, kind: String, ready: mpsc::Sender<Result<()>>) {
+    loop {
+        match client.ask(&kind, WAIT, true).await {
+            Ok(TakenCommand { is_ready: false, .. }) => {}
+            news => {
+                // If the channel is full, the program will ask the node anyway.
+                let _ = ready.try_send(news.map(drop));
+                tokio::time::sleep(LOOKING).await;
+            }
+        }
+    }
+}
+
+/// It outlasts a cancelled wait.
+enum Stage {
+    Idle,
+    Looking { ready: mpsc::Receiver<Result<()>>, _task: JoinSet<()> },
+    Taking(Pin<Box<dyn Future<Output = Result<TakenCommand>> + Send>>),
+}
 
 /// An open [`Client::serve`].
 pub struct Requests {
     client: Client,
     patient: Client,
     kind: String,
-    /// It outlasts a cancelled wait, since the node may have answered it already.
-    taking: Option<Taking>,
-    /// Saves a program that polls one of its rounds.
-    has_more: bool,
+    stage: Stage,
 }
 
 impl Requests {
     /// The next command. Cancelling this call loses nothing.
     pub async fn next(&mut self) -> Result<Request> {
         loop {
-            let wait = (!std::mem::take(&mut self.has_more)).then_some(WAIT);
-            let begin =
-                || Box::pin(take(self.patient.clone(), self.client.clone(), self.kind.clone(), wait)) as _;
-            let taken = self.taking.get_or_insert_with(begin).await;
-            self.taking = None;
-            let (request, has_more) = taken?;
-            self.has_more = has_more;
-            if let Some(request) = request.filter(|request| clock::now() < request.deadline) {
+            if let Some(request) = self.advance().await? {
                 return Ok(request);
             }
         }
+    }
+
+    /// One step of [`next`](Self::next), for the C library: waits until a command is there, or else tries to take it.
+    #[doc(hidden)]
+    pub async fn advance(&mut self) -> Result<Option<Request>> {
+        let (patient, kind) = (self.patient.clone(), self.kind.clone());
+        match &mut self.stage {
+            Stage::Idle => {
+                let ((tell, ready), mut task) = (mpsc::channel(1), JoinSet::new());
+                task.spawn(look(patient, kind, tell));
+                self.stage = Stage::Looking { ready, _task: task };
+            }
+            Stage::Looking { ready, .. } => {
+                let news = ready.recv().await;
+                self.stage = Stage::Idle;
+                news.transpose()?;
+                self.stage = Stage::Taking(Box::pin(async move { patient.ask(&kind, TAKING, false).await }));
+            }
+            Stage::Taking(call) => {
+                let taken = call.await;
+                self.stage = Stage::Idle;
+                let request = taken?.command.map(|command| Request {
+                    caller: command.caller,
+                    payload: command.payload,
+                    deadline: Duration::from_micros(command.deadline_us),
+                    kind,
+                    reply_key: command.reply_key,
+                    client: self.client.clone(),
+                });
+                return Ok(request.filter(|request| clock::now() < request.deadline));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the next step needs only the node's answer.
+    #[doc(hidden)]
+    pub fn is_taking(&self) -> bool {
+        matches!(self.stage, Stage::Taking(_))
     }
 }
 

@@ -93,7 +93,7 @@ impl Inbox {
         self.advance(node, now, wall_ms, true)
     }
 
-    /// Asks for no further command, so that it is still there for any boot.
+    /// Like [`next`](Self::next), but leaves a released command for whoever takes it.
     pub fn peek(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
         self.advance(node, now, wall_ms, false)
     }
@@ -216,9 +216,9 @@ impl Caller {
         self.queue.drain(..first).for_each(|(event, _)| token.advance(&event));
     }
 
-    /// Whether a program could take or ask for a command.
+    /// Whether a program could take a command.
     fn is_ready(&self) -> bool {
-        self.asked.as_ref().map_or(!self.queue.is_empty(), |asked| asked.is_released)
+        self.asked.as_ref().is_some_and(|asked| asked.is_released)
     }
 }
 

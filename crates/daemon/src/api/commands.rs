@@ -120,7 +120,7 @@ impl Commands {
                 return Ok((None, false));
             }
             let command = served.next(&self.shared, request.peek).await?;
-            Ok((command, request.peek || served.has_more(&self.shared)))
+            Ok((command, request.peek))
         };
         let (command, is_ready) = timeout(Duration::from_micros(request.wait_us), next)
             .await
@@ -161,13 +161,6 @@ impl Served {
             let inbox = inbox.map_err(replies::refusal)?;
             Ok(Self { boot: boot.id, readiness: boot.readiness_of(inbox.subscription()), inbox })
         })?
-    }
-
-    fn has_more(&mut self, shared: &Shared) -> bool {
-        let next = shared.with_same_boot(self.boot, |boot, now| {
-            self.inbox.peek(&mut boot.node, now, shared.clock.wall_ms())
-        });
-        matches!(next, Ok(Ok(Next::Ready)))
     }
 
     async fn wait(&mut self, shared: &Shared, until: Time) -> Result<()> {
