@@ -68,9 +68,11 @@ impl Bridge {
             }
             // The state is read only now, as a bridge that had a spool has gone on changing it.
             self.delivered.values().for_each(Delivered::reload);
-            try_join_all(spoolers.into_iter().map(|(route, spooler)| {
-                Outbound::open(self, route, spooler, shares.get(&route.kind))
-            }))
+            try_join_all(
+                spoolers
+                    .into_iter()
+                    .map(|(route, spooler)| Outbound::open(self, route, spooler, shares.get(&route.kind))),
+            )
             .await
         };
         let (outbound, ledgers): (Vec<_>, Vec<_>) = tokio::select! {

@@ -15,7 +15,8 @@ const SPARE_BYTES: u64 = 2048;
 
 /// No part of a ROS name starts with a digit, so these are no other topic's files.
 fn paths(path: &Path) -> [PathBuf; 2] {
-    [0, 1].map(|slot| path.with_extension(format!("{slot}.{}", path.extension().unwrap_or_default().display())))
+    [0, 1]
+        .map(|slot| path.with_extension(format!("{slot}.{}", path.extension().unwrap_or_default().display())))
 }
 
 fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
