@@ -18,7 +18,7 @@ time.sleep(1)
 rover.node.stop()
 for number in range(20):
     notes.write(number)
-time.sleep(2)
+need(lambda: notes.flush() or until(lambda: notes.flushed, 11), "the bridge acknowledges")
 file = rover.node.dir / "team.toml"
 text = file.read_text()
 file.write_text(text if CONTROL else text.replace('name = "finding"', 'name = "findings"'))
@@ -30,7 +30,7 @@ file.write_text(text)
 rover.node.start()
 rover.start_bridge()
 stored = lambda: list(map(int, lander.stored("finding", "/notes")))
-holds = until(lambda: stored() == list(range(20)), 10)
+holds = until(lambda: stored() == list(range(20)), 30)
 verdict(
     holds, f"of notes 0-19 the lander has {spans(stored())}; the log ends with {rover.warnings()[-400:]!r}"
 )

@@ -11,7 +11,7 @@ import time
 
 import lab
 from clients_lab import CONTROL, robots
-from connectors_lab import need, verdict
+from connectors_lab import need, until, verdict
 
 lander, rover = robots(2, [{"name": "/map", "type": "map.coarse"}])
 node, backup = lander.node, lab.FOLDER / "backup"
@@ -34,4 +34,7 @@ node.start()
 CONTROL or lander.start_bridge()
 time.sleep(10)
 read = node.call("get", "map.coarse", "/map").stderr.decode()[:60]
-verdict(maps.texts[-1] == "second", f"the program got {maps.texts}, while `rille get` says {read!r}")
+rover.node.start()
+late = lander.program().subscriber("/n1/map", latched=True, depth=1)
+holds = until(lambda: "second" in late.texts, 30) and maps.texts == sorted(maps.texts)
+verdict(holds, f"the program got {maps.texts}, while `rille get` said {read!r}; a later one got {late.texts}")

@@ -29,7 +29,10 @@ time.sleep(1)
 
 def is_in_log(text: str) -> bool:
     files = [it for it in (node.dir / "log").iterdir() if it.is_file()]
-    return any(text.encode() in open(it, "rb").read(1 << 20) for it in files)
+    try:
+        return any(text.encode() in open(it, "rb").read(1 << 20) for it in files)
+    except FileNotFoundError:  # A node that starts renames some.
+        return False
 
 
 texts = [os.urandom(6).hex() for _ in range(4)]
