@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""rille.h: "`RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits".
+"""rille.h: "`RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits for a command to come".
 
 A C program takes commands with a limit of 0 until that times out, once a second. Each command has 1.4 s, so the program asks at least once
 while it waits. That call only starts taking it, and by the next the command has expired.
---control: the limit is 50 ms.
+--python: a Python program does the same. --control: the limit is 50 ms.
 """
+# Variants: --python
 
 import subprocess
+import sys
 import time
 
 import lab
@@ -23,9 +25,18 @@ int main(int count, char **words) {
         while (rille_requests_next(requests, atoi(words[2]), &request) == RILLE_OK) rille_reply(client, request, "", 0, -1);
 }
 """
-program = build("server.c", CODE)
+PYTHON = """
+import rille, sys, time
+requests = rille.Client(sys.argv[1]).serve("command")
+while True:
+    try:
+        requests.next(int(sys.argv[2]) / 1000).reply(b"")
+    except TimeoutError:
+        time.sleep(1)
+"""
+program = [sys.executable, "-c", PYTHON] if "--python" in sys.argv else [build("server.c", CODE)]
 rover, lander = team(2)
-lab.started.append(subprocess.Popen([program, rover.dir, "50" if CONTROL else "0"]))
+lab.started.append(subprocess.Popen([*program, rover.dir, "50" if CONTROL else "0"]))
 time.sleep(4)
 replies = 0
 for _ in range(12):

@@ -11,6 +11,7 @@ use rille_types::{BootId, Time, TypeId};
 use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Result, Status};
 
 use super::streams::Subscriber;
@@ -20,11 +21,19 @@ use crate::shared::Shared;
 
 /// How soon an outbox is opened again while the node is down, or is a relay.
 const REOPEN_PAUSE: Duration = Duration::from_millis(250);
+/// A take that waits less is a poll: it may end before the caller's node can answer a question.
+const POLL: Duration = Duration::from_secs(1);
+/// For this long after a poll, the node expects the next.
+const BETWEEN_POLLS: Duration = Duration::from_secs(10);
+
+/// The programs that serve a type take turns at its lock.
+type Turns = Mutex<Option<Served>>;
 
 pub struct Commands {
     shared: Arc<Shared>,
-    /// The programs that serve a type take turns at its lock.
-    served: HashMap<TypeId, Mutex<Option<Served>>>,
+    served: HashMap<TypeId, Arc<Turns>>,
+    /// For each type whose last poll has timed out, a task that gets the next command ready.
+    looks: Mutex<HashMap<TypeId, AbortOnDropHandle<()>>>,
     /// A task for each type that can carry commands.
     _outboxes: JoinSet<()>,
 }
@@ -47,8 +56,8 @@ impl Commands {
                 }
             });
         }
-        let served = team.type_ids().map(|kind| (kind, Mutex::default())).collect();
-        Self { served, _outboxes: outboxes, shared }
+        let served = team.type_ids().map(|kind| (kind, Arc::default())).collect();
+        Self { served, looks: Mutex::default(), _outboxes: outboxes, shared }
     }
 
     /// Returns once the command is saved.
@@ -109,22 +118,22 @@ impl Commands {
     pub async fn take(&self, request: proto::TakeCommandRequest) -> Result<proto::TakenCommand> {
         let team = self.shared.team();
         let kind = requests::kind(team, &request.kind)?;
+        let wait = Duration::from_micros(request.wait_us);
+        self.looks.lock().await.remove(&kind);
         let next = async {
-            let mut served = self.served[&kind].lock().await;
-            let boot = self.shared.boot_id()?;
-            let served = match served.take().filter(|served| served.boot == boot) {
-                Some(current) => served.insert(current),
-                None => served.insert(Served::open(&self.shared, kind)?),
-            };
+            let mut turn = self.served[&kind].lock().await;
+            let served = Served::current(&mut turn, &self.shared, kind)?;
             if request.wait_us == 0 {
                 return Ok((None, false));
             }
             let command = served.next(&self.shared, request.peek).await?;
             Ok((command, request.peek))
         };
-        let (command, is_ready) = timeout(Duration::from_micros(request.wait_us), next)
-            .await
-            .unwrap_or(Ok::<_, Status>((None, false)))?;
+        let (command, is_ready) = timeout(wait, next).await.unwrap_or(Ok::<_, Status>((None, false)))?;
+        if command.is_none() && !request.peek && !wait.is_zero() && wait < POLL {
+            let look = tokio::spawn(look(self.shared.clone(), self.served[&kind].clone(), kind));
+            self.looks.lock().await.insert(kind, AbortOnDropHandle::new(look));
+        }
         let command = command.map(|Command { id, payload, deadline, .. }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
@@ -154,7 +163,22 @@ async fn release(shared: &Shared, kind: TypeId) -> Result<()> {
     }
 }
 
+/// Asks for a command that comes between two polls, so that the second can take it at once.
+async fn look(shared: Arc<Shared>, turns: Arc<Turns>, kind: TypeId) {
+    let peek = async { Served::current(&mut *turns.lock().await, &shared, kind)?.next(&shared, true).await };
+    // The next poll meets any refusal itself.
+    let _ = timeout(BETWEEN_POLLS, peek).await;
+}
+
 impl Served {
+    fn current<'a>(last: &'a mut Option<Self>, shared: &Shared, kind: TypeId) -> Result<&'a mut Self> {
+        let boot = shared.boot_id()?;
+        Ok(match last.take().filter(|served| served.boot == boot) {
+            Some(current) => last.insert(current),
+            None => last.insert(Self::open(shared, kind)?),
+        })
+    }
+
     fn open(shared: &Shared, kind: TypeId) -> Result<Self> {
         shared.give_input(|boot, now| {
             let inbox = Inbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
