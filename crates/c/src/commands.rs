@@ -11,7 +11,7 @@ use crate::polled::Polled;
 use crate::write::{NewRecord, copy, rille_write};
 
 /// How long a call gives the node to hand over a command that is there, whatever its own limit.
-const HAND_OVER_MS: i32 = 50;
+const HAND_OVER_MS: i32 = 200;
 
 /// A command, as its addressee gets it.
 #[repr(C)]
@@ -97,7 +97,7 @@ pub unsafe extern "C" fn rille_serve(
 }
 
 /// Gives the next command. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits for a command to come. One that has
-/// come takes a call to the node, which gets up to 50 ms beyond the limit. Free the request with `rille_free`.
+/// come takes a call to the node, which gets up to 200 ms beyond the limit. Free the request with `rille_free`.
 /// One thread at a time.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_requests_next(

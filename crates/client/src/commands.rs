@@ -108,7 +108,7 @@ pub struct Requests {
 }
 
 impl Requests {
-    /// The next command. Cancelling this call loses nothing.
+    /// The next command. Cancelling this call loses nothing, but taking one needs a call to the node, so a poll should allow 10 ms.
     pub async fn next(&mut self) -> Result<Request> {
         loop {
             if let Some(request) = self.advance().await? {

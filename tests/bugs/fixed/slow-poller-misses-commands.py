@@ -4,6 +4,7 @@
 A C program takes commands with a limit of 0 until that times out, once a second. Each command has 1.4 s, so the program asks at least once
 while it waits. That call only starts taking it, and by the next the command has expired.
 --python: a Python program does the same. --control: the limit is 50 ms.
+--held: the node stands still during each of the C program's calls, so that these end before its answer.
 """
 # Variants: --python
 
@@ -16,13 +17,18 @@ from clients_lab import CONTROL, build, team
 
 CODE = r"""
 #include <rille.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <unistd.h>
 int main(int count, char **words) {
     rille_client *client; rille_requests *requests; const rille_request *request;
     if (rille_open(words[1], 10000, &client) || rille_serve(client, "command", -1, &requests)) return 2;
-    for (;; sleep(1))
-        while (rille_requests_next(requests, atoi(words[2]), &request) == RILLE_OK) rille_reply(client, request, "", 0, -1);
+    for (int node = atoi(words[3]);;) {
+        if (node) kill(node, SIGSTOP);
+        rille_code code = rille_requests_next(requests, atoi(words[2]), &request);
+        if (node) kill(node, SIGCONT);
+        if (code == RILLE_OK) rille_reply(client, request, "", 0, -1); else sleep(1);
+    }
 }
 """
 PYTHON = """
@@ -36,7 +42,8 @@ while True:
 """
 program = [sys.executable, "-c", PYTHON] if "--python" in sys.argv else [build("server.c", CODE)]
 rover, lander = team(2)
-lab.started.append(subprocess.Popen([*program, rover.dir, "50" if CONTROL else "0"]))
+held = str(rover.process.pid if "--held" in sys.argv and not CONTROL else 0)
+lab.started.append(subprocess.Popen([*program, rover.dir, "50" if CONTROL else "0", held]))
 time.sleep(4)
 replies = 0
 for _ in range(12):
