@@ -11,3 +11,5 @@
 **Cost.** A new publisher's history is lost if it has an old one's GID and stamps within that one's life, the bridge stops during the doubt, and the publisher no longer has it at the next run. A history that breaks off for 12 s is still saved twice.
 
 **Test.** `tests/bugs/fixed/bridge-repeats-slow-history.py`.
+
+[Stored marks](bridge-doubts-history-until-its-end.md) have replaced the rule for a stop.

@@ -9,4 +9,11 @@
 **Why it stays.** Any writer of the topic matches both readers, so the batch reaches both or neither. Leaving it out would turn a repeat for one into a loss for
 the other. No fix was built.
 
-**Test.** `tests/bugs/open/bridge-repeats-to-neighbour-in-process.py`, expected to fail.
+**Two histories.** The bridge has two matched volatile subscribers, A and B, and a batch that only one has had. In one history A lacks it, and in the other B.
+The bridge knows which, but all that rcl lets it do acts alike on both: publish or not, on this publisher or a new one, with some QoS that both match. A message has no field
+by which a subscriber would drop a repeat. So whatever serves A in the first history repeats to B. Sending to nobody until all are known to live fails too, as one can crash just after the check.
+
+**Control.** `tests/ros/successor.py` has only plain nodes. On Jazzy and Kilted alike, with a volatile or a transient-local publisher, the successor never gets what was sent once.
+Sent again, by the same publisher or a new one, it reaches both. A fix needs a DDS of the bridge's own, as [0.5.0 had](../../bridge-on-librcl.md).
+
+**Test.** `bridge-repeats-to-neighbour-in-process --once`, expected to fail.

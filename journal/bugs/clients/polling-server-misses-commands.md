@@ -1,0 +1,2 @@
+
+The fix for `slow-poller-misses-commands` has replaced this one.
