@@ -297,7 +297,7 @@ pub enum Notice {
     /// The record is lost, has been overtaken after a disk fault, or will not reach the nodes that the wait is for.
     Expired(CallId),
     /// No answer can come any more, although the record may have arrived. It is time-sensitive and has expired, the
-    /// named node has been retired, or only an absent relay or observer may have it.
+    /// named node has been retired, or only a backup or an absent guest may have it.
     Unconfirmed(CallId),
     /// The team has retired this node and given up an earlier record of the stream, so this one is never replicated.
     Retired(CallId),

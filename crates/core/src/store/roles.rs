@@ -7,7 +7,10 @@
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Role, Roles};
 
-use super::{Store, StoreEvent, table};
+use super::{Stage, Store, StoreEvent, table};
+
+/// The key of the incarnation in which this node became a relay, if its faults had had their epochs by then.
+const COVERED: [u8; 2] = [table::KEPT, 0];
 
 /// What the claims' roster says of the team.
 #[derive(Clone, Copy, Default)]
@@ -56,9 +59,15 @@ impl Store {
         if self.has_guests() || !(before.roles.guests() | self.schema.team.roles.guests()).is_empty() {
             self.take_up_role(Some(before.roles.of(self.me)).filter(|_| was_set));
         }
-        // It has started no epoch for its disk's faults.
-        if was_relay && self.role() != Role::Relay && self.incarnation() != 0 {
-            self.fall_behind();
+        // A relay starts no epoch for its disk's faults.
+        let has_had_epoch = || table::load(&self.log, &COVERED).unwrap_or(0u64) == self.incarnation();
+        match (was_relay, self.role() == Role::Relay) {
+            (true, false) if !has_had_epoch() => self.fall_behind(),
+            (false, true) if was_set && self.hold_stage() != Some(Stage::Behind) => {
+                let incarnation = self.incarnation();
+                table::save(&mut self.log, &COVERED, &incarnation);
+            }
+            _ => {}
         }
     }
 

@@ -28,7 +28,7 @@ impl MarkMeaning {
     pub fn of(schema: &Schema, &(kind, origin, boot): &(TypeId, NodeId, BootId), mark: &Mark) -> Self {
         let (&Mark { seq, version }, place) = (mark, RecordId { kind, origin, boot, seq: mark.seq });
         match (seq >> OFFSET_BITS).checked_sub(1).and_then(NodeId::at) {
-            _ if boot == STAMP => Self::Stamp { incarnation: seq, is_doubtful: version > 0 },
+            _ if boot == STAMP => Self::Stamp { incarnation: seq, is_doubtful: version & 1 == 1 },
             _ if schema.is_urgent_latest(kind) && seq == 0 => Self::Key { version },
             _ if schema.is_urgent_latest(kind) => Self::OldBoot { version },
             _ if schema.is_urgent(kind) => Self::Record(place),

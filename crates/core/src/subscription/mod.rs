@@ -4,6 +4,7 @@ pub mod cursors;
 mod dead_marks;
 mod floors;
 mod keys;
+mod links;
 mod marks;
 pub mod meaning;
 mod posts;

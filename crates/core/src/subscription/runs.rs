@@ -15,7 +15,7 @@ use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::marks::{Marks, widely_known};
-use super::{Floors, meaning, repeats};
+use super::{Floors, links, meaning, repeats, stamps};
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
@@ -40,6 +40,11 @@ pub struct RunCursor {
     marks: Marks,
     /// The token's marks that lie beyond what this disk knows, or on a chain whose start it does not know.
     pending: BTreeMap<Stream, Vec<RecordId>>,
+    /// The token's boots whose marks are known to imply no more than it says.
+    alone: BTreeSet<RunName>,
+    /// Where chains ended in this disk's backup, if the token has since read on along them here. It has passed those places.
+    /// That is relied on only if no teammate can show it.
+    backup_ends: BTreeMap<Stream, RecordId>,
     /// The streams in which a pending mark may imply more, each with a boot that teammates are being asked about, if any.
     unsure: BTreeMap<Stream, Option<RunName>>,
     /// The runs that may have something to read.
@@ -63,8 +68,15 @@ impl RunCursor {
         for (place, next) in
             meaning::offsets(&store.schema, token).filter(|(place, _)| cursor.kinds.contains(&place.kind))
         {
+            cursor.alone.extend(links::stands_alone(store, token, place).then_some(RunName::from(place)));
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
+        }
+        for &kind in &cursor.kinds {
+            let (node, incarnation) = stamps::disk_of(store, token, kind);
+            let ends =
+                links::backup_ends(store, token, kind, incarnation).into_iter().filter(|_| node == store.me);
+            cursor.backup_ends.extend(ends.map(|end| ((kind, end.origin), end)));
         }
         for stream in cursor.pending.keys().copied().collect::<Vec<_>>() {
             cursor.place_marks(store, stream);
@@ -137,7 +149,11 @@ impl RunCursor {
     /// Moves to the pending marks of a stream, as far as they are known by now.
     fn place_marks(&mut self, store: &Store, stream: Stream) {
         self.dry.retain(|no| (store[*no].name.kind, store[*no].name.origin) != stream);
-        let Some(marks) = self.pending.remove(&stream) else { return };
+        let Some(mut marks) = self.pending.remove(&stream) else { return };
+        if marks.iter().all(|&mark| store.find(&mark.into()).is_none() && !store.may_imply_more(mark.into()))
+        {
+            marks.extend(self.backup_ends.remove(&stream));
+        }
         let (mut traced, mut is_rootless) = (FxHashSet::default(), false);
         for mark in &marks {
             let Some((mut no, span)) = store.nearest((*mark).into(), mark.seq) else { continue };
@@ -158,7 +174,8 @@ impl RunCursor {
         }
         let pending: Vec<_> =
             marks.into_iter().filter(|mark| is_rootless || store.locate(*mark).is_none()).collect();
-        let mut names = pending.iter().map(|mark| RunName::from(*mark));
+        let mut names =
+            pending.iter().map(|mark| RunName::from(*mark)).filter(|name| !self.alone.contains(name));
         let sought = names.find(|name| store.may_imply_more(*name) && store.find(name).is_none());
         if is_rootless || sought.is_some() {
             self.unsure.insert(stream, sought);

@@ -9,6 +9,7 @@
 
 use rille_types::{NodeId, Policy, TypeId};
 
+use super::links;
 use super::marks::LOCAL_MARKS;
 use super::meaning::{MarkMeaning, STAMP, meanings, offsets};
 use crate::store::Store;
@@ -38,7 +39,7 @@ fn unknown_kinds(store: &Store, token: &Token) -> impl Iterator<Item = TypeId> {
 
 fn set_doubt(token: &mut Token, is_doubtful: bool) {
     let stamps = token.0.iter_mut().filter(|((.., boot), _)| *boot == STAMP);
-    stamps.for_each(|(_, stamp)| stamp.version = is_doubtful.into());
+    stamps.for_each(|(_, stamp)| stamp.version = stamp.version & !1 | u64::from(is_doubtful));
 }
 
 /// Notes if a token that was not vouched for has marks which this disk does not know. It is about to get some of this team.
@@ -55,7 +56,7 @@ pub fn with_doubts_of(store: &Store, token: &Token, cursor: &Token) -> Token {
         // A token of version 0.4.0 has no stamps.
         for kind in token.places().map(|place| place.kind).filter(|kind| store.schema.is_bulk(*kind)) {
             let (node, seq) = disk_of(store, token, kind);
-            stamped.0.insert((kind, node, STAMP), Mark { seq, version: 0 });
+            stamped.0.entry((kind, node, STAMP)).or_insert(Mark { seq, version: 0 });
         }
         set_doubt(&mut stamped, true);
     }
@@ -67,14 +68,18 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
     let incarnation = store.incarnation();
     for &kind in kinds {
         pass_backup(store, token, kind);
+        links::add(store, token, kind);
         // Those marks were not made in this incarnation, and must not pass for that later.
-        if strange_boots(store, token, kind) > 0 {
+        if strange_boots(store, token, kind) > 0 || links::is_beyond(store, token, kind) {
             continue;
         }
         let is_unsafe =
             store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
         token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && boot != STAMP);
-        token.0.insert((kind, store.me, STAMP), Mark { seq: incarnation, version: 0 });
+        token.0.insert(
+            (kind, store.me, STAMP),
+            Mark { seq: incarnation, version: links::of_this_boot(store, kind) },
+        );
     }
 }
 
@@ -91,7 +96,9 @@ fn strange_boots(store: &Store, token: &Token, kind: TypeId) -> usize {
 /// came after a backup, has read all that the backup holds.
 fn pass_backup(store: &Store, token: &mut Token, kind: TypeId) {
     let (node, incarnation) = disk_of(store, token, kind);
-    let Some((boot, seq)) = store.local_end(kind, incarnation).filter(|_| node == store.me) else { return };
+    let Some((boot, seq)) = store.local_end(kind, node, incarnation).filter(|_| node == store.me) else {
+        return;
+    };
     if strange_boots(store, token, kind) >= LOCAL_MARKS {
         token.0.insert((kind, node, boot), Mark { seq, version: 0 });
     }

@@ -1053,3 +1053,32 @@ fn a_retired_node_that_goes_on_running_prunes() {
     team.run(30);
     assert_eq!(team.history(2, ALL).first(), Some(&None));
 }
+
+#[test]
+fn a_fault_that_has_had_its_epoch_starts_none_when_its_node_ceases_to_be_a_relay() {
+    let mut team = team_of(&[Voter, Member, Member], None);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(10);
+    for role in [Relay, Member, Relay, Observer] {
+        give_role(&mut team, 1, role);
+        team.run(5);
+        team.restart(1);
+        team.run(5);
+        assert_eq!(team.write(0, LATEST, "key", b"").version / VERSIONS_PER_EPOCH, 1, "as a {role}");
+    }
+}
+
+#[test]
+fn a_new_disk_waits_for_no_far_teammate_to_skip_pruned_claim_messages() {
+    let mut team = team_of(&[Voter; 4], None);
+    for task in 0..300 {
+        team.nodes[task % 2].claim(team.now, Request::Claim(format!("{task:0200}"))).unwrap();
+        team.run_lossy(50, 0, 0);
+    }
+    team.run(15);
+    team.cut = vec![(0, 3), (3, 0)];
+    team.replace_disk(3, SimDisk::new(9));
+    let call = team.nodes[3].claim(team.now, Request::Claim("next".into())).unwrap();
+    team.run(15);
+    assert!(team.notices[3].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
+}

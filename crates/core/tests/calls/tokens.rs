@@ -286,3 +286,92 @@ fn a_token_repeats_nothing_when_two_disks_are_lost_and_the_third_that_knew_is_aw
     team.run(30);
     assert_eq!(team.drain(3, subscription), []);
 }
+
+/// Resumes a subscriber, runs the team, and returns the first byte of each record that it gets.
+fn resume(team: &mut Script, node: usize, token: &mut Token, seconds: u64) -> Vec<Option<u8>> {
+    let subscription;
+    (subscription, *token) = team.subscribe(node, ALL, Start::Token(token.clone()));
+    team.run(seconds);
+    let events = team.drain(node, subscription);
+    events.iter().for_each(|event| token.advance(event));
+    team.nodes[node].unsubscribe(subscription);
+    first_bytes(&events)
+}
+
+#[test]
+fn no_number_of_dead_teammates_holds_up_a_token_whose_own_last_boots_were_lost() {
+    for (size, is_restored, lone_boots) in [(3, false, 1), (3, true, 1), (5, false, 3), (5, true, 3)] {
+        let (mut team, mut token) = (Script::new(size, None), Token::default());
+        let mut backup = SimDisk::new(9);
+        for boot in 0..4 + lone_boots {
+            team.in_range[0] = boot < 4;
+            team.restart(0);
+            // It subscribes before its boot has written anything.
+            let subscription;
+            (subscription, token) = team.subscribe(0, ALL, Start::Token(token));
+            team.write(0, ALL, "", &[boot]);
+            team.run(3);
+            team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+            if is_restored && boot == 1 {
+                backup = team.disks[0].snapshot();
+            }
+        }
+        team.group(&[0, 1]);
+        team.replace_disk(0, backup);
+        team.write(0, ALL, "", b"next");
+        team.run(3);
+        team.restart(0);
+        assert_eq!(
+            resume(&mut team, 0, &mut token, 20),
+            [Some(b'n')],
+            "{size} nodes, restored: {is_restored}"
+        );
+    }
+}
+
+#[test]
+fn a_token_repeats_nothing_and_skips_nothing_when_every_disk_goes_back() {
+    for (reader, last_saved) in [(0, 0), (0, 1), (1, 1)] {
+        let (mut team, mut token, mut backups) = (Script::new(2, None), Token::default(), Vec::new());
+        for boot in 0..6 {
+            team.write(0, ALL, "", &[boot]);
+            assert_eq!(resume(&mut team, reader, &mut token, 3), [Some(boot)]);
+            if boot == last_saved {
+                backups = team.disks.iter().map(SimDisk::snapshot).collect();
+            }
+            (0..2).for_each(|node| team.restart(node));
+        }
+        assert_eq!(resume(&mut team, reader, &mut token, 3), []);
+        backups.into_iter().enumerate().for_each(|(node, disk)| restore(&mut team, node, disk));
+        for payload in [b'n', b'm'] {
+            team.write(0, ALL, "", &[payload]);
+            team.run(3);
+            // A false alarm makes no record pass for read.
+            let disk = team.disks[reader].snapshot();
+            restore(&mut team, reader, disk);
+            assert_eq!(resume(&mut team, reader, &mut token, 20), [Some(payload)], "on n{reader}");
+        }
+    }
+}
+
+/// Puts a backup in place, and tells the node so.
+fn restore(team: &mut Script, node: usize, disk: SimDisk) {
+    rille_log::void_witnesses(&disk).unwrap();
+    team.replace_disk(node, disk);
+}
+
+#[test]
+fn a_wait_does_not_call_a_record_lost_that_a_backup_may_bring() {
+    let mut team = Script::new(2, None);
+    team.group(&[]);
+    let receipt = team.write(0, ALL, "", b"in a drawer");
+    let backup = team.disks[0].snapshot();
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(&[0, 1]);
+    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(20);
+    assert_eq!(team.answers(0), [Notice::Unconfirmed(call)]);
+    restore(&mut team, 0, backup);
+    team.run(5);
+    assert_eq!(team.history(1, ALL), records(["in a drawer"]));
+}

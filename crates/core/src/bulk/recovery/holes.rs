@@ -130,12 +130,15 @@ impl Bulk {
     fn pruned_by_suppliers(&self, cx: &Context, no: RunNo) -> Option<Range<u64>> {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         // The others prune without regard to an observer, which would lose more for each moment that it waits.
-        let is_patient = cx.store.role() != Role::Observer && cx.now < self.holes.stuck[&no].since + ABSENCE;
+        // Calls wait for claim messages, and lose nothing by a gap.
+        let is_patient = cx.store.role() != Role::Observer
+            && cx.store.has_records(no)
+            && cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
             true => (cx.store.teammates() | cx.links.neighbours, cx.store.awaited()),
             false => (
                 cx.store.teammates() & cx.links.neighbours & cx.links.takers(run.name.kind),
-                cx.suppliers(no),
+                cx.suppliers(no) & cx.links.well_heard(cx.store.me),
             ),
         };
         let holders = view.spread.at(run.prefix()).done & asked;

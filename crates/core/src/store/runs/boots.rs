@@ -139,6 +139,11 @@ impl Store {
         std::iter::once(later).chain(self.ancestors(later.0)).any(|(run, len)| run == no && offset <= len)
     }
 
+    /// What this boot's records of a type follow.
+    pub fn own_ancestry(&self, kind: TypeId) -> Ancestry {
+        self.runs.own_ancestry[kind.index()]
+    }
+
     /// Whether what this boot writes next follows the byte before `end`.
     pub fn is_on_own_chain(&self, no: RunNo, end: u64) -> bool {
         self.own_tip(self[no].name.kind).is_some_and(|tip| self.precedes((no, end), tip))

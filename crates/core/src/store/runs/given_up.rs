@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{NodeSet, Policy};
+use rille_types::{NodeSet, Policy, TypeId};
 
 use crate::store::deltas::join::NoBase;
 use crate::store::{Store, table};
@@ -152,8 +152,11 @@ impl Store {
 
     /// Whether it is of a bulk `all` type other than the claims'.
     pub fn has_records(&self, no: RunNo) -> bool {
-        let kind = self[no].name.kind;
-        self.is_ordered(no) && self.schema.is_bulk(kind) && kind != self.schema.claims
+        self.is_of_records(self[no].name.kind)
+    }
+
+    pub fn is_of_records(&self, kind: TypeId) -> bool {
+        self.schema[kind].policy == Policy::All && self.schema.is_bulk(kind) && kind != self.schema.claims
     }
 
     fn remember_given_up(&mut self, no: RunNo, given_up: GivenUp) {
