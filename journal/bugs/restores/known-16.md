@@ -1,26 +1,16 @@
-# A wait says `expired`, and a backup later delivers the record
+# A wait said "lost", and a backup later delivered the record
 
-Open. No fix is possible short of a wait that never ends.
+**Found by** the design of [boots](../../boots.md). It is known 16.
 
-## Who found it
-The design of [boots](../../boots.md) named it. It is known 16.
+**How it showed.** A record went with its node's disk before any teammate had heard of it. `confirm` said that it was lost. A backup that had it was then restored, and it was delivered.
 
-## How it shows
-A record is lost with its node's disk before any teammate has heard of it. Its wait ends `expired`, and no gap is told. A backup
-that has it is then restored, and it is delivered.
+**Cause.** When the wait is answered, every running disk is the same whether or not a backup lies in a drawer. "Lost" was a guess. For a while it stood among the assumptions.
 
-## Why no node can do better
-When the wait is answered, every running disk and every frame is the same in these two histories:
+**Fix.** On a disk that has had a fault, the answer is "unknown". `wait_replicated` gives `False` as before, which has always allowed that the record has arrived.
+Making "lost" true instead would take a note on every teammate of each place that a client has asked about, and would throw away saved data that has come back.
 
-1. No backup has the record. The wait must end, and `expired` is the only true answer.
-2. A backup in a drawer has it, and is restored next week.
+**What is left.** A record of which a teammate had heard is given up by an inquiry, and its wait says "lost". A backup can still show that one to some, which is [known 13](../subscriptions/known-13.md).
 
-`expired` says that no disk of the team had the record, which is true in both. Suppressing the record in the second would take a
-note on every teammate of each place that a client has asked about. The restored node would still deliver it to its own subscribers
-before it met one, as in [known 13](../subscriptions/known-13.md), so the record would reach some nodes and not others. It would also throw away
-saved data that has come back.
+**Cost.** A writer is not told for sure that such a record is gone. One that writes it again must allow for both copies.
 
-## Test
-`tests/bugs/assumed/known-16-expired-then-delivered.py` shows it.
-
-It is now [an assumption](../../impossible.md), and no open bug.
+**Tests.** `a_wait_does_not_call_a_record_lost_that_a_backup_may_bring` failed without the fix. `known-16-expired-then-delivered` now judges `confirm`'s answer, failed without the fix, and held in ten runs of ten.

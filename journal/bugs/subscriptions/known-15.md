@@ -7,7 +7,7 @@ backup's records again. It takes every disk of the team, or more than two and mo
 
 **Cause.** A token drops the mark of a boot once the chain from a later boot to it is on that many disks.
 
-**No fix with a token of bounded size.** In one history the token's boots followed the backup's, and it has read them. In another the origin had lost its disk before
+**Why no fix seemed possible with a token of bounded size.** In one history the token's boots followed the backup's, and it has read them. In another the origin had lost its disk before
 those boots, and the token never saw the backup's records. Token and disks are the same in both. Skipping loses records in the second without a gap, so the node repeats them in
 the first. The records have their old identities, by which an application can know them.
 
@@ -15,6 +15,9 @@ Keeping every mark tells the two apart. But a token is stored with each result, 
 Keeping the last 16 would only move the bound to backups of one day, for tokens of 16 times the size. Keeping the first boot's mark tells nothing: the origin may have gone on from an earlier backup.
 [`none` types](../restores/token-repeats-local-records-after-restore.md) get by with a note on the disk, because their only origin is the node that was restored.
 
-**Tests.** `tests/bugs/assumed/known-15-token-repeats-after-all-disks-go-back.py`.
+**Fix, in part.** A mark's [link](../../links.md) names its chain's first boot, which tells the two histories above apart. A disk that is put back notes where each stream ends. A token that was made on that disk, and has
+dropped marks of the same chain, has read as far as that. The node relies on this only once no teammate knows the token's boots.
 
-It is now [an assumption](../../impossible.md), and no open bug.
+**What is left.** Records still repeat if the restore is unannounced, the token is of another node, the stream had branches, or a teammate's backup is later than this node's.
+
+**Tests.** `a_token_repeats_nothing_and_skips_nothing_when_every_disk_goes_back` failed without the fix. `known-15-token-repeats-after-all-disks-go-back` held in ten runs of ten, and `token-repeats-after-backups-of-two-days` shows what is left.

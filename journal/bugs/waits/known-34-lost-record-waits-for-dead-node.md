@@ -40,3 +40,6 @@ Two forms of it need no new rule in the clients. Neither is built.
 | --- | --- |
 | The first token has a note that no mark was dropped, and the first drop replaces that | It would pass the script, and help no token that is older than two boots. |
 | A token keeps the mark of each chain's first boot, so a chain without a mark is unread | It frees a subscriber after a wipe, but not after a backup, whose new boots share that first one. Older tokens have dropped those marks, so stamps need a flag, which cursors must merge. A slip repeats records, and the stall would stay for backups. |
+
+It has since been fixed by [links](../../links.md), for a subscriber whose lost boots were its own node's, or had been read before it last subscribed. No number of dead teammates holds that one up.
+`no_number_of_dead_teammates_holds_up_a_token_whose_own_last_boots_were_lost` failed without them, and `known-34-token-waits-in-team-of-three` held in ten runs of ten.

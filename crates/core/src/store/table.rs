@@ -117,7 +117,7 @@ pub const RIVALS: u8 = b'/';
 /// Type number, a refined version and a key: the place of the own value that has been [lifted](super::values::lift) to that.
 pub const ORIGINAL: u8 = b':';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
-/// incarnation: where that `none` stream ended in the backup.
+/// incarnation: where that `none` stream ended in the backup, or with an origin too that `all` stream.
 pub const INCARNATION: u8 = b'i';
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';

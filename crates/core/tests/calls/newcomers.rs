@@ -157,7 +157,7 @@ fn a_grown_team_gives_up_what_nobody_holds() {
     let calls = [lost, unheard].map(|receipt| team.nodes[0].wait_replicated(team.now, receipt).unwrap());
     team.in_range.fill(true);
     team.run(60);
-    assert!(calls.iter().all(|call| team.notices[0].contains(&Notice::Expired(*call))));
+    assert_eq!(team.answers(0), [Notice::Expired(calls[0]), Notice::Unconfirmed(calls[1])]);
     assert_eq!(team.history(3, ALL), [None]);
 }
 

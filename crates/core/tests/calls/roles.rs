@@ -1082,3 +1082,50 @@ fn a_new_disk_waits_for_no_far_teammate_to_skip_pruned_claim_messages() {
     team.run(15);
     assert!(team.notices[3].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
 }
+
+#[test]
+fn a_full_observer_prunes_no_copy_on_which_a_records_replication_rests() {
+    for (first_role, writer) in [(Observer, 1), (Member, 0)] {
+        let mut team = team_of(&[Voter, first_role, Member], None);
+        give_budget(&mut team, 1);
+        team.group(&[0, 1]);
+        team.write(writer, ALL, "", b"replicated");
+        team.run(5);
+        give_role(&mut team, 1, Observer);
+        (0..40).for_each(|_| _ = team.write(0, ALL, "", &[1; 100_000]));
+        team.run(90);
+        assert!(team.history(1, ALL).contains(&Some(b"replicated".into())), "of n{writer}");
+    }
+}
+
+#[test]
+fn a_subscriber_whose_node_was_a_relay_for_a_while_gets_the_last_record_or_its_gap() {
+    let mut stuck = Vec::new();
+    for seed in 0..std::env::var("SEEDS").map_or(8, |it| it.parse().unwrap()) {
+        let mut rng: rand_pcg::Pcg64 = rand::SeedableRng::seed_from_u64(seed);
+        let mut draw = |end: u64| rand::Rng::random_range(&mut rng, 0..end);
+        let mut team = team_of(&[Voter, Member, Member, Member], BUDGET);
+        let (subscription, _) = team.subscribe(3, ALL, Start::Now);
+        let (mut written, mut read, demoted_at, promoted_at) = (None, None, draw(30), 30 + draw(200));
+        team.in_range[2] = draw(2) == 0;
+        for step in 0..700 {
+            if step < 12 {
+                let receipts = team.write_all(1, ALL, &[("", &noise(100_000 + draw(250_000) as usize))]);
+                written = receipts.ok().map(|receipts| receipts[0].id).or(written);
+            }
+            for (_, role) in [(demoted_at, Relay), (promoted_at, Member)].iter().filter(|(at, _)| *at == step)
+            {
+                let change = Change { roles: vec![(NodeId(3), *role)], ..Change::default() };
+                team.nodes[0].claim(team.now, Request::Change(change)).unwrap();
+                team.in_range[3] = draw(3) > 0;
+            }
+            if step == 300 {
+                team.in_range.fill(true);
+            }
+            team.run_lossy(100, seed % 2 * 10, step);
+            read = team.drain(3, subscription).pop().map(|event| event.place).or(read);
+        }
+        stuck.extend((read != written).then(|| (seed, read.map(|id| id.seq), written.map(|id| id.seq))));
+    }
+    assert_eq!(stuck, []);
+}

@@ -97,10 +97,12 @@ fn no_place_that_a_client_makes_up_becomes_a_gap() {
             team.subscribe(node, ALL, Start::Cursor("made up".into()));
         }
         let made_up = Receipt { id: RecordId { boot, seq: 1 << 40, ..receipt.id }, ..receipt.clone() };
-        expected.push(Notice::Expired(team.nodes[0].wait_replicated(team.now, made_up).unwrap()));
+        expected.push(Notice::Unconfirmed(team.nodes[0].wait_replicated(team.now, made_up).unwrap()));
         team.run(30);
     }
-    team.notices[0].retain(|notice| matches!(notice, Notice::Expired(_) | Notice::Replicated(_)));
+    team.notices[0].retain(|notice| {
+        matches!(notice, Notice::Expired(_) | Notice::Unconfirmed(_) | Notice::Replicated(_))
+    });
     assert_eq!(team.notices[0], expected);
     team.write(0, ALL, "", b"c");
     team.run(3);
@@ -256,6 +258,8 @@ fn one_dead_teammate_holds_up_no_token_whose_boot_was_lost() {
     team.write(0, ALL, "", b"lost");
     let (subscription, mut token) = team.subscribe(0, ALL, Start::Token(Token::default()));
     team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+    // Without its links, as version 0.6.0 made it.
+    token.0.values_mut().for_each(|mark| mark.version = 0);
     team.replace_disk(0, SimDisk::new(9));
     team.write(0, ALL, "", b"next");
     team.restart(0);

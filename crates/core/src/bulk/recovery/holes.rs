@@ -30,6 +30,8 @@ struct Stuck {
     since: Time,
     /// Since when nothing has been done about it.
     idle_since: Time,
+    /// Until then a skip has just been made, and the next needs no patience.
+    hurried_until: Time,
 }
 
 impl Holes {
@@ -54,17 +56,23 @@ impl Bulk {
             .filter(|(no, run)| !run.is_fetching_recalled() && run.prefix() < cx.store.known_end(*no));
         let before = std::mem::take(&mut self.holes.stuck);
         let stuck = |no, prefix| {
-            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now };
+            let hurried_until = before.get(&no).map_or(Time::ZERO, |old| old.hurried_until);
+            let fresh = Stuck { prefix, since: cx.now, idle_since: cx.now, hurried_until };
             before.get(&no).copied().filter(|old| old.prefix == prefix).unwrap_or(fresh)
         };
         self.holes.stuck = open.map(|(no, run)| (no, stuck(no, run.prefix()))).collect();
         let halted = self.holes.stuck.keys().copied().filter(|no| !self.is_being_filled(cx, *no)).collect();
         cx.store.set_halted(halted);
         let patience = PATIENCE.max(self.intervals.idle_beacon * 2);
-        let mut overdue: Vec<_> =
-            self.holes.stuck.iter().map(|(no, stuck)| (stuck.idle_since, *no)).collect();
-        overdue.retain(|(since, _)| *since + patience < cx.now);
-        overdue.retain(|(_, no)| !self.skip_pruned(cx, *no));
+        let mut overdue = Vec::new();
+        for (no, Stuck { idle_since, hurried_until, .. }) in self.holes.stuck.clone() {
+            let is_overdue = idle_since + patience < cx.now;
+            if (is_overdue || cx.now < hurried_until) && self.skip_pruned(cx, no) {
+                self.holes.stuck.entry(no).and_modify(|stuck| stuck.hurried_until = cx.now + patience);
+            } else if is_overdue {
+                overdue.push((idle_since, no));
+            }
+        }
         overdue.sort_unstable();
         for (_, no) in overdue.into_iter().take(2) {
             self.holes.stuck.entry(no).and_modify(|stuck| stuck.idle_since = cx.now);

@@ -1,6 +1,6 @@
 //! Gets a new or emptied node the records that its neighbours have pruned, or shows that no voter or member holds them.
 //!
-//! Its *recall* goes round the team, one for each stream at a time. A node that holds none of the bytes signs it. The asker
+//! Its *recall* goes round the team, one for each stream at a time. A node that has none of the bytes to give signs it. The asker
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
 //! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
@@ -150,7 +150,12 @@ impl Bulk {
                 *signed |= store.schema.team.everyone();
             }
         } else {
-            match store.held(*no).overlapping(&*range).next().map_or(range.end, |held| held.start) {
+            // Otherwise each hole between pieces that both hold would take a round of its own.
+            let is_known = cx.links.peer(asker).session.as_ref().is_some_and(|it| it.boot == before.round.1);
+            let is_news = |held: &&Range<u64>| {
+                !is_known || self.views[*no as usize].spread.lacking((*held).clone(), asker) > 0
+            };
+            match store.held(*no).overlapping(&*range).find(is_news).map_or(range.end, |held| held.start) {
                 first_held if first_held <= range.start => holders.insert(me),
                 first_held => {
                     range.end = first_held;

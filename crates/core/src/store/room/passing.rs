@@ -94,7 +94,14 @@ impl Store {
     pub(super) fn passed_by_observer(&self, no: RunNo) -> u64 {
         let near = self.keepers(no) - self.out_of_reach();
         let is_full = self.role() == Role::Observer && !self.has_room(Class::Key) && !self.log.wants_upkeep();
-        if is_full && self.has_records(no) && !near.is_empty() { self.acked_by(no, near) } else { 0 }
+        // A replicated record must stay on its writer's disk and on a second one.
+        let is_needed =
+            self[no].name.origin == self.me || (self.demoted() - self.handed_over()).contains(self.me);
+        if is_full && !is_needed && self.has_records(no) && !near.is_empty() {
+            self.acked_by(no, near)
+        } else {
+            0
+        }
     }
 
     /// The room that the received values of a run must leave, for `all` records. A keeper must fit the largest value, though.

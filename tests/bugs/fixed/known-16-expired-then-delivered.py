@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A record whose wait has said `expired` is never delivered (R3).
+"""A record whose wait has said that it is lost is never delivered (R3).
 
-a is backed up with a finding of which b has not heard, and loses its disk. The wait for the finding ends `expired`. The backup
-is then put back. b must not get the finding. `--control` leaves the backup where it is.
+a is backed up with a finding of which b has not heard, and loses its disk. The wait for the finding ends. The backup
+is then put back. If b gets the finding, the answer must have been "unknown". `--control` leaves the backup where it is.
 """
 
 import shutil
@@ -23,6 +23,7 @@ team.join()
 with a.client() as client:
     if client.wait_replicated(receipt, timeout=60):
         lab.give_up("the wait did not say expired")
+    answer = client.confirm(receipt, timeout=60)
 if not lab.CONTROL:
     a.kill(), a.wipe()
     shutil.copytree(team.home / "backup", a.dir / "log")
@@ -35,4 +36,7 @@ def is_delivered() -> bool:
 
 
 delivered = bool(lab.until(is_delivered, 30, 0.5))
-lab.verdict(not delivered, f"the wait said expired; b has the finding: {delivered}")
+lab.verdict(
+    answer is rille.Confirmation.UNKNOWN or not delivered,
+    f"the wait said {answer}; b has the finding: {delivered}",
+)

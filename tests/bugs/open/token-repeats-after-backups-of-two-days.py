@@ -1,0 +1,33 @@
+"""A stored token gives each record once (S1), also when every disk of the team is put back from a backup.
+
+a is backed up after its first finding, and b after the second. a writes five in as many boots, and a subscriber stores its token after each. Both
+backups are put back. Expected: the token does not get the second finding again. `--control` puts back only a's.
+"""
+
+import shutil
+
+import values_lab as lab
+
+team = lab.Team("ab")
+a, b = team.start()
+token = None
+for boot in range(5):
+    with a.client() as client:
+        client.wait_replicated(client.write("finding", str(boot), b"x"), timeout=30)
+        with client.subscribe("finding", token=token) as findings:
+            findings.next(timeout=30)
+            token = findings.token()
+    for node in (a, b):
+        node.stop()
+        if boot == (0 if node is a else 1):
+            shutil.copytree(node.dir / "log", node.dir / "backup")
+        if boot == 4 and (node is a or not lab.CONTROL):
+            node.wipe()
+            shutil.copytree(node.dir / "backup", node.dir / "log")
+    team.start()
+lab.need(lambda: len(list(a.client().subscribe("finding", follow=False))) > 1, 30, "a was not refilled")
+a.client().write("finding", "new", b"x")
+findings, keys = a.client().subscribe("finding", token=token), []
+while "new" not in keys:
+    keys.append(getattr(findings.next(timeout=60), "key", "a gap"))
+lab.verdict("1" not in keys, f"the token got {keys}")
