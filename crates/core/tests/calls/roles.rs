@@ -1101,7 +1101,7 @@ fn a_full_observer_prunes_no_copy_on_which_a_records_replication_rests() {
 #[test]
 fn a_subscriber_whose_node_was_a_relay_for_a_while_gets_the_last_record_or_its_gap() {
     let mut stuck = Vec::new();
-    for seed in 0..std::env::var("SEEDS").map_or(8, |it| it.parse().unwrap()) {
+    for seed in 0..8 {
         let mut rng: rand_pcg::Pcg64 = rand::SeedableRng::seed_from_u64(seed);
         let mut draw = |end: u64| rand::Rng::random_range(&mut rng, 0..end);
         let mut team = team_of(&[Voter, Member, Member, Member], BUDGET);
