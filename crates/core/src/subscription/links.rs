@@ -19,7 +19,7 @@ const HASH_BITS: u32 = 20;
 const PRESENT: u64 = 1 << 61;
 
 #[derive(Clone, Copy)]
-struct Link {
+struct BootLink {
     boot: u64,
     /// A chain's first boot is its own.
     parent: u64,
@@ -30,7 +30,7 @@ fn hash(boot: BootId) -> u64 {
     xxh3_64(&boot.0) >> (u64::BITS - HASH_BITS)
 }
 
-impl Link {
+impl BootLink {
     fn decode(version: u64) -> Option<Self> {
         let [boot, parent, root] =
             [0, 1, 2].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS));
@@ -72,9 +72,9 @@ impl Link {
 /// What the stamp of a type says of this boot.
 pub(super) fn of_this_boot(store: &Store, kind: TypeId) -> u64 {
     let name = RunName { kind, origin: store.me, boot: store.boot };
-    Link::new(store, name, store.own_ancestry(kind))
+    BootLink::new(store, name, store.own_ancestry(kind))
         .filter(|_| store.is_of_records(kind))
-        .map_or(0, Link::encode)
+        .map_or(0, BootLink::encode)
 }
 
 fn places(store: &Store, token: &Token, kind: TypeId) -> Vec<RecordId> {
@@ -85,7 +85,9 @@ fn places(store: &Store, token: &Token, kind: TypeId) -> Vec<RecordId> {
 /// Gives the marks of a type the links that this disk or the old stamp has for them.
 pub(super) fn add(store: &Store, token: &mut Token, kind: TypeId) {
     for place in places(store, token, kind) {
-        if let Some(link) = Link::of_mark(token, place).or_else(|| Link::of_known(store, place.into())) {
+        if let Some(link) =
+            BootLink::of_mark(token, place).or_else(|| BootLink::of_known(store, place.into()))
+        {
             token.0.insert(place.boot_key(), Mark { seq: place.seq, version: link.encode() });
         }
     }
@@ -93,9 +95,10 @@ pub(super) fn add(store: &Store, token: &mut Token, kind: TypeId) {
 
 /// Whether a mark is known to imply nothing that the token's other marks do not say.
 pub(super) fn stands_alone(store: &Store, token: &Token, place: RecordId) -> bool {
-    let has_parent = |link: Link| token.others(place.boot_key()).any(|(boot, _)| hash(boot) == link.parent);
+    let has_parent =
+        |link: BootLink| token.others(place.boot_key()).any(|(boot, _)| hash(boot) == link.parent);
     store.is_of_records(place.kind)
-        && Link::of_mark(token, place).is_some_and(|link| link.parent == link.boot || has_parent(link))
+        && BootLink::of_mark(token, place).is_some_and(|link| link.parent == link.boot || has_parent(link))
 }
 
 /// The streams of a type in which this disk knows no boot of a token that has dropped marks, each with its chain's first boot.
@@ -105,7 +108,7 @@ fn beyond(store: &Store, token: &Token, kind: TypeId) -> Vec<(NodeId, u64)> {
     let implying = unknown.into_iter().filter(|place| {
         known.iter().all(|other| other.origin != place.origin) && !stands_alone(store, token, *place)
     });
-    implying.filter_map(|place| Some((place.origin, Link::of_mark(token, place)?.root))).collect()
+    implying.filter_map(|place| Some((place.origin, BootLink::of_mark(token, place)?.root))).collect()
 }
 
 pub(super) fn is_beyond(store: &Store, token: &Token, kind: TypeId) -> bool {
@@ -117,7 +120,7 @@ pub(super) fn backup_ends(store: &Store, token: &Token, kind: TypeId, incarnatio
     let end = |(origin, root)| {
         let (boot, seq) = store.local_end(kind, origin, incarnation)?;
         let end = RecordId { kind, origin, boot, seq };
-        (Link::of_known(store, end.into())?.root == root).then_some(end)
+        (BootLink::of_known(store, end.into())?.root == root).then_some(end)
     };
     beyond(store, token, kind).into_iter().filter_map(end).collect()
 }
