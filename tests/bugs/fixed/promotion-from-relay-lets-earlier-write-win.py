@@ -27,4 +27,7 @@ team.groups(team.nodes)
 until(lambda: get(lander, "map.coarse", "k") == "later", 10)
 time.sleep(2)
 got = [get(node, "map.coarse", "k") for node in team.nodes]
-verdict(set(got) == {"later"}, f"the nodes read {got}; the mule has started {mule.log().count('new epoch')} epochs")
+verdict(
+    set(got) == {"later"},
+    f"the nodes read {got}; the mule has started {mule.log().count('new epoch')} epochs",
+)
