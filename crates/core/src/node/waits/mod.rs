@@ -11,7 +11,7 @@ use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Policy, Time, Version};
 
-use self::probing::{Question, value_subject};
+use self::probing::{WaitQuestion, value_subject};
 use super::Node;
 use crate::store::{Current, Presence, Store, epoch_of};
 use crate::wire::{Ack, RunName, Subject};
@@ -25,7 +25,7 @@ pub struct Waits {
     /// The waits that are for one node, and not for any.
     named: BTreeMap<CallId, NodeId>,
     /// Of the waits that have moved, or that an acknowledgement could not end.
-    questions: BTreeMap<CallId, Question>,
+    questions: BTreeMap<CallId, WaitQuestion>,
     /// The values that teammates have said they hold, in their answers about others.
     held: BTreeMap<(RunNo, NodeId), RangeSet<u64>>,
     /// The receipts whose records this disk does not know, by boot.
@@ -230,13 +230,15 @@ impl Node {
                 self.waits
                     .questions
                     .entry(call)
-                    .or_insert_with(|| Question::new(subject.clone()))
+                    .or_insert_with(|| WaitQuestion::new(subject.clone()))
                     .start_asking();
             }
             Verdict::Moved(to, subject) => {
                 // A key that is rewritten faster than it is acknowledged would move the wait for ever.
                 let question = self.waits.questions.entry(call);
-                question.and_modify(Question::start_asking).or_insert_with(|| Question::new(subject.clone()));
+                question
+                    .and_modify(WaitQuestion::start_asking)
+                    .or_insert_with(|| WaitQuestion::new(subject.clone()));
                 let receipt = self.waits.remove(call).expect("it has a place");
                 self.waits.insert(call, (to.run, to.end), receipt);
             }

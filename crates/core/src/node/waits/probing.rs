@@ -22,7 +22,7 @@ const RATE_BPS: u64 = 50_000;
 const MOST_AT_ONCE: u64 = 32;
 
 /// What a wait may ask about. It never changes, so that later writes of the key cannot keep the wait from ending.
-pub struct Question {
+pub struct WaitQuestion {
     subject: Subject,
     /// When to ask next. `None` while acknowledgements may still do.
     due: Option<Time>,
@@ -35,7 +35,7 @@ pub struct Question {
     copied: Option<Current>,
 }
 
-impl Question {
+impl WaitQuestion {
     pub fn new(subject: Subject) -> Self {
         Self { subject, due: None, gap: FIRST_GAP, answer: None, lacking: NodeSet::EMPTY, copied: None }
     }
@@ -142,7 +142,7 @@ impl Node {
                 self.urgent.take_far_answer(&probe, is_keeper, |notice| self.notices.push_back(notice));
             }
             let Probe { nodes, kind, subject, answer, following, .. } = probe;
-            let is_answered = |(call, question): &(&CallId, &Question)| {
+            let is_answered = |(call, question): &(&CallId, &WaitQuestion)| {
                 question.subject == subject
                     && self.waits.receipt(**call).is_some_and(|receipt| receipt.id.kind == kind)
                     && !(self.waited_for(**call) & nodes).is_empty()
@@ -209,7 +209,7 @@ impl Node {
         }
     }
 
-    fn change_questions(&mut self, calls: &[CallId], change: impl Fn(&mut Question)) {
+    fn change_questions(&mut self, calls: &[CallId], change: impl Fn(&mut WaitQuestion)) {
         calls.iter().for_each(|call| _ = self.waits.questions.entry(*call).and_modify(&change));
     }
 }
