@@ -89,6 +89,10 @@ commands! {
 
 fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
+    // The log has a thread, so this comes first.
+    if matches!(cli.command, Command::Node(_)) {
+        rille_daemon::keep_freed_memory();
+    }
     logging::start(cli.log);
     let outcome = cli.command.run();
     logging::finish();

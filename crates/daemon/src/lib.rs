@@ -43,6 +43,7 @@ pub use directory::{
     read_newcomers, read_team_file, write_team_file,
 };
 pub use growth::is_chosen;
+pub use heap::keep_freed_memory;
 pub use keys::{Revoked, new_key, read_key, read_keys, revoke_old_key, write_keys};
 pub use moves::keep_signs_of_move;
 pub use transfers::damaged_files;
@@ -70,9 +71,8 @@ pub struct Options {
     pub skew: Skew,
 }
 
-/// Runs the node of `dir` until SIGTERM or SIGINT.
+/// Runs the node of `dir` until SIGTERM or SIGINT. Call [`keep_freed_memory`] first.
 pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
-    heap::keep_freed_memory();
     // A node that has lost a thread or a task would look healthy and do only half its work. A restart mends that.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
