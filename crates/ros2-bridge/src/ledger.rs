@@ -133,11 +133,12 @@ impl<'a> Ledger<'a> {
         if self.file.is_none() {
             return self.client.write_batch_made_at(records, batch[0].arrived).await.map(drop);
         }
+        let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
         // A stream ends with its boot, whereas a call would wait for the next.
         let (writer, mut receipts) = self.client.write_stream().await?;
         let positions = batch.iter().filter_map(|waiting| waiting.change.position);
         self.entries.open = Some(Attempt {
-            after: self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes(),
+            after,
             boot: Some(self.client.status().await?.boot),
             first_place: batch[0].change.place,
             first_checksum: crc32fast::hash(&records[0].payload),
