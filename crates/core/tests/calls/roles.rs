@@ -1129,3 +1129,32 @@ fn a_subscriber_whose_node_was_a_relay_for_a_while_gets_the_last_record_or_its_g
     }
     assert_eq!(stuck, []);
 }
+
+#[test]
+fn an_added_relay_that_has_never_run_holds_up_no_wait_of_a_restored_node() {
+    for is_listed in [true, false] {
+        let mut team = team_of(&[Voter; 3], None);
+        let mut backup = team.disks[0].snapshot();
+        let add = vec![rille_claims::Newcomer { role: Relay, ..rille_claims::Newcomer::named("n3") }];
+        assert_eq!(
+            answer(&mut team, 0, Request::Change(Change { add, ..Change::default() })),
+            Some(Outcome::Done)
+        );
+        team.team.roles.set(NodeId(3), Relay);
+        team.add_node(SimDisk::new(8));
+        team.group(&[0, 1, 2]);
+        (0..3).for_each(|node| team.restart(node));
+        team.run(5);
+        if is_listed {
+            backup = team.disks[0].snapshot();
+        }
+        team.group(&[1, 2]);
+        team.restart(0);
+        let receipt = team.write(0, ALL, "", b"lost");
+        team.replace_disk(0, backup);
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.group(&[0, 1, 2]);
+        team.run(60);
+        assert!(team.notices[0].contains(&Notice::Unconfirmed(call)), "listed: {is_listed}");
+    }
+}
