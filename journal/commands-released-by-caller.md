@@ -18,11 +18,11 @@ Only the last was built. It deletes the `taken` records, their field in greeting
 **How.** For each addressee the caller saves its boots in order, each with the last command that it has released and to which boot. A release forgets all earlier boots, and a noticed disk fault all but the present one.
 The robot saves each question before it leaves, and asks again only if the boot that asked has stopped cleanly. It then names that boot, whose release passes to the new one. So either disk alone prevents a second hand-over.
 
-**Cost.** One more round trip and one more fsync for each command, and two small records for one. A caller's commands for one robot take a round trip each, one after another. A command that a mule carries runs only if the question and
+**Cost.** One more round trip and one more fsync for each command, and two small records for one. A caller's commands for one robot take a round trip each, until [a queue builds up](bugs/commands/steady-commands-all-expire.md). A command that a mule carries runs only if the question and
 the answer are carried in time too. A robot that crashes between its question and the hand-over loses that command. In exchange, a waiting command now outlasts the robot's disk fault and first start.
 
 **What is left.** The caller's image from between the call and its release is put back unannounced, and the robot's disk goes back too. Both then have the disks and frames of two nodes that have only restarted while the command waited,
-which must run (`test_a_command_waits_through_restarts_of_both_nodes`).
+which must run (`test_a_command_waits_through_restarts_of_both_nodes`). That argument does not cover a robot that knows of its own fault: [that case](bugs/commands/command-runs-again-beside-its-reply.md) is open.
 
 **Tests.** In `crates/core/tests/calls/commands.rs`: `a_mule_does_not_bring_…`, `a_command_does_not_come_again_at_whatever_moment_…`, `…_when_its_caller_has_forgotten_the_release` and `commands_keep_their_order_across_a_robots_restart_with_wrong_clocks`.
 They use the new outbox, so they were not run on the old code. `command-runs-again-after-unannounced-restore --mule` and `far-after-hides-taken-command` were expected failures until this change, and held in ten runs of ten.

@@ -13,6 +13,7 @@
 mod handshake;
 mod inbox;
 mod outbox;
+mod queue;
 
 use std::time::Duration;
 

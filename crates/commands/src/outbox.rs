@@ -63,11 +63,16 @@ impl Outbox {
         let Some(place) = released.iter().position(|each| each.boot == ask.boot) else {
             return Handshake { step: Step::Refuse, ..ask };
         };
-        let is_returned = |holder| matches!(&ask.step, Step::Ask(earlier) if earlier.contains(&holder));
-        let stands = |&(seq, holder): &(u64, _)| seq > ask.seq || seq == ask.seq && !is_returned(holder);
-        let (seq, taker) = released[place].last.filter(stands).unwrap_or((ask.seq, taker));
-        released[place].last = Some((seq, taker));
+        let (first, seq, taker) = match released[place].last {
+            None => (0, ask.seq, taker),
+            Some((first, seq, holder)) if holder == taker || ask.returns(holder) => {
+                (first, seq.max(ask.seq), taker)
+            }
+            Some((_, seq, _)) if seq < ask.seq => (seq + 1, ask.seq, taker),
+            Some(standing) => standing,
+        };
+        released[place].last = Some((first, seq, taker));
         node.set_released(self.kind, addressee, &released[place..]);
-        Handshake { step: Step::Release(taker), boot: ask.boot, seq }
+        Handshake { step: Step::Release { taker, first }, boot: ask.boot, seq }
     }
 }

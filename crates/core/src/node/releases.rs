@@ -7,13 +7,15 @@ use super::Node;
 use crate::store::{Section, Stage};
 use crate::{Refusal, Start, Subscribe, SubscriptionId, Token};
 
-/// The key of the last boot that has asked for a command and has stopped cleanly.
+/// The key of the boots that have asked for a command and have stopped cleanly, the last first.
 const STOPPED: &[u8] = &[0];
+/// How many of them are kept.
+const MOST_STOPPED: usize = 32;
 
 /// This node's last question for one caller's commands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
-    /// The command's boot and sequence number.
+    /// The boot and sequence number of the last command that has been asked for.
     pub command: (BootId, u64),
     /// The boot that has asked.
     pub asker: BootId,
@@ -26,8 +28,8 @@ pub struct Question {
 pub struct Released {
     /// The boot of this node that has sent them.
     pub boot: BootId,
-    /// The sequence number of the last, and the addressee's boot that may hand it over.
-    pub last: Option<(u64, BootId)>,
+    /// The first and last sequence numbers of the latest release, and the addressee's boot that may hand those over.
+    pub last: Option<(u64, u64, BootId)>,
 }
 
 impl Node {
@@ -75,18 +77,24 @@ impl Node {
 
     /// Whether this disk is known to have all the cursors of a boot that has asked.
     pub fn has_stopped_cleanly(&self, asker: BootId) -> bool {
-        !self.store.opened_damaged() && self.store.load(Section::Releases, STOPPED) == Some(asker)
+        !self.store.opened_damaged() && self.stopped().contains(&asker)
     }
 
     /// Whether this boot has been [flushed](Self::flush), and so must hand over no more commands.
     pub fn is_stopping(&self) -> bool {
-        self.has_asked && self.store.load(Section::Releases, STOPPED) == Some(self.boot())
+        self.has_asked && self.stopped().first() == Some(&self.boot())
     }
 
     pub(super) fn note_clean_stop(&mut self) {
-        if self.has_asked {
-            self.store.save(Section::Releases, STOPPED, &self.boot());
+        if self.has_asked && !self.is_stopping() {
+            let stopped: Vec<_> =
+                [self.boot()].into_iter().chain(self.stopped()).take(MOST_STOPPED).collect();
+            self.store.save(Section::Releases, STOPPED, &stopped);
         }
+    }
+
+    fn stopped(&self) -> Vec<BootId> {
+        self.store.load(Section::Releases, STOPPED).unwrap_or_default()
     }
 
     fn question_key(&self, kind: TypeId, caller: NodeId) -> Vec<u8> {

@@ -336,3 +336,51 @@ fn a_clean_stop_at_any_moment_loses_no_command_and_its_image_repeats_none() {
         serving.run(3_000);
     }
 }
+
+#[test]
+fn a_stream_that_is_faster_than_the_questions_is_handed_over_whole() {
+    let mut team = Serving::new(3, EXPIRY);
+    for _ in 0..300 {
+        team.call(0, 1, Duration::from_secs(3));
+        team.run(30);
+    }
+    team.run(3_000);
+    assert_eq!(team.handed.len(), 300);
+}
+
+#[test]
+fn commands_that_are_released_together_come_once_and_in_order_across_faults() {
+    for seed in 0..12 {
+        let (mut team, mut random) = (Serving::new(3, EXPIRY), rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        for _ in 0..8 {
+            for _ in 0..random.random_range(20..60) {
+                team.call(0, 1, EXPIRY);
+                team.run(30);
+            }
+            match random.random_range(0..5) {
+                0 => team.stop_cleanly(1),
+                1 => team.backups[1] = team.team.disks[1].snapshot(),
+                2 => team.strike(1, Fault::Unnoticed),
+                _ => team.strike(random.random_range(0..2), Fault::PowerCut),
+            }
+        }
+        team.run(5_000);
+        team.call(0, 1, EXPIRY);
+        team.run(10_000);
+        assert_eq!(team.handed.last(), Some(&(team.sent.len() - 1)), "seed {seed}");
+    }
+}
+
+#[test]
+fn clean_restarts_lose_none_of_the_commands_that_are_released_together() {
+    let mut team = Serving::new(3, EXPIRY);
+    for number in 1..=200 {
+        team.call(0, 1, EXPIRY);
+        team.run(30);
+        if number % 45 == 0 {
+            team.stop_cleanly(1);
+        }
+    }
+    team.run(10_000);
+    assert_eq!(team.handed.len(), 200);
+}

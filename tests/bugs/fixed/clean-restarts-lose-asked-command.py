@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""A command that the node has asked for is lost only if that "crashes or loses power" (guide/commands.md).
+
+A program's poll times out, after its node has asked for a command. The node stops cleanly twice, and serves only another type
+in between. The command never comes.
+--control: no command of the other type comes.
+"""
+
+import contextlib
+import subprocess
+import time
+
+import rille
+
+from files_lab import CONTROL, Team, verdict
+
+rover, lander = Team("rover", "lander").start()
+
+
+def call(kind: str, order: str) -> None:
+    lander.spawn("call", kind, "rover", order, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def take(kind: str) -> bytes | None:
+    with rille.Client(rover.dir) as client, client.serve(kind) as requests:
+        try:
+            request = requests.next(10)
+        except TimeoutError:
+            return None
+        request.reply(b"done")
+        return request.payload
+
+
+call("command", "drill")
+time.sleep(2)
+with (
+    rille.Client(rover.dir) as client,
+    client.serve("command") as requests,
+    contextlib.suppress(TimeoutError),
+):
+    assert not requests.next(0), "the first poll was quick enough"
+rover.stop()
+rover.start()
+time.sleep(3)
+if not CONTROL:
+    call("warning", "beep")
+    assert take("warning") == b"beep"
+rover.stop()
+rover.start()
+command = take("command")
+verdict(command == b"drill", f"after two clean restarts, the program got {command}")
