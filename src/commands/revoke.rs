@@ -53,7 +53,7 @@ impl Printable for Answer<'_> {
             RevokeOutcome::Refused { holder } => format!("refused: {holder} holds {task} by another grant"),
             RevokeOutcome::AlreadyCompleted { by } => {
                 format!(
-                    "refused: {by} has completed {task}. To free it all the same, give --reopen and no lower --fence"
+                    "refused: {by} has completed {task}. To free it all the same, give --reopen and its --fence"
                 )
             }
         })
