@@ -307,8 +307,8 @@ impl Node {
             let subject = value_subject(key, theirs, true);
             return match is_named || store.roles().guests().contains(store[theirs.run].name.origin) {
                 true if (theirs.run, theirs.end) != (no, end) => Verdict::Moved(theirs, subject),
-                true if !self.is_vouched_for(call, no, end) => Verdict::Doubtful(subject),
-                _ => Verdict::Replicated,
+                true => Verdict::Doubtful(subject),
+                false => Verdict::Replicated,
             };
         }
         // A receipt does not say whether it is a deletion's, for which a later value cannot stand in.

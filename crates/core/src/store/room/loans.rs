@@ -44,6 +44,8 @@ impl Store {
         self.log.delete(&key(run, start));
         self.room.lent -= end - start;
         if self.get(run).is_some() {
+            // No later value stands in for it, so whoever gets its void must not vouch for it.
+            self.note_skipped(run, end);
             self.drop_copy(run, start..end);
         }
     }
@@ -56,7 +58,19 @@ fn key(no: RunNo, start: u64) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::runs::reader::tests::store_with_run;
+    use crate::store::runs::reader::tests::{content, store_with_run};
+
+    #[test]
+    fn a_repaid_copy_lies_within_no_acknowledgement() {
+        let (mut store, run) = store_with_run();
+        store.append(run, &content(b"copy"));
+        let (staged, end) = (store.take_staged(), store[run].end);
+        store.settle(staged);
+        store.lend(Place { run, start: 0, end });
+        assert_eq!((store.own_ack(run).from, store.own_ack(run).to), (0, end));
+        store.repay(Place { run, start: 0, end });
+        assert_eq!(store.own_ack(run).from, end);
+    }
 
     #[test]
     fn a_loan_takes_no_more_work_for_the_many_before_it() {
