@@ -1,5 +1,5 @@
 """Plays bugs on real processes. Those in `fixed/` must be gone, and those in `open/` are expected to fail.
-Those in `assumed/` go beyond what is promised, and must show what the manual says happens then.
+Those in `assumed/` go beyond what is promised, and demand what must hold even then.
 
 A script exits with 0 if its promise holds, with 1 if it shows the bug, and with 2 if its set-up failed. Its first lines
 say what it does, and `--control` leaves the trigger out. To play one by hand:
@@ -92,8 +92,7 @@ def test_open(case: str, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("case", names("assumed"))
 def test_assumed(case: str, tmp_path: Path) -> None:
-    with pytest.raises(BugShown):
-        play(case, tmp_path)
+    play(case, tmp_path)
 
 
 def test_the_known_issues_list_each_open_bug() -> None:

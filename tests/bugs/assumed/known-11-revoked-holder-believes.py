@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""A task is revoked and granted again while its holder is out of range, and the holder still shows it as its own.
+"""A task is revoked and granted again while its holder is out of range, so the holder cannot know.
 
-Expected: no two robots take a task for theirs. `--control` leaves the holder in range.
+Expected: the new grant has a higher fence. The old holder is confirmed in nothing, and learns of it once it is back.
+`--control` leaves the holder in range.
 """
 
 import claims_lab as c
@@ -15,7 +16,14 @@ if holder.ask("claim", "site-7", timeout=60)["outcome"] != "granted":
 if not c.CONTROL:
     radio.split([operator, successor])
 operator.ask("revoke", "site-7", "--fence", 1, timeout=60)
-if successor.ask("claim", "site-7", timeout=60)["outcome"] != "granted":
+second = successor.ask("claim", "site-7", timeout=60)
+if second["outcome"] != "granted":
     c.give_up("no second grant")
-knows = c.until(lambda: holder.json("claims").get("node") != holder.name, 10)
-lab.verdict(knows, f"after the second grant, the first holder shows {holder.json('claims')}")
+apart = holder.ask("claim", "site-7", timeout=5)["outcome"]
+radio.split(nodes)
+back = holder.ask("claim", "site-7", timeout=60)["outcome"]
+knows = c.until(lambda: holder.json("claims").get("node") == successor.name, 60)
+lab.verdict(
+    second["fence"] > 1 and apart != "granted" and back == "refused" and bool(knows),
+    f"after {second}, the first holder is answered {apart} and then {back}, and shows {holder.json('claims')}",
+)

@@ -1,7 +1,7 @@
-"""A stored token gives each `latest` value once (S1), also when its node loses its disk.
+"""A stored token misses no `latest` value when its node loses its disk, and repeats one only under the same version.
 
-A subscriber on a has had b's tile. a's disk is replaced, and b writes another key. Expected: the token gets only that.
-`--control` only restarts a.
+A subscriber on a has had b's tile. a's disk is replaced, and b writes another key. Expected: the token gets that,
+and at most the same tile again. `--control` only restarts a, and allows no repeat.
 """
 
 import values_lab as lab
@@ -10,7 +10,7 @@ team = lab.Team("ab")
 a, b = team.start()
 b.client().write("map.coarse", "old", b"x")
 with a.client().subscribe("map.coarse") as tiles:
-    tiles.next(timeout=30)
+    old = tiles.next(timeout=30)
     token = tiles.token()
 a.kill()
 if not lab.CONTROL:
@@ -18,5 +18,7 @@ if not lab.CONTROL:
 a.start()
 b.client().write("map.coarse", "new", b"x")
 lab.need(lambda: a.value("map.coarse", "new"), 30, "a did not catch up")
-keys = [tile.key for tile in a.client().subscribe("map.coarse", token=token, follow=False)]
-lab.verdict(keys == ["new"], f"the token got {keys}")
+got = [(tile.key, tile.version) for tile in a.client().subscribe("map.coarse", token=token, follow=False)]
+if not lab.CONTROL and (old.key, old.version) in got:
+    got.remove((old.key, old.version))
+lab.verdict([key for key, _ in got] == ["new"], f"beside one repeat, the token got {got}")

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Once a node has caught up after a lost disk, reads work again (D3). Known bug 33.
+"""A client that has seen a value which is lost with its disk is refused, and never gets the older one (P4).
 
 An application writes one of three keys while its node is out of range. The node's disk is replaced, and it catches up.
-The same client's `get` of that key and its `scan` of the type must then answer. `--control` writes while in range.
+The same client's `get` of that key and its `scan` of the type must then be refused, while its other keys
+and a new client's reads work. `--control` writes while in range, and all must answer.
 """
 
 import values_lab as lab
@@ -26,4 +27,8 @@ got, scanned = (
     lab.until(lambda: list(client.scan(KIND)), 1),
 )
 told = {name: "answers" if answer else "CatchingUp" for name, answer in (("get", got), ("scan", scanned))}
-lab.verdict(bool(got and scanned), f"after the node has caught up: {told}")
+other = lab.until(lambda: client.get(KIND, "x"), 20, 0.5)
+lab.verdict(
+    bool(got) == bool(scanned) == lab.CONTROL and bool(other),
+    f"after the node has caught up: {told}, and another key gives {other}",
+)

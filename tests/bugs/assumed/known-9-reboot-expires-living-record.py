@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A node that is alone saves a time-sensitive record that lives for ten minutes. Its host reboots, and it meets its teammate.
 
-Expected (B1, B3): the teammate gets the record.
+Expected (P5): no clock has spanned the reboot, so its age is unknown, and the teammate does not get it.
 
-The second start is shown another boot ID of the kernel, in a mount namespace of its own. --control leaves that out.
+The second start is shown another boot ID of the kernel, in a mount namespace of its own. --control leaves that out,
+and the record must come.
 """
 
 import sys
@@ -34,4 +35,4 @@ deadline, has_come = time.monotonic() + 10, False
 while not has_come and time.monotonic() < deadline:
     time.sleep(0.2)
     has_come = any(isinstance(event, rille.Record) for event in reader.subscribe("alert", follow=False))
-lab.verdict(has_come, f"the teammate has the record: {has_come}")
+lab.verdict(has_come == ("--control" in sys.argv), f"the teammate has the record: {has_come}")
