@@ -234,6 +234,17 @@ fn a_fast_link_that_fails_within_its_round_trip_does_not_stall_a_steady_one() {
 }
 
 #[test]
+fn a_fast_link_that_fails_within_its_round_trip_takes_nothing_from_a_steady_one() {
+    let body = format!(
+        r#"duration = "50s"
+        check_deadline = false
+        radios.far = {{ rate_bps = 25_000_000, latency = "1200ms", outages = {{ up = 0.65, mean_up = "1400ms" }} }}
+        load = [{POSES}, {{ type = "finding", nodes = ["a"], every = "10ms", bytes = 6000, from = "20s", until = "21s" }}]"#
+    );
+    assert!(longest_delay(&play(&scenario("abcd", &body)), "finding") < 10.0);
+}
+
+#[test]
 fn a_slow_radio_works_on_beside_a_fast_one_that_fails_every_second() {
     let radios = r#"radio = { rate_bps = 250_000, loss = 0 }
         radios.fast = { rate_bps = 36_000_000, mtu = 250, access = "carrier-sense", broadcast = false, latency = "88ms", outages = { up = 0.7, mean_up = "1s" } }"#;
