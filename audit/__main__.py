@@ -41,6 +41,7 @@ def parse() -> argparse.Namespace:
     run.add_argument(
         "--mixed", action="store_true", help="add relays, an observer, a radio, wants, commands and files"
     )
+    run.add_argument("--upkeep", action="store_true", help="add roll calls, a change of the key and a clone")
     run.add_argument(
         "--upgrade-from", type=Path, metavar="BINARY", help="start on this release, and upgrade node by node"
     )
@@ -108,6 +109,7 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.budget * _MIB,
             arguments.bytes_a_second,
             arguments.mixed,
+            arguments.upkeep,
             arguments.upgrade_from and arguments.upgrade_from.absolute(),
         )
     )

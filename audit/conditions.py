@@ -17,7 +17,7 @@ def are_met_until(history: History) -> float:
     for index, fault in enumerate(faults):
         node, t = fault["node"], fault["t"]
         is_spaced = index == 0 or any(faults[index - 1]["t"] < start and end < t for start, end in whole)
-        is_sound = True
+        is_sound = fault["action"] != "clone"
         if fault["action"].endswith("restore"):
             taken = max(
                 each["t"] for each in history.all["back-up"] if each["node"] == node and each["t"] < t

@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import math
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -42,6 +43,7 @@ class Settings:
     budget: int
     bytes_a_second: int
     is_mixed: bool
+    has_upkeep: bool
     earlier_binary: Path | None
 
 
@@ -123,7 +125,15 @@ class Conductor:
             await asyncio.gather(*(self._kill(rover, "blackout", "back-up") for rover in self._living))
             await asyncio.sleep(4)
             await self._play_event("in-place-restore")
-            for event in [*rounds, "two disks", "remade"]:
+            upkeep = ["new key", "clone"] * self._settings.has_upkeep
+            if upkeep:
+                await self._settle()
+                host, running = self._random.sample(self._living, 2)
+                async with asyncio.timeout(PATIENCE):
+                    await people.retire(
+                        host.directory, host.recorder, running.name, force=False, is_heard=True
+                    )
+            for event in [*rounds, "two disks", "remade", *upkeep]:
                 await self._settle()
                 self._are_clocks_right = False
                 faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
@@ -194,6 +204,10 @@ class Conductor:
         elif event == "death":
             doomed = self._random.choice([rover for rover in founders if rover.name not in team.RECIPIENTS])
             await self._lose_a_rover(doomed, self._living[0])
+        elif event == "new key":
+            await self._change_key()
+        elif event == "clone":
+            await self._run_a_clone(victim)
         elif event == "two disks":
             faults = self._random.sample(_KNOWN_DISK_FAULTS, 2)
             await asyncio.gather(
@@ -345,5 +359,34 @@ class Conductor:
         async with doomed.outage("death"):
             doomed.machine.kill()
             await self._wait(2, 5)
-            await people.retire(host.directory, host.recorder, doomed.name)
+            for force in (not self._settings.has_upkeep, True):
+                if await people.retire(host.directory, host.recorder, doomed.name, force=force):
+                    break
             await doomed.machine.start()
+
+    async def _change_key(self) -> None:
+        """Node by node, but for the retired. The nodes must then give up the old key by themselves."""
+        binary, directory = self._settings.binary, self._settings.directory / "team"
+        rovers = self._living + self._guests
+        await people.change_key(binary, directory)
+        for rover in self._random.sample(rovers, len(rovers)):
+            await people.change_key(binary, rover.directory, f"--to={directory / 'team.key'}")
+            await self._wait(0, 1)
+        while any((rover.directory / "team.key.old").exists() for rover in rovers):
+            await asyncio.sleep(0.25)
+        rovers[0].recorder.note("fault", fault="new key")
+
+    async def _run_a_clone(self, rover: _Rover) -> None:
+        """A copy of its directory runs at another path while it is away, and asks for its tasks."""
+        clone = rover.directory.parent.with_name("clone")
+        async with rover.outage("clone"):
+            rover.machine.kill()
+            await asyncio.to_thread(
+                shutil.copytree, rover.directory, clone, ignore=shutil.ignore_patterns("*.sock")
+            )
+            await rover.machine.start()
+            await self._wait(1, 3)
+            rover.machine.kill()
+            async with rover.machine.replaced_by(clone):
+                await people.claim_on_clone(clone, rover.recorder)
+            await rover.machine.start()

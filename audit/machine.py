@@ -2,9 +2,11 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import signal
 import subprocess
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from .disk import FAULTS, Disk
@@ -44,9 +46,22 @@ class Machine:
         """Notes what the last boot left on the disk, does `action` to it, and starts the node."""
         await asyncio.to_thread(self._prepare, action)
         self._recorder.note("boot")
+        self._run(self.directory)
+
+    def _run(self, directory: Path) -> None:
         with self._recorder.path.with_suffix(".log").open("ab") as output:
-            command = [str(self.binary), "node", str(self.directory), *self._options]
+            command = [str(self.binary), "node", str(directory), *self._options]
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
+
+    @contextlib.asynccontextmanager
+    async def replaced_by(self, clone: Path) -> AsyncIterator[None]:
+        """Runs another directory in place of the stopped node's. To the team, each swap is a disk fault."""
+        await asyncio.to_thread(self.inspect)
+        self._recorder.note("disk", action="clone")
+        self._run(clone)
+        yield
+        self.kill()
+        self._recorder.note("disk", action="clone")
 
     def _prepare(self, action: str) -> None:
         disk = Disk(self.directory)

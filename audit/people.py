@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import random
+import subprocess
 from pathlib import Path
 
 import rille
@@ -11,17 +12,48 @@ from rille import rille_pb2 as proto
 
 from . import team
 from .load.application import HOT_KEYS
+from .load.claims import keepsake
 from .record import Recorder
 
+_CLONE_SECONDS = 10
+"""Time enough for a restored node to recover, and to be granted a task."""
 _TAG_BYTES = 3
 """A saved token or set of floors is a tag, and then the message of the `.proto`."""
 
 
-async def retire(directory: Path, recorder: Recorder, dead: str) -> None:
+async def retire(
+    directory: Path, recorder: Recorder, dead: str, *, force: bool = True, is_heard: bool = False
+) -> bool:
+    """Returns whether it was done. `is_heard` says that the node runs, in everybody's range."""
     async with rille.AsyncClient(directory, patience=math.inf) as client:
-        call = recorder.call("retire", dead=dead)
-        await client.retire(dead, force=True)
+        call = recorder.call("retire", dead=dead, force=force, is_heard=is_heard)
+        try:
+            await client.retire(dead, force=force)
+        except rille.Invalid as error:
+            recorder.fail(call, error)
+            return False
         recorder.note("answer", call=call)
+        return True
+
+
+async def change_key(binary: Path, directory: Path, *options: str) -> None:
+    command = [str(binary), "key", "change", str(directory), *options]
+    await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
+
+
+async def claim_on_clone(directory: Path, recorder: Recorder) -> None:
+    """Asks for the task that the original keeps, and for a free one."""
+
+    async def claim(task: str) -> None:
+        try:
+            outcome = type(await client.claim(task, timeout=_CLONE_SECONDS)).__name__
+        except (rille.Error, TimeoutError) as error:
+            outcome = type(error).__name__
+        recorder.note("clone's claim", task=task, outcome=outcome)
+
+    async with rille.AsyncClient(directory, patience=math.inf) as client:
+        await client.status()
+        await asyncio.gather(claim(keepsake(recorder.node)), claim("left-to-the-clone"))
 
 
 async def add(binary: Path, directory: Path, recorder: Recorder, newcomer: str) -> None:

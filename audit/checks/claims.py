@@ -30,6 +30,10 @@ class _Tenure:
 def check(history: History) -> Iterator[Finding]:
     yield from _assumption(history)
     yield from _retired(history)
+    for event in history.all["clone's claim"]:
+        history.counts[f"claims of a clone ending in {event['outcome']}"] += 1
+        if event["outcome"] == "Granted":
+            yield Finding("P7", f"a clone of {event['node']} was granted {event['task']} at {event['t']:.3f}")
     tasks: defaultdict[str, list[Event]] = defaultdict(list)
     for call in history.all["task"] + history.all["revoke"]:
         tasks[call["task"]].append(call)

@@ -2,9 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from .. import team
 from ..history import Finding, History, answered
+from ..record import Event
+
+_NOTICE = 16.0
+"""The documents' "within seconds", or 10 s without an answer, with time for lost frames."""
+_STATUS_GAP = 2.0
+"""An application that runs notes its node's status more often than this."""
 
 
 def check(history: History) -> Iterator[Finding]:
@@ -17,7 +24,10 @@ def check(history: History) -> Iterator[Finding]:
 
 
 def _reads(history: History) -> Iterator[Finding]:
-    """Once a node has told of a deletion, it shows no lower value until it loses its disk."""
+    """Once a node has told of a deletion, it shows no lower value until it loses its disk.
+
+    Nor do its neighbours for long, unless they say that they are not in step.
+    """
     told: defaultdict[tuple[str, str], list[tuple[float, float, int]]] = defaultdict(list)
     for call in history.all["delete"]:
         if "version" in call.get("answer", {}):
@@ -31,6 +41,9 @@ def _reads(history: History) -> Iterator[Finding]:
         told[event["node"], event["key"]].append(
             (made.get(tuple(event["id"]), 0.0), event["t"], event["version"])
         )
+    statuses: defaultdict[str, list[Event]] = defaultdict(list)
+    for status in history.all["status"]:
+        statuses[status["node"]].append(status)
     for call in history.all["read"]:
         if call["kind"] != team.NOTE or "values" not in call.get("answer", {}):
             continue
@@ -45,6 +58,34 @@ def _reads(history: History) -> Iterator[Finding]:
             if value["version"] < max(versions, default=0):
                 write = history.writes.get(value["name"])
                 yield Finding("deletion", f"{node} at {call['t']:.3f} read the deleted {write}")
+        for peer in history.survivors if call["answer"]["in_step"] else []:
+            old = [
+                version
+                for since, t, version in told[peer, call["key"]]
+                if t + _NOTICE < call["t"] and not history.lost_disk(peer, since, answered(call))
+            ]
+            if (
+                old
+                and node in history.readers
+                and all(
+                    _has_heard(statuses[one], other, call["t"]) for one, other in [(node, peer), (peer, node)]
+                )
+            ):
+                history.counts["reads in step beside a deletion"] += 1
+                if any(value["version"] < max(old) for value in call["answer"]["values"]):
+                    what = f"{node} at {call['t']:.3f} read {call['key']!r} as in step"
+                    yield Finding(
+                        "in step", f"{what}, after {_NOTICE} s beside {peer}, which has its deletion"
+                    )
+
+
+def _has_heard(statuses: list[Event], peer: str, until: float) -> bool:
+    """Whether one boot of a node has run, with its link to `peer` up, for `_NOTICE` before `until`."""
+    recent = [each for each in statuses if until - _NOTICE <= each["t"] <= until]
+    times = [until - _NOTICE, *(each["t"] for each in recent), until]
+    return all(later - earlier < _STATUS_GAP for earlier, later in pairwise(times)) and all(
+        peer in each.get("up", []) and each["boot"] == recent[0]["boot"] for each in recent
+    )
 
 
 def _ends(history: History) -> Iterator[Finding]:

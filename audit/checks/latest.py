@@ -70,7 +70,7 @@ class _Observer:
         match event["what"]:
             case "disk":
                 self._on_disk, self._before_start, self._disk_lost = _Seen(), _Seen(), event["t"]
-                self._knows_of_fault = event["action"] not in ("silent-restore", "damage")
+                self._knows_of_fault = event["action"] not in ("silent-restore", "damage", "clone")
             case "boot":
                 self._booted = event["t"]
                 self._of_peers = {node: each._on_disk.snapshot() for node, each in self._observers.items()}
@@ -293,6 +293,8 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
             yield Finding("P4", f"{node} has not answered a scan of {kind}", pending=True)
             continue
         picture = {part: [value["name"] for value in pictures[node][part]] for part in ("values", "winners")}
+        if not pictures[node].get("in_step", True):
+            yield Finding("in step", f"{node} ends out of step on {kind}", pending=True)
         first = first or (node, picture)
         if picture != first[1]:
             differences = [

@@ -9,9 +9,6 @@ from .. import team
 from ..history import Finding, History, Write, answered
 from ..record import Event
 
-_WAIT_FOR_ABSENT = 30.0
-"""After this long, a node that has lost its disk may skip what only absent teammates still have."""
-
 
 def check(history: History) -> Iterator[Finding]:
     logs: defaultdict[tuple[str, str], list[Event]] = defaultdict(list)
@@ -221,5 +218,4 @@ class _Subscriber:
             and (peer == write.origin or team.is_owed(write.kind, peer))
             and not history.lost_disk(peer, since, t)
         ]
-        has_waited = history.lost_disk(self._node, since, t - _WAIT_FOR_ABSENT)
-        return all(pruned) or (has_waited and any(pruned))
+        return all(pruned)

@@ -14,6 +14,8 @@ from ..record import Event
 _UNKNOWN = "OutcomeUnknown"
 _IN_FLIGHT = 0.1
 """Frames may come this long before the beacon that ends a silence."""
+_KEY_DELAY = 2.0
+"""Time enough for a node to stop using a key whose file it has removed."""
 _STATUS_DELAY = 10.0
 """A frozen application notes an answer late."""
 _SHORTEST_LIFE = 0.99 * team.EXPIRY
@@ -38,6 +40,7 @@ def check(history: History) -> Iterator[Finding]:
     yield from _expired_waits(history)
     yield from _reads_alone(history)
     yield from _restarts(history)
+    yield from _old_key(history)
     for status in history.all["status"]:
         if status["disk_used"] > status["budget"]:
             yield Finding(
@@ -135,6 +138,9 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "CatchingUp"}
         case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(history, call):
             return {None, "CatchingUp"}
+        case "retire" if not call.get("force", True):
+            # A dead node's records may have arrived in part.
+            return {"Invalid"} if call["is_heard"] else {None, "Invalid"}
         case "task" if call["request"] != "claim":
             return {None, _UNKNOWN}
         case "task" | "revoke" if history.is_retired(call["node"], answered(call)):
@@ -372,6 +378,17 @@ def _restarts(history: History) -> Iterator[Finding]:
                 or any(each["node"] == node and since < each["t"] < until for each in history.all["boot"])
             ):
                 yield Finding("crash", f"{node} started again by itself, before {until:.3f}")
+
+
+def _old_key(history: History) -> Iterator[Finding]:
+    """A node that was retired before a change of the key gets nothing that is written after its end."""
+    for end in (each["t"] + _KEY_DELAY for each in history.all["fault"] if each["fault"] == "new key"):
+        locked_out = {node for node in history.nodes if history.is_retired(node, end)}
+        for write in (each for each in history.writes.values() if each.called > end):
+            history.counts["writes after a change of the key"] += 1
+            for node in write.handed_to:
+                if (node in locked_out) != (write.origin in locked_out):
+                    yield Finding("key", f"{node} got {write}, though they have no key in common")
 
 
 def _progress(history: History) -> Iterator[Finding]:

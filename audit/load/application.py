@@ -43,12 +43,12 @@ class Application:
             "start", team=self.team.founders, floors_from=floors_from, broadcast=self.team.broadcast
         )
 
-    def key(self, kind: str) -> str:
+    def key(self, kind: str, ago: float = 0) -> str:
         """A few tiles are far busier than the rest. A note is busy for some seconds, and then left alone."""
         if kind == team.TILE:
             return self.random.choices(TILES, [1 / (rank + 1) for rank in range(len(TILES))])[0]
         if kind == team.NOTE:
-            return f"note/{int(now() / _SECONDS_A_NOTE) - self.random.randint(0, 2)}"
+            return f"note/{int((now() - ago) / _SECONDS_A_NOTE) - self.random.randint(0, 2)}"
         return self.random.choice([*HOT_KEYS, self.own_key])
 
     def connect(self) -> rille.AsyncClient:

@@ -20,7 +20,7 @@ async def _get(application: Application) -> None:
     bare, random, recorder = application.connect(), application.random, application.recorder
     while application.is_loading():
         kind = random.choice(_READABLE)
-        key = application.key(kind)
+        key = application.key(kind, ago=random.choice([0, random.uniform(0, 60)]))
         floors, each_origin = random.random() < 0.5, random.random() < 0.7
         client = application.client if floors else bare
         bare.forget_floors(kind)
@@ -59,9 +59,11 @@ async def _scan(application: Application, bare: rille.AsyncClient) -> None:
         for kind in set(_READABLE) & set(team.BULK):
             bare.forget_floors(kind)
             try:
+                winners = bare.scan(kind)
                 picture = {
                     "values": [describe(record) async for record in bare.scan(kind, each_origin=True)],
-                    "winners": [describe(record) async for record in bare.scan(kind)],
+                    "winners": [describe(record) async for record in winners],
+                    "in_step": winners.in_step,
                 }
             except rille.CatchingUp:
                 continue

@@ -699,7 +699,7 @@ def test_the_highest_version_wins(story: Story, highest: bool) -> None:
 
 
 @pytest.mark.parametrize(
-    ("pruners", "wait", "sound"), [("ac", 0, True), ("a", 0, False), ("a", 31, True), ("", 31, False)]
+    ("pruners", "wait", "sound"), [("ac", 0, True), ("a", 0, False), ("a", 31, False), ("", 31, False)]
 )
 def test_a_wiped_node_skips_only_what_was_pruned(story: Story, pruners: str, wait: int, sound: bool) -> None:
     first, second = story.write("a", ALL), story.write("a", ALL)
