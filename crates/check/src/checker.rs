@@ -17,7 +17,7 @@ use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
 use crate::promises::starvation::Starvation;
 use crate::promises::wants::Wants;
-use crate::promises::{hops, p1_batches, p1_saved, p2_replicated, p4_in_step, p5_expiry};
+use crate::promises::{hops, p1_batches, p1_damage, p1_saved, p2_replicated, p4_in_step, p5_expiry};
 use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::world::Moment;
@@ -455,6 +455,7 @@ impl Checker {
             && self.order.is_settled(&self.facts, now)
             && self.joiners.is_settled(&self.facts, now)
             && self.latest.is_settled(&self.facts, now)
+            && p1_damage::is_settled(&self.facts)
             && p1_batches::is_settled(&self.facts, &self.latest.deletions)
     }
 
@@ -483,6 +484,7 @@ impl Checker {
             self.joiners.demand_all(&self.facts, &mut self.violations, end);
             latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
             self.holdings.demand_all(&self.facts, &self.latest, &mut self.violations, end);
+            p1_damage::demand_all(&self.facts, &mut self.violations, end);
             p1_batches::demand_all(&self.facts, &self.latest.deletions, &mut self.violations, end);
             for &(at, id, nodes) in &self.held_unread {
                 p2_replicated::demand_held(&self.facts, &mut self.violations, at, id, nodes);

@@ -7,7 +7,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time, TypeDef, TypeId};
 use crate::Setup;
 use crate::history::{Entry, History};
 use crate::violation::seconds;
-use crate::world::World;
+use crate::world::{Moment, World};
 
 /// The scenario, the writes and the radio's truth.
 pub struct Facts {
@@ -55,9 +55,15 @@ impl Facts {
         self.def(kind).limits.map(|limits| limits.expiry)
     }
 
-    /// Whether a record that is written at `called` may meet a node that has lowered its type's expiry.
-    pub fn is_shortened(&self, kind: TypeId, called: Time) -> bool {
-        self.setup.shortened.iter().any(|&(shortened, until)| shortened == kind && called <= until)
+    /// What a limit of a calm scenario comes to in this one.
+    pub fn allow(&self, limit: Duration) -> Duration {
+        limit.mul_f64(self.setup.slowness)
+    }
+
+    /// The neighbours that those limits hold for: those on the first radio, if it carries the type.
+    pub fn near(&self, moment: &Moment, kind: TypeId, node: NodeId) -> NodeSet {
+        let is_carried = self.setup.team.radios().next().is_some_and(|first| first.carries(kind));
+        if is_carried { moment.neighbours_on(0, node) } else { NodeSet::EMPTY }
     }
 
     /// The nodes whose applications are owed a stream, its origin included.

@@ -9,6 +9,7 @@
 
 mod cast;
 mod checker;
+mod expiries;
 mod facts;
 mod figures;
 mod history;
@@ -16,12 +17,17 @@ mod keepers;
 mod observation;
 mod promises;
 mod report;
+mod setup;
+mod spells;
 mod violation;
 mod world;
 
 pub use cast::Cast;
 pub use checker::Checker;
+pub use expiries::Expiries;
 pub use observation::*;
 pub use report::*;
 pub use rille_claims::{Outcome, Request};
+pub use setup::Setup;
+pub use spells::Spells;
 pub use violation::{Promise, Violation};

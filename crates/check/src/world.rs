@@ -8,7 +8,7 @@ use crate::keepers::Keepers;
 use crate::{Cast, NodeChange};
 
 /// A node is awake this long after it gets power or is resumed.
-const WAKING: Duration = Duration::from_secs(1);
+pub const WAKING: Duration = Duration::from_secs(1);
 
 /// The team between two changes.
 pub struct Moment {
@@ -59,6 +59,7 @@ pub struct DiskLoss {
     pub node: NodeId,
     pub at: Time,
     pub back_to: Time,
+    pub cause: NodeChange,
 }
 
 /// A call to retire a node, which no majority can have heard yet.
@@ -163,7 +164,7 @@ impl World {
     }
 
     pub fn change(&mut self, at: Time, node: NodeId, change: NodeChange) {
-        let mut lose_disk = |back_to| self.losses.push(DiskLoss { node, at, back_to });
+        let mut lose_disk = |back_to| self.losses.push(DiskLoss { node, at, back_to, cause: change });
         match change {
             NodeChange::PowerOff | NodeChange::Stop => {
                 self.reboots.extend((change == NodeChange::PowerOff).then_some((at, node)));
@@ -201,7 +202,7 @@ impl World {
             let informed = self.now().spread(informed);
             if (informed & self.cast.possible_voters).len() > (self.cast.voters - self.retiring).len() / 2 {
                 self.retiring.insert(dead);
-                self.losses.push(DiskLoss { node: dead, at, back_to: Time::ZERO });
+                self.losses.push(DiskLoss { node: dead, at, back_to: Time::ZERO, cause: NodeChange::Retire });
             } else {
                 self.motions.push(Motion { dead, informed });
             }

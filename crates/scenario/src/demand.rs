@@ -21,6 +21,10 @@ const WINDOW: f64 = 0.5;
 const DEVIATIONS: f64 = 4.0;
 /// A load still counts for this long after its end. An average over [`WINDOW`] has then fallen to a fiftieth.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// Time-sensitive records are thinned or refused before they take more than this share of the air.
+const MOST_ACCEPTED: f64 = 0.7;
+/// The chance of a late record that luck alone may leave. A case has about 10⁴ deliveries, and a swarm 10⁴ cases.
+const BAD_LUCK: f64 = 1e-9;
 
 impl Scenario {
     /// The seconds that `bytes` of records hold the channel at its slowest, in one try.
@@ -62,6 +66,44 @@ impl Scenario {
         1.0 + ((self.nodes.len() as f64 - 1.0).ln() + 0.6) / -self.failure(self.worst_loss()).ln().min(-1e-9)
     }
 
+    /// The chance of losing a frame on the worst link, right after another was lost.
+    pub fn loss_in_burst(&self) -> f64 {
+        let loss = self.worst_loss();
+        if loss > 0.0 { loss.max(1.0 - 1.0 / self.radio().loss_burst) } else { 0.0 }
+    }
+
+    /// The seconds that one time-sensitive record needs at worst, if an fsync takes `sync`: for that, for the frames ahead of
+    /// it, and for as many tries as the losses need, on what the other urgent records leave of the channel.
+    pub fn worst_delay(&self, sync: Duration) -> f64 {
+        let (radio, copies, usual_tries) = (self.radio(), self.copies(), self.usual_tries());
+        let most_tries = (BAD_LUCK.ln() / self.failure(self.loss_in_burst()).ln()).ceil().max(1.0);
+        let (mut busy, mut longest) = (0.0, 0.0f64);
+        for load in self.loads.iter().filter(|load| self.is_urgent(load.kind)) {
+            let Some(every) = load.every else { continue };
+            let (least, most) = (*load.bytes.start() as f64, *load.bytes.end() as f64);
+            let records = load.nodes.len() as f64 / every.as_secs_f64();
+            busy += records * self.airtime((least + most) / 2.0) * copies * usual_tries;
+            longest = longest.max(self.airtime(most));
+        }
+        // The write may have to wait for a commit that has just begun.
+        let saving = 2.0 * sync.as_secs_f64();
+        // When a link has just come up, a record's age is known only after a frame has gone each way, and every
+        // neighbour has such frames to send.
+        let greeting = self.nodes.len() as f64 * copies * self.airtime(0.0) * usual_tries;
+        let sending = self.airtime(radio.mtu as f64 - HEADER_BYTES)
+            + greeting
+            + longest * (copies + most_tries)
+            + 2.0 * self.airtime(0.0) * most_tries;
+        // That exchange and the record itself cross the radio's delays.
+        let delays = 3.0 * (radio.latency + radio.jitter + radio.send_jitter).as_secs_f64();
+        saving + delays + sending / (1.0 - busy.min(MOST_ACCEPTED))
+    }
+
+    fn is_urgent(&self, kind: TypeId) -> bool {
+        let definition = &self.team.types[kind.index()];
+        definition.limits.is_some() && definition.policy != Policy::None
+    }
+
     /// The times at which a type may be refused for want of air.
     pub fn overloads(&self) -> Vec<(TypeId, Range<Time>)> {
         self.overloads_with(0)
@@ -83,13 +125,9 @@ impl Scenario {
 
     /// Whether `kind` is time-sensitive, and the `loads` of its priority and above need more air than thinning can save.
     fn is_overloaded(&self, kind: TypeId, loads: &[&Load], radio: usize) -> bool {
-        let is_urgent = |kind: TypeId| {
-            let definition = &self.team.types[kind.index()];
-            definition.limits.is_some() && definition.policy != Policy::None
-        };
         let priority = |kind: TypeId| self.team.types[kind.index()].priority;
         let rivals =
-            loads.iter().filter(|load| is_urgent(load.kind) && priority(load.kind) >= priority(kind));
+            loads.iter().filter(|load| self.is_urgent(load.kind) && priority(load.kind) >= priority(kind));
         let (mut mean, mut variance, mut longest) = (0.0, 0.0, 0.0f64);
         for load in rivals {
             let bytes = *load.bytes.end() as f64;
@@ -101,7 +139,7 @@ impl Scenario {
             variance += if load.periodic { load.nodes.len() as f64 / 4.0 } else { records } * cost * cost;
             longest = longest.max(cost);
         }
-        is_urgent(kind) && mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW
+        self.is_urgent(kind) && mean + DEVIATIONS * f64::sqrt(variance) + longest > URGENT_SHARE * WINDOW
     }
 
     /// The seconds in which `bytes` are sent to everybody once, on each further radio that a type must cross. That is

@@ -24,20 +24,21 @@ const RELAYING: Duration = Duration::from_secs(20);
 /// Time enough for neighbours to read each other's clocks, if few frames are lost.
 const MEETING: Duration = Duration::from_secs(5);
 
-/// Whether a node can know at `at` that a record lives, if all that it knows is that it is from after `since`.
-fn surely_lives(facts: &Facts, entry: &Entry, since: Time, at: Time) -> bool {
+/// Whether `node` can know at `at` that a record lives, if all that it knows is that it is from after `since`.
+fn surely_lives(facts: &Facts, entry: &Entry, node: NodeId, since: Time, at: Time) -> bool {
     let age = at - since;
     let bound = match first_reboot(facts, entry) {
         Some(_) => age * 2 + DOUBT_AFTER_REBOOT,
         // A write that has waited in its client counts as an eighth older.
         None => age + age / 8 + LEAST_DOUBT + facts.setup.age_doubt,
     };
-    facts.expiry(entry.kind) >= Some(bound) && !facts.is_shortened(entry.kind, entry.write.called)
+    facts.life(entry.kind, NodeSet::of(entry.origin) | NodeSet::of(node), entry.write.called, at)
+        >= Some(bound)
 }
 
 /// Whether the record lives, and its origin has said that it is saved and still has that disk.
-fn is_kept(facts: &Facts, entry: &Entry, at: Time) -> bool {
-    surely_lives(facts, entry, entry.write.called, at)
+fn is_kept(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool {
+    surely_lives(facts, entry, node, entry.write.called, at)
         && entry.write.saved() != Time::NEVER
         && facts.world.last_loss(entry.origin) < Some(entry.write.called)
         && !may_have_noticed_fault(facts, entry, at)
@@ -80,23 +81,25 @@ fn witnesses(
     since: fn(&Facts, NodeId, Time) -> Option<Time>,
 ) -> NodeSet {
     let (Facts { setup, world, .. }, origin, called) = (facts, entry.origin, entry.write.called);
+    let meeting = MEETING.mul_f64(setup.tries);
     let is_witness = |&node: &NodeId| {
         let since = last_stop(facts, origin, called).max(since(facts, node, at)).unwrap_or(Time::ZERO);
         let spans = world.spans(called, |moment| moment.places[origin.index()].neighbours.contains(node));
         spans.into_iter().any(|(from, until)| {
-            from.max(since) + MEETING <= until
-                && surely_lives(facts, entry, until - MEETING, at)
-                && world.acquaintances(&setup.team, origin, until - MEETING).contains(node)
+            from.max(since) + meeting <= until
+                && surely_lives(facts, entry, node, until - meeting, at)
+                && world.acquaintances(&setup.team, origin, until - meeting).contains(node)
         })
     };
-    setup.team.everyone().iter().filter(|_| setup.loses_little).filter(is_witness).collect()
+    setup.team.everyone().iter().filter(is_witness).collect()
 }
 
 /// Whether the nodes of `group`, which are connected at `at`, must get the record to `node`, unless that has passed it.
 pub fn is_owed(facts: &Facts, entry: &Entry, (node, group): (NodeId, NodeSet), at: Time) -> bool {
     let has_copy = |node| last_stop(facts, node, at) < Some(entry.write.called);
     let in_range = || hops::in_range(facts, (entry.origin, entry.kind), at, at);
-    is_kept(facts, entry, at)
+    is_kept(facts, entry, node, at)
+        && facts.agree(entry.kind, group, at - RELAYING, at)
         && in_range().contains(node)
         && ((entry.write.given & group & in_range()).iter().any(has_copy)
             || group.contains(entry.origin)
@@ -117,7 +120,7 @@ pub fn comes_first(facts: &Facts, entry: &Entry, node: NodeId, at: Time) -> bool
         let is_among_them = |moment: &Moment| witnesses.covers(moment.places[entry.origin.index()].reaches);
         node != entry.origin && facts.world.during(reboot, at).iter().all(is_among_them)
     };
-    is_kept(facts, entry, at) && first_reboot(facts, entry).is_none_or(has_met_only_witnesses)
+    is_kept(facts, entry, node, at) && first_reboot(facts, entry).is_none_or(has_met_only_witnesses)
 }
 
 /// What to add to the evidence for a record that is missing.

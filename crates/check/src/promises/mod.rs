@@ -5,6 +5,7 @@ mod living;
 pub mod needless;
 pub mod over_rate;
 pub mod p1_batches;
+pub mod p1_damage;
 pub mod p1_saved;
 pub mod p2_replicated;
 pub mod p2_skipped;

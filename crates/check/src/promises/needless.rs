@@ -1,12 +1,14 @@
 //! A negative answer needs a reason. A node that always said "expired" or "catching up" would break no other promise.
 //!
-//! No promise bounds these times, so the limits here are far above what a healthy team takes.
+//! No promise bounds these times, so the limits here are far above what a healthy team takes. They are those of a calm
+//! scenario, and [`Facts::allow`] stretches them for a slower one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 
+use super::p6_deadline;
 use super::p7_claims::Call;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -49,24 +51,25 @@ pub struct Refusals {
 
 /// A wait for a time-sensitive record ended in "expired".
 pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Entry, acquaintances: NodeSet) {
-    let Some(expiry) = facts.expiry(entry.kind) else { return };
     let (origin, called) = (entry.origin, entry.write.called);
-    if facts.world.last(origin, NodeChange::PowerOff) >= Some(called)
-        || facts.is_shortened(entry.kind, called)
-    {
+    let Some(expiry) = facts.life(entry.kind, NodeSet::of(origin), called, at) else { return };
+    if facts.world.last(origin, NodeChange::PowerOff) >= Some(called) {
         return;
     }
     let life = facts.world.during(called, called + expiry);
-    let neighbours = life.iter().map(|moment| moment.places[origin.index()].neighbours);
-    let at_hand = neighbours
-        .reduce(|all, these| all & these)
-        .and_then(|nodes| (nodes & acquaintances & facts.setup.cast.keepers).iter().next());
+    let could_confirm = |node: &NodeId| {
+        let ends = NodeSet::of(origin) | NodeSet::of(*node);
+        life.iter().all(|moment| facts.near(moment, entry.kind, origin).contains(*node))
+            && p6_deadline::is_promised(facts, entry.kind, ends, called, called + expiry)
+            && facts.setup.spells.have_room(ends, called, called + expiry)
+    };
+    let at_hand = (acquaintances & facts.setup.cast.keepers).iter().find(could_confirm);
     let has_waited = !life[0].awake.contains(origin);
     let padding =
         if has_waited { (entry.write.saved().min(at) - called) / WAIT_DIVISOR } else { Duration::ZERO };
     let objection = match at_hand {
         _ if at + padding < called + expiry.mul_f64(LEAST_LIFE) => "it is still alive".to_owned(),
-        Some(node) if facts.setup.is_calm && expiry >= CONFIRMATION_TIME => {
+        Some(node) if expiry >= facts.allow(CONFIRMATION_TIME) => {
             format!("{} was a neighbour all its life", facts.name(node))
         }
         _ => return,
@@ -78,11 +81,9 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
 
 /// Objects to the calls about tasks that stayed open while the whole team was together.
 pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], end: Time) {
-    if !facts.setup.is_calm {
-        return;
-    }
-    let spans_of = |node| facts.world.spans(end, |moment| is_together(facts, moment, node));
-    let spans: Vec<_> = facts.setup.team.everyone().iter().map(spans_of).collect();
+    let (team, limit) = (facts.setup.team.everyone(), facts.allow(CLAIM_TIME));
+    let together = |node| facts.world.spans(end, |moment| is_together(facts, moment, node));
+    let spans: Vec<_> = team.iter().map(|node| facts.setup.spells.with_room(team, together(node))).collect();
     // One that is never answered breaks P7.
     for call in calls.iter().filter(|call| call.ended != Time::NEVER) {
         // A newcomer has no team until that has added it.
@@ -91,7 +92,7 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
             if is_founder { call.called } else { call.called.max(facts.world.first_listed(call.node)) };
         let mut overlaps =
             spans[call.node.index()].iter().map(|&(from, until)| (from.max(asked), until.min(call.ended)));
-        if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + CLAIM_TIME) {
+        if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + limit) {
             violations.add(Promise::Service, until, call.node, || {
                 let (request, from) = (&call.request, seconds(from));
                 format!("has had no answer to {request:?} since {from:.3} s, though the team was together")
@@ -100,10 +101,13 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
     }
 }
 
-/// Whether all but the guests are awake and each other's neighbours, with `node` among them.
-fn is_together(facts: &Facts, moment: &Moment, node: NodeId) -> bool {
-    let team = (facts.setup.team.everyone() - facts.setup.cast.guests) | NodeSet::of(node);
-    let hears_all = |node: NodeId| moment.places[node.index()].neighbours.covers(team - NodeSet::of(node));
+/// Whether all but the guests and the retired are awake and each other's neighbours on the first radio, with `node` among them.
+pub(super) fn is_together(facts: &Facts, moment: &Moment, node: NodeId) -> bool {
+    let Facts { setup, world, .. } = facts;
+    let is_gone = |node: &NodeId| world.last(*node, NodeChange::Retire) <= Some(moment.since);
+    let gone: NodeSet = world.retired.iter().filter(is_gone).collect();
+    let team = (setup.team.everyone() - setup.cast.guests - gone) | NodeSet::of(node);
+    let hears_all = |node: NodeId| moment.neighbours_on(0, node).covers(team - NodeSet::of(node));
     moment.awake.covers(team) && team.iter().all(hears_all)
 }
 
@@ -159,20 +163,18 @@ impl Refusals {
 
     /// A write that is still open is being refused for want of room.
     pub fn no_room(&mut self, facts: &Facts, violations: &mut Violations, at: Time, node: NodeId) {
-        let Some(budget) = facts.budget(node).filter(|_| facts.setup.is_calm) else { return };
-        if at < self.next_count.max(self.backlog_moved + PRUNING_TIME)
-            || !facts
-                .world
-                .during(at - PRUNING_TIME, at)
-                .iter()
-                .all(|moment| is_together(facts, moment, node))
+        let Some(budget) = facts.budget(node) else { return };
+        let pruning = facts.allow(PRUNING_TIME);
+        if at < self.next_count.max(self.backlog_moved + pruning)
+            || !facts.setup.spells.have_room(facts.setup.team.everyone(), at - pruning, at)
+            || !facts.world.during(at - pruning, at).iter().all(|moment| is_together(facts, moment, node))
         {
             return;
         }
         self.next_count = at + COUNT_GAP;
         let may_be_held = |entry: &Entry| {
             !is_pruned_when_delivered(facts, entry.kind)
-                || at < entry.write.called + PRUNING_TIME * 2
+                || at < entry.write.called + pruning * 2
                 || !entry.write.given.covers(facts.keepers(entry.origin, entry.kind))
         };
         if let Some(bytes) = far_within(facts, budget, may_be_held) {

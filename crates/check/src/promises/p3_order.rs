@@ -6,7 +6,7 @@
 
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
-use super::p6_deadline::DEADLINE;
+use super::p6_deadline;
 use super::pruning::{self, Progress};
 use super::{blame, living, may_be_lost};
 use crate::facts::Facts;
@@ -349,7 +349,8 @@ impl Step<'_> {
     /// Whether `entry` has expired, or may have been pruned or lost.
     fn may_be_gap(&self, entry: &Entry) -> bool {
         let Self { facts, at, node, .. } = *self;
-        let Some(expiry) = facts.expiry(entry.kind) else {
+        let (ends, called) = (NodeSet::of(entry.origin) | NodeSet::of(node), entry.write.called);
+        let Some(expiry) = facts.life(entry.kind, ends, called, at) else {
             return may_be_lost(facts, entry) || self.may_be_pruned(entry);
         };
         if living::comes_first(facts, entry, node, at) {
@@ -361,10 +362,8 @@ impl Step<'_> {
             moments.iter().any(|moment| !moment.awake.contains(node) || !moment.awake.contains(entry.origin));
         at - entry.write.called >= expiry / 2
             || restarted
-            || expiry < DEADLINE
-            || facts.is_shortened(entry.kind, entry.write.called)
             || entry.write.phase != Phase::Run
-            || !facts.setup.deadline_is_possible
+            || !p6_deadline::is_promised(facts, entry.kind, ends, called, at)
     }
 
     fn may_be_pruned(&self, entry: &Entry) -> bool {

@@ -24,8 +24,9 @@ pub fn read(
     values: &[(Entry, u64)],
 ) {
     let Facts { setup, world, history } = facts;
-    let since = at - NOTICE;
-    for (entry, version) in values.iter().filter(|_| in_step && setup.loses_little) {
+    let notice = NOTICE.mul_f64(setup.tries);
+    let since = at - notice;
+    for (entry, version) in values.iter().filter(|_| in_step) {
         let slot = entry.write.slot as usize;
         if history.is_deletion(entry) || !deletions.may_cover(facts, slot, *version) {
             continue;
@@ -43,7 +44,7 @@ pub fn read(
         if let Some(peer) = peers.iter().filter(|_| is_recipient).find(knew) {
             violations.add(Promise::P4, at, node, || {
                 let (value, peer) = (facts.describe(entry), facts.name(peer));
-                format!("read {value} as in step, after {NOTICE:?} beside {peer}, which has its deletion")
+                format!("read {value} as in step, after {notice:.0?} beside {peer}, which has its deletion")
             });
         }
     }

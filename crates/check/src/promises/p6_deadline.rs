@@ -131,6 +131,14 @@ impl Deadline {
     }
 }
 
+/// Whether the assumptions of P6 hold from `from` to `until`, for a writer and a reader.
+pub fn is_promised(facts: &Facts, kind: TypeId, ends: NodeSet, from: Time, until: Time) -> bool {
+    facts.setup.deadline_is_possible
+        && facts.life(kind, ends, from, until) >= Some(DEADLINE)
+        && facts.agree(kind, ends, from, until)
+        && (facts.setup.spells.slow_nodes(from, until) & ends).is_empty()
+}
+
 fn judge(
     facts: &Facts,
     violations: &mut Violations,
@@ -153,12 +161,6 @@ fn judge(
             neighbours |= throughout(DEADLINE, &|moment| moment.neighbours_on(radio.index, origin));
         }
     }
-    let distant = facts.setup.distant_nodes;
-    let neighbours = if distant.contains(origin) || facts.is_shortened(kind, watch.called) {
-        NodeSet::EMPTY
-    } else {
-        neighbours - distant
-    };
     let beyond =
         |moment: &Moment| moment.places[origin.index()].group - moment.places[origin.index()].neighbours;
     let relayed = (throughout(RELAY_WINDOW, &beyond) & equipped) - neighbours;
@@ -188,7 +190,13 @@ fn judge(
         tally.received += u64::from(watch.received.contains(node));
         if arrival > watch.called + DEADLINE {
             tally.late += 1;
-            if facts.setup.deadline_is_possible && facts.expiry(kind) >= Some(DEADLINE) {
+            if is_promised(
+                facts,
+                kind,
+                NodeSet::of(origin) | NodeSet::of(node),
+                watch.called,
+                watch.called + DEADLINE,
+            ) {
                 violations.add(Promise::P6, watch.called + DEADLINE, node, || {
                     let record = facts.describe_call(origin, kind, watch.called);
                     match arrival {

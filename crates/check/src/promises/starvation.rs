@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, Urgency};
+use rille_types::{NodeId, NodeSet, Time, Urgency};
 
-use super::needless::far_within;
+use super::needless::{far_within, is_together};
 use crate::Promise;
 use crate::facts::Facts;
 use crate::history::Entry;
@@ -51,16 +51,24 @@ impl Starvation {
         }
         let (Facts { setup, world, .. }, class) = (facts, self.class(facts, entry));
         let since = std::mem::replace(&mut class.last_delivery, at).max(entry.write.called);
+        // A node that has lost its disk gets records again, which it did not lack before.
+        let since = since.max(world.last_loss(node).unwrap_or(Time::ZERO));
         // Every origin may be sending its largest record at once, to each teammate in turn.
         let copies = if setup.team.radio.broadcast { 1 } else { facts.team_size() };
         let bits = f64::from(class.largest_bytes) * (8 * facts.team_size() * copies) as f64;
-        let limit =
-            LEAST_WAIT + Duration::from_secs_f64(bits / (LEAST_SHARE * setup.team.radio.rate_bps as f64));
-        if at < since + limit || !setup.is_calm || !world.losses.is_empty() {
+        let limit = facts.allow(LEAST_WAIT)
+            + Duration::from_secs_f64(bits / (LEAST_SHARE * setup.team.radio.rate_bps as f64));
+        if at < since + limit {
             return;
         }
         let since = since.max(teammates_since(facts, at, entry.origin.min(node), entry.origin.max(node)));
-        let spans = world.spans(at, |moment| moment.places[entry.origin.index()].neighbours.contains(node));
+        let spans = world.spans(at, |moment| {
+            // After a lost disk, a stream may wait until each teammate has said what it lacks.
+            let is_whole = || is_together(facts, moment, node);
+            facts.near(moment, entry.kind, entry.origin).contains(node)
+                && (world.losses.is_empty() || is_whole())
+        });
+        let spans = setup.spells.with_room(NodeSet::of(entry.origin) | NodeSet::of(node), spans);
         let has_room = |until| {
             let was_written = |entry: &Entry| entry.write.called <= until;
             facts.budget(node).is_none_or(|budget| far_within(facts, budget, was_written).is_some())
@@ -79,10 +87,11 @@ impl Starvation {
 }
 
 /// From when `older` lists a newcomer, or must: it has been connected for long with a node that has the roster. At most `now`.
-fn teammates_since(Facts { setup, world, .. }: &Facts, now: Time, older: NodeId, newer: NodeId) -> Time {
+fn teammates_since(facts: &Facts, now: Time, older: NodeId, newer: NodeId) -> Time {
+    let (Facts { setup, world, .. }, wait) = (facts, facts.allow(LEAST_WAIT));
     let told = |node: NodeId, by: NodeId, knows: Time| {
         let spans = world.spans(now, |moment| moment.places[node.index()].group.contains(by));
-        let long = spans.into_iter().map(|(from, until)| (from.max(knows) + LEAST_WAIT, until));
+        let long = spans.into_iter().map(|(from, until)| (from.max(knows) + wait, until));
         long.filter(|(at, until)| at <= until).map(|(at, _)| at).fold(now, Time::min)
     };
     let (team, listed) =

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use rille_check::{Observation, Outcome, Phase, Promise, Request, Setup};
+use rille_check::{NodeChange, Observation, Outcome, Phase, Promise, Request, Setup};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::story::*;
@@ -18,7 +18,7 @@ fn expire(mut story: Story, end: f64, meanwhile: impl Fn(&mut Story)) -> Story {
 fn a_wait_may_expire_only_without_a_lasting_neighbour_on_a_calm_radio() {
     expire(Story::new(), 3.0, |story| story.link(&[(A, C)])).breaks(Promise::Service, "c was a neighbour");
     expire(Story::new(), 3.0, |story| story.link(&[(B, C)])).keeps_all();
-    expire(Story::with(Setup { is_calm: false, ..setup() }), 3.0, |_| {}).keeps_all();
+    expire(Story::with(Setup { slowness: 1.5, ..setup() }), 3.0, |_| {}).keeps_all();
 }
 
 #[test]
@@ -179,4 +179,49 @@ fn a_newcomer_is_starved_once_its_neighbour_has_heard_of_it_or_must_have() {
     wait(Some(B), &[(A, C)]).keeps_all();
     wait(Some(A), &[(A, C)]).breaks(Promise::Service, "since 1.000 s");
     wait(Some(B), &[(A, C), (A, B)]).breaks(Promise::Service, "since 21.000 s");
+}
+
+/// A claim at the start, which is granted after 50 s.
+fn slow_claim(mut story: Story) -> Story {
+    let call = story.ask(A, Request::Claim("task".into()));
+    story.at(50.0).answer(call, Outcome::Granted { fence: 1 });
+    story
+}
+
+#[test]
+fn a_slow_scenario_stretches_the_limit_of_a_claim() {
+    slow_claim(Story::with(Setup { slowness: 2.6, ..setup() })).keeps_all();
+    slow_claim(Story::with(Setup { slowness: 2.4, ..setup() })).breaks(Promise::Service, "was together");
+}
+
+#[test]
+fn a_full_disk_excuses_a_slow_claim_only_while_it_lasts() {
+    let full_until = |until| {
+        let mut setup = setup();
+        setup.spells.full.push((B, Time(15_000_000)..Time(until)));
+        slow_claim(Story::with(setup))
+    };
+    full_until(35_000_000).keeps_all();
+    full_until(25_000_000).breaks(Promise::Service, "since 25.000 s");
+}
+
+#[test]
+fn a_team_is_together_without_its_retired_nodes() {
+    let mut story = Story::new();
+    story.change(C, NodeChange::Retire);
+    slow_claim(story).breaks(Promise::Service, "was together");
+}
+
+#[test]
+fn a_lost_disk_excuses_a_standstill_only_while_a_teammate_is_away() {
+    let stalled = |links: &[_]| {
+        let mut story = Story::unsettled();
+        story.wipe(C);
+        story.link(links);
+        let record = story.at(5.0).write(A, FINDING);
+        story.at(40.0).deliver(&record, &[B]);
+        story
+    };
+    stalled(&[(A, B)]).keeps_all();
+    stalled(&[(A, B), (A, C), (B, C)]).breaks(Promise::Service, "nothing of its urgency moved");
 }

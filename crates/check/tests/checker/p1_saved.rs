@@ -110,3 +110,19 @@ fn a_deletion_excuses_a_value_of_a_batch_only_if_its_writer_had_not_seen_it() {
     story(3.0, true).breaks(Promise::P1, "saved in part");
     story(1.5, false).breaks(Promise::P1, "saved in part");
 }
+
+#[test]
+fn a_flipped_bit_excuses_the_loss_of_one_frame() {
+    let losing = |lost: usize, fault| {
+        let mut story = Story::new();
+        let records: Vec<_> = (0..60).map(|_| story.write(A, FINDING)).collect();
+        story.at(5.0).restart(A, Some(fault));
+        records[..60 - lost].iter().for_each(|record| story.deliver(record, &[A, B, C]));
+        story
+    };
+    losing(42, NodeChange::Damage).keeps_all();
+    losing(60, NodeChange::Wipe).keeps_all();
+    let mut story = losing(43, NodeChange::Damage);
+    assert!(!story.is_settled());
+    story.breaks(Promise::P1, "more than its flipped bits can cost");
+}

@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use rille_check::{NodeChange, Observation, Promise, Setup};
+use rille_types::Time;
 
 use crate::story::*;
 
@@ -81,4 +84,40 @@ fn a_newcomer_is_a_neighbour_of_those_who_have_heard_of_it() {
     story.at(3.0).write(C, WARNING);
     let report = story.breaks(Promise::P6, "written at 3.000 s");
     assert_eq!((report.urgent.count, report.urgent.late, report.violations[0].node.as_str()), (2, 1, "b"));
+}
+
+#[test]
+fn a_slow_spell_excuses_only_the_records_that_meet_it() {
+    let late = |slow, written: f64| {
+        let mut setup = setup();
+        setup.spells.slow.push((slow, Time(10_000_000)..Time(20_000_000)));
+        let mut story = Story::with(setup);
+        let warning = story.at(written).write(A, WARNING);
+        story.deliver(&warning, &[C]);
+        story.at(written + 1.0).deliver(&warning, &[B]);
+        story
+    };
+    late(A, 9.6).keeps_all();
+    late(B, 19.9).keeps_all();
+    for (slow, written) in [(A, 9.4), (B, 20.0), (C, 15.0)] {
+        late(slow, written).breaks(Promise::P6, "only after 1s");
+    }
+}
+
+#[test]
+fn a_lowered_expiry_excuses_only_the_nodes_that_disagree() {
+    let late = |lowering: &[_], written: f64| {
+        let mut setup = setup();
+        let change = |&node| (Time(10_000_000), node, WARNING, Duration::from_secs(1));
+        setup.expiries.0.extend(lowering.iter().map(change));
+        let mut story = Story::with(setup);
+        let warning = story.at(written).write(A, WARNING);
+        story.deliver(&warning, &[C]);
+        story
+    };
+    late(&[A], 15.0).keeps_all();
+    late(&[B], 15.0).keeps_all();
+    for (lowering, written) in [(&[A][..], 5.0), (&[C], 15.0), (&[A, B], 15.0)] {
+        late(lowering, written).breaks(Promise::P6, "did not get");
+    }
 }

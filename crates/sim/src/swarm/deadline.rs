@@ -2,67 +2,34 @@
 
 use std::collections::BTreeMap;
 
-use rille_scenario::{Change, HEADER_BYTES, Scenario};
+use rille_scenario::{Change, Load, Scenario};
 use rille_types::{NodeId, NodeSet, Policy, Time};
 
 const DEADLINE: f64 = 0.5;
-/// Time-sensitive records are thinned or refused before they take more than this share of the air.
-const MOST_ACCEPTED: f64 = 0.7;
-/// The chance of a late record that luck alone may leave. A case has about 10⁴ deliveries, and a swarm 10⁴ cases.
-const BAD_LUCK: f64 = 1e-9;
 
-/// Adds up the worst case of one record: its fsync, the frames ahead of it, and as many tries as the losses
-/// need, on what the other urgent records leave of the channel. No node's behaviour enters into it.
+/// Whether the worst case of one record fits, and so does each backlog that it can wait behind. A spell of slow fsyncs
+/// does not count, since the checker excuses just the records that meet it.
 pub fn deadline_is_possible(scenario: &Scenario) -> bool {
-    let radio = scenario.radio();
-    let room = radio.mtu as f64 - HEADER_BYTES;
-    let airtime = |bytes| scenario.airtime(bytes);
-    let neighbours = scenario.nodes.len() as f64 - 1.0;
-    let (copies, loss, usual_tries) = (scenario.copies(), scenario.worst_loss(), scenario.usual_tries());
-    // In a burst each loss makes the next likely.
-    let in_burst = if loss > 0.0 { loss.max(1.0 - 1.0 / radio.loss_burst) } else { 0.0 };
-    let most_tries = (BAD_LUCK.ln() / scenario.failure(in_burst).ln()).ceil().max(1.0);
+    scenario.worst_delay(scenario.sync) <= DEADLINE
+        && !scenario.loads.iter().any(|load| has_long_backlog(scenario, load))
+}
 
-    let (mut busy, mut longest) = (0.0, 0.0f64);
-    for load in &scenario.loads {
-        let definition = &scenario.team.types[load.kind.index()];
-        let (Some(limits), Some(every)) = (definition.limits, load.every) else { continue };
-        if definition.policy == Policy::None {
-            continue;
-        }
-        let (least, most) = (*load.bytes.start() as f64, *load.bytes.end() as f64);
-        busy += load.nodes.len() as f64 / every.as_secs_f64()
-            * airtime((least + most) / 2.0)
-            * copies
-            * usual_tries;
-        longest = longest.max(airtime(most));
-        if definition.policy == Policy::All {
-            let crossing = |absence: f64| {
-                let records = absence.min(limits.expiry.as_secs_f64()) / every.as_secs_f64();
-                airtime(records * (least + most) / 2.0) / (1.0 - scenario.failure(radio.loss))
-            };
-            // A new record waits for the living ones that its listener missed. Each origin writes one within `every`
-            // of the link's return, so all of their backlogs must cross by then and the deadline.
-            let is_too_long = |absences: &Absences| {
-                let crossings = absences.values().map(|absence| crossing(*absence));
-                crossings.clone().fold(crossings.sum::<f64>() - every.as_secs_f64(), f64::max) > DEADLINE
-            };
-            if returns(scenario, load.nodes).values().any(is_too_long) {
-                return false;
-            }
-        }
-    }
-
-    // The write may have to wait for a commit that has just begun.
-    let saving = 2.0 * scenario.slowest_sync().as_secs_f64();
-    // When a link has just come up, a record's age is known only after a frame has gone each way, and every
-    // neighbour has such frames to send.
-    let greeting = (neighbours + 1.0) * copies * airtime(0.0) * usual_tries;
-    let sending =
-        airtime(room) + greeting + longest * (copies + most_tries) + 2.0 * airtime(0.0) * most_tries;
-    // That exchange and the record itself cross the radio's delays.
-    let delays = 3.0 * (radio.latency + radio.jitter + radio.send_jitter).as_secs_f64();
-    saving + delays + sending / (1.0 - busy.min(MOST_ACCEPTED)) <= DEADLINE
+fn has_long_backlog(scenario: &Scenario, load: &Load) -> bool {
+    let definition = &scenario.team.types[load.kind.index()];
+    let (Policy::All, Some(limits), Some(every)) = (definition.policy, definition.limits, load.every) else {
+        return false;
+    };
+    let (least, most) = (*load.bytes.start() as f64, *load.bytes.end() as f64);
+    let crossing = |absence: f64| {
+        let records = absence.min(limits.expiry.as_secs_f64()) / every.as_secs_f64();
+        scenario.airtime(records * (least + most) / 2.0) / (1.0 - scenario.failure(scenario.radio().loss))
+    };
+    // A new record waits for the living ones that its listener missed. Each origin writes one within `every`
+    // of the link's return, so all of their backlogs must cross by then and the deadline.
+    returns(scenario, load.nodes).values().any(|absences| {
+        let crossings = absences.values().map(|absence| crossing(*absence));
+        crossings.clone().fold(crossings.sum::<f64>() - every.as_secs_f64(), f64::max) > DEADLINE
+    })
 }
 
 /// For some origins, the seconds of their records that a listener has missed.

@@ -58,9 +58,9 @@ fn expect_files_to_fail(part: usize) {
     for path in files("open").into_iter().skip(part).step_by(PARTS) {
         let (name, text) = (path.file_stem().unwrap().display(), std::fs::read_to_string(&path).unwrap());
         assert!(known.contains(&format!("`{name}`")), "the known issues do not list {name}");
-        let words = text.lines().next().and_then(|line| line.strip_prefix("# Shows: ")).unwrap();
+        let words = shown(&text);
         let is_shown = match rille_sim::play_case(&Scenario::parse(&text).unwrap()) {
-            Ok(outcome) => outcome.report.violations.iter().any(|it| it.evidence.contains(words)),
+            Ok(outcome) => outcome.report.violations.iter().any(|it| it.to_string().contains(words)),
             Err(error) => error.contains(words),
         };
         if !is_shown {
@@ -73,6 +73,10 @@ fn expect_files_to_fail(part: usize) {
     }
 }
 
+fn shown(case: &str) -> &str {
+    case.lines().next().and_then(|line| line.strip_prefix("# Shows: ")).unwrap()
+}
+
 fn files(folder: &str) -> Vec<PathBuf> {
     let files = std::fs::read_dir(format!("{}/tests/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
     let mut paths: Vec<_> = files.map(|file| file.unwrap().path()).collect();
@@ -80,12 +84,23 @@ fn files(folder: &str) -> Vec<PathBuf> {
     paths
 }
 
+/// A seed that has a case in `open` may show that one fault.
 fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_late: bool) {
     assert_none_fails(part, seeds, |seed| {
-        let failures = rille_sim::swarm(focus, seed..=seed, NonZeroUsize::MIN, |_, _| {}).failures;
-        let is_wrong = |evidence: &String| !(evidence.starts_with("P6") && may_be_late);
-        let wrong = failures.into_iter().filter(|failure| failure.evidence.iter().any(is_wrong));
-        wrong.map(|failure| failure.to_string()).collect()
+        let open = files("open").into_iter().find(|path| path.ends_with(format!("{focus}-{seed}.toml")));
+        let open = open.map(|path| std::fs::read_to_string(path).unwrap());
+        let is_wrong = |evidence: &String| {
+            !(may_be_late && evidence.starts_with("P6")
+                || open.iter().any(|case| evidence.contains(shown(case))))
+        };
+        let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
+        {
+            Ok(outcome) => outcome.report.violations.iter().map(ToString::to_string).find(is_wrong),
+            Err(error) => Some(error),
+        };
+        wrong.map_or(String::new(), |evidence| {
+            format!("rille sim --swarm --focus {focus} --seed {seed}\n  {evidence}\n")
+        })
     });
 }
 
