@@ -311,7 +311,9 @@ impl History {
         let is_raised = record.version > entry.write.version
             && entry.write.saved() != Time::NEVER
             && !self.is_lifted(entry.write.version, record.version);
-        if self.is_urgent[id.kind.index()] && is_raised && was_sent && self.conditions.are_met() {
+        // After a false alarm, only values that were held back are written again.
+        let was_held_if_raised = self.is_urgent[id.kind.index()] || self.life(id.origin) == 0;
+        if was_held_if_raised && is_raised && was_sent && self.conditions.are_met() {
             return Err("it was written again under a higher version, after a teammate had got it");
         }
         let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };

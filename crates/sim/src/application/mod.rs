@@ -81,7 +81,7 @@ type Plan<T> = Peekable<Box<dyn Iterator<Item = T> + Send>>;
 pub struct Application {
     /// A relay has none, so this one makes no call.
     is_absent: bool,
-    /// On a node that is a relay for some of the time, it only subscribes.
+    /// On a node that is a relay for some of the time, it only subscribes and reads.
     only_subscribes: bool,
     writes: Plan<PlannedWrite>,
     claims: Plan<PlannedClaim>,
@@ -258,7 +258,7 @@ impl Application {
         if self.is_absent {
             return Time::NEVER;
         } else if self.only_subscribes {
-            return self.subscriber.poll_at();
+            return self.subscriber.poll_at().min(self.next_read);
         }
         let write = self.writes.peek().map_or(Time::NEVER, |write| write.at);
         let claim = self.claims.peek().map_or(Time::NEVER, |claim| claim.at);
