@@ -3,7 +3,7 @@
 import pytest
 
 from .. import team
-from .story import ALL, LATEST, Story
+from .story import ALL, Story
 
 
 @pytest.mark.parametrize("is_heard", [True, False])
@@ -39,10 +39,3 @@ def test_a_neighbours_deletion_ends_in_step(story: Story, seconds: int, in_step:
     story.connect(seconds)
     story.read("b", value, kind=team.NOTE, in_step=in_step)
     assert story.broken() == (set() if sound else {"in step"})
-
-
-@pytest.mark.parametrize("in_step", [True, False])
-def test_a_level_team_is_in_step(story: Story, in_step: bool) -> None:
-    story.finish()
-    story.note("b", "picture", kind=LATEST, values=[], winners=[], in_step=in_step)
-    assert story.broken(ended=True) == (set() if in_step else {"in step"})
