@@ -1,7 +1,6 @@
 //! The swarm's first seeds, and the cases that have found bugs.
 
 use std::io::Write;
-use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
