@@ -16,7 +16,7 @@ use crate::urgent::{Board, Post};
 use crate::{Mark, Record, RecordId, Token};
 
 /// The most keys of one type and origin that a token has marks for. The values of others may come again.
-const MOST_KEYS: usize = 1024;
+pub(super) const MOST_KEYS: usize = 1024;
 
 pub struct KeyMarks {
     /// For each stream, the keys that the token has marks for.
@@ -33,8 +33,13 @@ struct KeyMark {
     needed_until: Time,
 }
 
+/// What stands for the boot in a key's mark.
+pub(super) fn mark_of(key: &str) -> BootId {
+    BootId::from_u64(key_hash(key) >> 16)
+}
+
 fn place(Record { id, key, .. }: &Record) -> RecordId {
-    RecordId { boot: BootId::from_u64(key_hash(key) >> 16), seq: 0, ..*id }
+    RecordId { boot: mark_of(key), seq: 0, ..*id }
 }
 
 /// How long a mark is kept. Nodes know a value's age only within bounds, so that is twice its life.

@@ -18,7 +18,7 @@ pub enum MarkMeaning {
     Offset { place: RecordId, owed: Option<NodeId> },
     /// The last record that was passed of a boot of a [time-sensitive stream](super::streams).
     Record(RecordId),
-    /// The last version that was passed of a [time-sensitive key](super::keys), whose hash stands for the boot.
+    /// The last version that was passed of a [time-sensitive key](super::keys) or an [early value](super::early), whose hash stands for the boot.
     Key { version: u64 },
     /// The last version of a boot's time-sensitive values, as version 0.4.0 marked them.
     OldBoot { version: u64 },
@@ -30,6 +30,7 @@ impl MarkMeaning {
         match (seq >> OFFSET_BITS).checked_sub(1).and_then(NodeId::at) {
             _ if boot == STAMP => Self::Stamp { incarnation: seq, is_doubtful: version & 1 == 1 },
             _ if schema.is_urgent_latest(kind) && seq == 0 => Self::Key { version },
+            _ if schema.is_bulk_latest(kind) && seq == 0 && version > 0 => Self::Key { version },
             _ if schema.is_urgent_latest(kind) => Self::OldBoot { version },
             _ if schema.is_urgent(kind) => Self::Record(place),
             Some(owed) if schema.is_bulk_latest(kind) => {

@@ -2,6 +2,7 @@
 
 pub mod cursors;
 mod dead_marks;
+mod early;
 mod floors;
 mod keys;
 mod links;

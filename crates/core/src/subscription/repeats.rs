@@ -16,8 +16,11 @@ pub fn owed(
     first: NodeId,
     is_passed: impl Fn(&Current) -> bool,
 ) -> Vec<(NodeId, Current)> {
-    // An early value may have been given in place of an older one.
-    let is_early = |value: &Current| store.early.at(value.place()).is_some();
+    // An early value stands in for an older one.
+    let is_early = |value: &Current| {
+        let older = store.current(kind, key, store[value.run].name.origin);
+        store.early.at(value.place()).is_some() && older.is_some_and(|older| is_passed(&older))
+    };
     let (page, _) = store.page_with_early(kind, key, |other| other == key);
     (page.into_iter().flat_map(|keyed| keyed.values))
         .filter(|value| is_passed(value) || is_early(value))

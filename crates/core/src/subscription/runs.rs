@@ -14,6 +14,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::early::EarlyMarks;
 use super::marks::{Marks, widely_known};
 use super::{Floors, links, meaning, repeats, stamps};
 use crate::store::record::Content;
@@ -21,7 +22,7 @@ use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
 use crate::store::{Current, Span, Store};
 use crate::wire::{Ancestry, RunName};
-use crate::{Deferred, Event, Floor, Mark, Record, RecordId, Token};
+use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
 /// How many steps one run gets before the others have a turn.
 const TURN_STEPS: u32 = 256;
@@ -38,6 +39,7 @@ pub struct RunCursor {
     /// Those of its places that reading has yet to pass. One that a gap has set may lie inside a record.
     unpassed: BTreeMap<RunNo, u64>,
     marks: Marks,
+    early: EarlyMarks,
     /// The token's marks that lie beyond what this disk knows, or on a chain whose start it does not know.
     pending: BTreeMap<Stream, Vec<RecordId>>,
     /// The token's boots whose marks are known to imply no more than it says.
@@ -64,7 +66,7 @@ pub struct RunCursor {
 
 impl RunCursor {
     pub fn new(store: &Store, kinds: Vec<TypeId>, token: &Token) -> Self {
-        let mut cursor = Self { kinds, ..Self::default() };
+        let mut cursor = Self { kinds, early: EarlyMarks::new(&store.schema, token), ..Self::default() };
         for (place, next) in
             meaning::offsets(&store.schema, token).filter(|(place, _)| cursor.kinds.contains(&place.kind))
         {
@@ -294,22 +296,30 @@ impl RunCursor {
                 Some(Record { id: RecordId { kind, origin, .. }, key, version, .. })
                     if let Some(early) = store.early.above(kind, &key, origin, version.into()) =>
                 {
-                    let is_due = floors.admit_bulk(store, (kind, origin, &key), early.version);
-                    is_due.then(|| store.fetch(early)).flatten().map(|content| {
-                        floors.present(Floor { kind, key, origin, version: early.version.number() });
-                        (place, Some(deferred.record(store[early.run].id_at(early.end), content)))
-                    })
+                    let name = (kind, origin, &*key);
+                    if floors.admit_bulk(store, name, early.version)
+                        && !self.early.has(name, early.version)
+                        && let Some(content) = store.fetch(early)
+                    {
+                        let (place, replaces) = self.early.give(name, early.version);
+                        let record = deferred.record(store[early.run].id_at(early.end), content);
+                        return Some(Event::new(place, replaces, Some(record)));
+                    }
+                    None
                 }
-                Some(Record { id, ref key, version, .. })
-                    if floors.admit_bulk(store, (id.kind, id.origin, key), version.into()) =>
-                {
-                    Some((place, record))
+                Some(Record { id, ref key, version, .. }) => {
+                    let (name, version) = ((id.kind, id.origin, &**key), version.into());
+                    let is_due = floors.admit_bulk(store, name, version) && !self.early.has(name, version);
+                    self.early.pass(no, name, version);
+                    is_due.then_some((place, record))
                 }
                 _ => None,
             };
             if let Some((place, record)) = given {
                 let is_new_boot = self.marks.set(store, no, store[no].span_before(end), end);
-                let replaces = if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
+                let mut replaces =
+                    if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
+                replaces.extend(self.early.take_passed(no, place));
                 return Some(Event::new(place, replaces, record));
             }
         }
@@ -383,7 +393,11 @@ impl RunCursor {
         first: NodeId,
     ) -> Vec<(NodeId, Current)> {
         floors.note_deletion(kind, key);
-        repeats::owed(store, floors, (kind, key), first, |value| self.passed(store, value.run) >= value.end)
+        let is_passed = |value: &Current| {
+            self.passed(store, value.run) >= value.end
+                || self.early.has((kind, store[value.run].name.origin, key), value.version)
+        };
+        repeats::owed(store, floors, (kind, key), first, is_passed)
     }
 
     fn promise(&mut self, store: &mut Store, begin: RecordId, value: Current) {

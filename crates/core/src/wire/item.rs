@@ -443,7 +443,8 @@ impl<'a> Item<'a> {
             | ItemKind::Listing
             | ItemKind::Digest
             | ItemKind::AskBucket
-            | ItemKind::AskCopy => Self::Value(ValueItem::decode(input, kind, flags)?),
+            | ItemKind::AskCopy
+            | ItemKind::Deleted => Self::Value(ValueItem::decode(input, kind, flags)?),
             ItemKind::AskLevel => Self::AskLevel { round: input.byte()? },
             ItemKind::Level => Self::Level {
                 node: take_node(input)?,

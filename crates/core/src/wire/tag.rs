@@ -104,6 +104,7 @@ kinds! {
     AskCopy = 0xba, flags: 0;
     AskLevel = 0xbb, flags: 0;
     Level = 0xbc, flags: 1;
+    Deleted = 0xbe, flags: 0;
 
     // Skippable
     Type = 0xd0, flags: 2;

@@ -1,5 +1,7 @@
 //! The items by which nodes agree on `latest` values.
 
+use std::num::NonZeroU64;
+
 use rille_types::{BootId, NodeId, NodeSet, TypeId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +31,10 @@ pub enum ValueItem {
     AskBucket { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket },
     /// The answer to that.
     Listing { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, contents: Contents },
-    /// The sender lacks a version that `node` has listed.
-    AskCopy { node: NodeId, kind: TypeId, id: u64, version: Version },
+    /// The sender lacks a version that `node` has listed. It would decline a record of more than `most_bytes`.
+    AskCopy { node: NodeId, kind: TypeId, id: u64, version: Version, most_bytes: Option<NonZeroU64> },
+    /// Answers that for a tombstone, to a `node` that has no room for records. It makes the copy itself.
+    Deleted { node: NodeId, kind: TypeId, id: u64, version: Version },
 }
 
 /// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
@@ -153,8 +157,14 @@ impl ValueItem {
                 bucket.encode(out);
                 contents.encode(out);
             }
-            Self::AskCopy { node, kind, id, version } => {
+            Self::AskCopy { node, kind, id, version, most_bytes } => {
                 out.extend([ItemKind::AskCopy.tag(&[]), node.0, kind.0]);
+                out.extend(id.to_le_bytes());
+                out.put_varint(version.number());
+                out.put_varint(most_bytes.map_or(0, NonZeroU64::get));
+            }
+            Self::Deleted { node, kind, id, version } => {
+                out.extend([ItemKind::Deleted.tag(&[]), node.0, kind.0]);
                 out.extend(id.to_le_bytes());
                 out.put_varint(version.number());
             }
@@ -196,6 +206,13 @@ impl ValueItem {
                 has_backlog: flags[1],
             },
             ItemKind::AskCopy => Self::AskCopy {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                id: u64::from_le_bytes(input.array()?),
+                version: input.wide_varint()?.into(),
+                most_bytes: NonZeroU64::new(input.varint()?),
+            },
+            ItemKind::Deleted => Self::Deleted {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
                 id: u64::from_le_bytes(input.array()?),
@@ -308,7 +325,14 @@ mod tests {
                 bucket: TreeBucket::ROOT,
                 contents: Contents::Sums([9; FAN_OUT]),
             },
-            ValueItem::AskCopy { node, kind, id: u64::MAX, version: (1 << 62).into() },
+            ValueItem::AskCopy {
+                node,
+                kind,
+                id: u64::MAX,
+                version: (1 << 62).into(),
+                most_bytes: NonZeroU64::new(999),
+            },
+            ValueItem::Deleted { node, kind, id: u64::MAX, version: (1 << 62).into() },
         ];
         for flag in [false, true] {
             let answer = Answer { top: 1 << 62, clock: 1 << 52, knows_boot: flag, is_behind: !flag };

@@ -307,3 +307,25 @@ fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
     write_at(&mut team, 1, kind, 62_000, "later");
     assert_all_read(&mut team, kind, "later");
 }
+
+#[test]
+fn the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead() {
+    for sleeps in [false, true] {
+        let (mut team, kind) = met_with_urgent_type(3);
+        let glitch = Write { kind, key: "other".into(), payload: "".into(), after: 0 };
+        team.nodes[2].write(team.now, TODAY_MS + 24 * HOUR_MS, vec![glitch]).unwrap();
+        team.run(5);
+        team.group(&[]);
+        let asleep = team.disks[1].snapshot();
+        team.run(60);
+        (0..10).for_each(|_| drop(team.write(0, kind, "other", b"")));
+        write_at(&mut team, 0, kind, 65_000, "earlier");
+        team.run(5);
+        team.wall_ms += 6000;
+        if sleeps {
+            team.replace_disk(1, asleep);
+        }
+        write_at(&mut team, 1, kind, 71_000, "later");
+        assert_all_read(&mut team, kind, "later");
+    }
+}

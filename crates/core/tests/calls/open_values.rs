@@ -46,19 +46,3 @@ fn deleted_keys_free_their_room() {
         team.receipts(0, call);
     }
 }
-
-#[test]
-#[should_panic(expected = "the value is still there")]
-fn a_node_that_keys_have_filled_takes_a_teammates_deletion() {
-    let mut team = Script::new(2, None);
-    team.team.disk_budget = Some(1 << 20);
-    team.restart(1);
-    team.write(0, LATEST, "key", &vec![7; 200_000]);
-    team.run(12);
-    let keys: Vec<_> = (0..3860).map(|key| format!("key/{key:06}")).collect();
-    team.write_all(0, LATEST, &Vec::from_iter(keys.iter().map(|key| (key.as_str(), &b"x"[..])))).unwrap();
-    team.run(10);
-    team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
-    team.run(60);
-    assert!(team.get(1, LATEST, "key").is_none(), "the value is still there");
-}

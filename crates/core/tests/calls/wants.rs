@@ -264,6 +264,31 @@ fn a_subscription_gives_no_value_below_an_early_one_that_reads_have_shown() {
 }
 
 #[test]
+fn a_token_or_a_cursor_that_has_had_an_early_value_does_not_get_it_again() {
+    for has_cursor in [false, true] {
+        let mut team = slow_team(2, None);
+        team.write(0, LATEST, "tile", b"old");
+        team.run(SOON);
+        team.get_early(b"new");
+        team.write(0, LATEST, "last", b"");
+        let (mut token, mut keys) = (Token::default(), Vec::new());
+        for seconds in [0, 0, DRAINED, 0] {
+            team.run(seconds);
+            let start = if has_cursor { Start::Cursor("reader".into()) } else { Start::Token(token) };
+            let subscription;
+            (subscription, token) = team.subscribe(1, LATEST, start);
+            for event in team.drain(1, subscription) {
+                token.advance(&event);
+                keys.extend(event.record.map(|record| record.key));
+            }
+            team.nodes[1].set_cursor(team.now, "reader", Some(&token)).unwrap();
+        }
+        assert_eq!((keys.iter().filter(|key| *key == "tile").count(), keys.len()), (1, 102));
+        assert_eq!(token.0.len(), 2, "only a stamp and an offset are left: {token:?}");
+    }
+}
+
+#[test]
 fn a_held_value_is_not_sent_for_a_want() {
     let mut team = slow_team(3, None);
     team.group(&[0, 1]);

@@ -85,7 +85,10 @@ fn is_replaced(file: &dyn DiskFile, position: u32, proof: [u8; 16]) -> bool {
 pub fn start_proof_file(disk: &dyn Disk, end: Option<(Salt, u32)>) -> bool {
     let proof = end.map(|(salt, end)| proof_of_sync(salt, end));
     match disk.open(SYNCED) {
-        Ok(file) => proof.is_none_or(|proof| file.write_at(0, &proof).and_then(|()| file.sync()).is_ok()),
+        // An empty file claims nothing, so a disk that takes no writes can still have its tail cut.
+        Ok(file) => proof.is_none_or(|proof| {
+            file.write_at(0, &proof).or_else(|_| file.truncate(0)).and_then(|()| file.sync()).is_ok()
+        }),
         Err(error) if error.kind() != io::ErrorKind::NotFound => false,
         Err(_) => {
             super::write_file(disk, SYNCED, &proof.unwrap_or([FILLER; 16]))

@@ -195,3 +195,23 @@ fn an_outage_passes_for_no_restore() {
         }
     }
 }
+
+#[test]
+fn writes_that_break_off_at_any_byte_pass_for_no_damage() {
+    for seed in 0..200 {
+        let disk = SimDisk::new(seed);
+        let mut log = open(&disk, SMALL_BUDGET);
+        let (start, _) = work(&mut log, Model::new(), 20, &mut random(seed));
+        disk.set_failing_writes(true);
+        work(&mut log, start.clone(), 25, &mut random(1));
+        drop(log);
+        for _ in 0..seed % 8 {
+            if let Ok(mut log) = Log::open(Arc::new(disk.clone()), SMALL_BUDGET) {
+                assert!(!log.opened_damaged(), "seed {seed}");
+                work(&mut log, start.clone(), 25, &mut random(1));
+            }
+        }
+        disk.set_failing_writes(false);
+        assert!(!open(&disk, SMALL_BUDGET).opened_damaged(), "seed {seed}");
+    }
+}

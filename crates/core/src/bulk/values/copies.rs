@@ -3,6 +3,7 @@
 //! Invariant: a copy has the version and payload of its original, so it changes no winner, however often it is made.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
@@ -10,7 +11,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
 use crate::bulk::{Bulk, Context};
 use crate::store::values::tree::is_tombstone;
 use crate::store::{Current, Place};
-use crate::wire::Scope;
+use crate::wire::{Scope, ValueItem};
 
 /// The most that is copied in one tick, so that poses do not wait for it. Requests beyond that are repeated.
 const TICK_BYTES: u64 = 1 << 20;
@@ -43,24 +44,34 @@ impl Bulk {
         &mut self,
         cx: &mut Context,
         node: NodeId,
-        kind: TypeId,
-        id: u64,
+        (kind, id): (TypeId, u64),
         version: Version,
+        most_bytes: Option<NonZeroU64>,
     ) {
         let Some(value) = cx.store.tree(kind, Scope::All).get(id) else { return };
         let is_needed = value.version > version || is_tombstone(id) || self.has_passed(cx.store, node, value);
         let is_under_way = (self.copies.under_way.get(&(kind, id)))
             .is_some_and(|copy| copy.version >= version && !self.has_passed(cx.store, node, *copy));
+        let is_declined = most_bytes.is_some_and(|most| value.end - value.start > most.get());
         // A held value must not leave.
-        if !is_needed
-            || is_under_way
-            || !cx.links.sharing(kind).contains(node)
-            || cx.store.hold_stage().is_some()
-        {
+        if !is_needed || is_declined || cx.store.hold_stage().is_some() {
             return;
         }
-        if let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node)) {
+        if !cx.links.sharing(kind).contains(node) {
+            if is_tombstone(id) {
+                self.matching.push(node, ValueItem::Deleted { node, kind, id, version: value.version });
+                self.teller.hasten(cx.now, NodeSet::of(node));
+            }
+        } else if !is_under_way && let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node)) {
             self.copies.under_way.insert((kind, id), copy);
+        }
+    }
+
+    /// Takes a deletion that this node had no room to receive as a record.
+    pub(super) fn take_deletion(&mut self, cx: &mut Context, kind: TypeId, id: u64, version: Version) {
+        if let Some(copy) = cx.store.copy_tombstone(kind, id, version) {
+            self.add_views(cx);
+            self.introduce(cx, copy.run);
         }
     }
 

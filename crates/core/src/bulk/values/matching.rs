@@ -19,6 +19,7 @@ use rille_types::{NodeId, NodeSet, Time, TypeId};
 use super::{comparable, latest_types};
 use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
+use crate::intervals::Class;
 use crate::rate::Rate;
 use crate::store::Store;
 use crate::store::values::tree::{Coverage, is_tombstone};
@@ -269,7 +270,8 @@ impl Matching {
             walk.look_at = cx.now + ASK_GAP / 4;
             let due = walk.look(cx, kind, gap, most);
             // What is lacking may be here, and wait for room in the table. So would a copy, unless it deletes an entry.
-            let frees_room = |id| is_tombstone(id) && cx.store.tree(kind, Scope::All).has_key_of(id);
+            let frees_room =
+                |id| is_tombstone(id) && cx.store.tree(kind, Scope::All).of_key(id).next().is_some();
             let asked =
                 due.iter().filter(|entry| cx.store.unentered(kind).next().is_none() || frees_room(entry.id));
             items.extend(asked.map(|&Listed { id, version, .. }| ValueItem::AskCopy {
@@ -277,6 +279,7 @@ impl Matching {
                 kind,
                 id,
                 version,
+                most_bytes: cx.store.largest_kept(),
             }));
         }
         let matched = if walk.is_matched() || walk.stalls > MOST_STALLS { comparison.end() } else { None };
@@ -356,16 +359,21 @@ impl Bulk {
         walk.open.remove(&bucket);
         walk.open.extend(ours.next_buckets(bucket, theirs).into_iter().map(|next| (next, cx.now)));
         walk.moved_at = cx.now;
-        let mut rivals = Vec::new();
+        let (mut rivals, most_bytes) = (Vec::new(), cx.store.largest_kept());
+        let is_full = cx.store.is_full(Class::of(&cx.store.schema, kind));
         for entry @ &Listed { id, version, is_passed, .. } in theirs.entries() {
             // Behind a backlog, a deletion is not to wait its turn, and a skipped value's successor is probably coming.
             let (is_sought, needs_copy) = match scope {
-                Scope::Tombstones => (is_passed || is_recipient, is_passed || is_recipient && has_backlog),
+                Scope::Tombstones => {
+                    (is_passed || is_recipient, is_passed || is_recipient && (has_backlog || is_full))
+                }
                 Scope::All => (walk.level_round.is_some(), is_passed && !is_tombstone(id) && !has_backlog),
             };
             match ours.coverage(entry) {
                 // This node's may be the winner, so a copy need not end the difference and is not waited for.
-                Coverage::Rival if needs_copy => rivals.push(ValueItem::AskCopy { node, kind, id, version }),
+                Coverage::Rival if needs_copy => {
+                    rivals.push(ValueItem::AskCopy { node, kind, id, version, most_bytes })
+                }
                 Coverage::Lacking if is_sought || needs_copy => {
                     walk.is_fruitful |= needs_copy && is_passed;
                     walk.lacking.push_back((*entry, if needs_copy { cx.now + ASK_GAP } else { Time::NEVER }));

@@ -58,11 +58,17 @@ impl Bulk {
             {
                 self.take_listing(cx, from, (kind, scope), bucket, contents);
             }
-            ValueItem::AskCopy { node, kind, id, version }
+            ValueItem::AskCopy { node, kind, id, version, most_bytes }
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
-                self.take_copy_request(cx, from, kind, id, version);
+                self.take_copy_request(cx, from, (kind, id), version, most_bytes);
+            }
+            ValueItem::Deleted { node, kind, id, version }
+                if node == me
+                    && let Some(kind) = ours(kind) =>
+            {
+                self.take_deletion(cx, kind, id, version);
             }
             _ => {}
         }

@@ -6,6 +6,7 @@
 //!
 //! Invariant: no record that this node has acknowledged whole is dropped.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use rille_log::RunNo;
@@ -45,6 +46,11 @@ impl Store {
             self.drop_part(no, record.clone());
             self.decline(no, record);
         }
+    }
+
+    /// If this node is a guest, the size above which it may have to decline a record.
+    pub fn largest_kept(&self) -> Option<NonZeroU64> {
+        NonZeroU64::new(self.largest_record() + WRAPPING_BYTES).filter(|_| self.is_guest())
     }
 
     /// Whether `node` is a guest that may have to decline a record of this size.

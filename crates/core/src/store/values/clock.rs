@@ -2,6 +2,7 @@
 //!
 //! The clock follows the fastest that the node has heard of, and counts on at each write. A version is *ahead* of it if its key has
 //! had a higher one. That moves no clock, here or on a listener, so the lead stays with the key.
+//! Far ahead of the wall clock it runs at half speed. Later writes then still win, and the wall clock catches up with it.
 //!
 //! Invariants:
 //! - No two records of one type and boot have the same version, which is a value's identity.
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use rille_types::{TypeId, Version, epoch_of};
+use rille_types::{TypeId, VERSIONS_PER_MS, Version, epoch_of};
 use rustc_hash::FxHashMap;
 
 use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
@@ -45,6 +46,8 @@ pub struct VersionClock {
     /// The part of that lead which the types with floors have too.
     floored_lead: u64,
     leads: BTreeMap<TypeId, Leads>,
+    /// The reading when it last [ran on](Self::run_on).
+    last_reading: u64,
 }
 
 /// What the clock has yet to pass in one type.
@@ -72,10 +75,11 @@ impl VersionClock {
             reading: 1,
             common_lead: Default::default(),
             floored_lead: 0,
+            last_reading: 0,
             leads: BTreeMap::new(),
         };
         clock.outrank(near_top);
-        Self { floored_lead: refined(top).min(near_top), ..clock }
+        Self { floored_lead: refined(top).min(near_top), last_reading: clock.reading, ..clock }
     }
 
     pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
@@ -174,6 +178,20 @@ impl VersionClock {
         }
         self.hear(kind, key, stamp);
         stamp
+    }
+
+    /// Whether it is further ahead of the `wall` clock than a restart can put it.
+    pub(super) fn is_far_ahead(&self, wall: u64) -> bool {
+        Version::from(self.reading).time() > Version::from(wall).time() + 2 * HEADROOM
+            && epoch_of(self.reading) < LAST_EPOCH
+    }
+
+    /// If it is, moves it on by half of the time that has `elapsed` since the last call. That never takes it past a clock that it follows.
+    pub(super) fn run_on(&mut self, elapsed: Duration, wall: u64) {
+        if self.is_far_ahead(wall) {
+            self.raise(self.last_reading + elapsed.as_millis() as u64 / 2 * VERSIONS_PER_MS - 1);
+        }
+        self.last_reading = self.reading;
     }
 
     /// Forgets the leads that it has passed, `elapsed` after the last call.

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 
 use rille_log::RunNo;
-use rille_types::{BootId, Version};
+use rille_types::{BootId, NodeId, TypeId, Version};
 
 use super::EntryBudget;
 use super::tombstone::{deleted_key, plain_key};
@@ -236,7 +236,11 @@ impl Store {
 
     /// Appends a record to this boot's proxy run in the stream of run `of`.
     pub(in crate::store) fn append_to_proxy(&mut self, of: RunNo, content: &Content) -> Current {
-        let no = self.meet(RunName { boot: self.proxy_boot(), ..self[of].name }, Ancestry::Proxy);
+        self.append_to_proxy_of(self[of].name.kind, self[of].name.origin, content)
+    }
+
+    pub(super) fn append_to_proxy_of(&mut self, kind: TypeId, origin: NodeId, content: &Content) -> Current {
+        let no = self.meet(RunName { kind, origin, boot: self.proxy_boot() }, Ancestry::Proxy);
         let start = self[no].end;
         self.append(no, content);
         Current { version: content.version.into(), run: no, start, end: self[no].end }

@@ -8,9 +8,13 @@
 
 use rille_types::{NodeId, TypeId, Version};
 
+use super::tree::{is_tombstone, origin_of};
 pub use crate::key::{deleted_key, plain_key, tombstone_key};
 use crate::store::Store;
+use crate::store::deltas::payload::Payload;
+use crate::store::record::Content;
 use crate::store::table::Current;
+use crate::wire::Scope;
 
 impl Store {
     /// Orders the values and tombstones of one key.
@@ -28,6 +32,17 @@ impl Store {
 
     pub fn tombstone(&self, kind: TypeId, key: &str) -> Option<Current> {
         self.entries_of_key(kind, key).find_map(|(key, value)| deleted_key(key).map(|_| value))
+    }
+
+    /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it replaces an entry here. That entry gives its key.
+    /// Like an own deletion, it may take some of the last room.
+    pub fn copy_tombstone(&mut self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
+        let is_valid = is_tombstone(id) && self.schema.team.everyone().contains(origin_of(id));
+        let deleted = self.tree(kind, Scope::All).of_key(id).find(|entry| entry.version < version)?;
+        let fits = self.disk_room() > self.room_kept_from_deletion();
+        let key = tombstone_key(plain_key(&(is_valid && fits).then(|| self.fetch(deleted))??.key));
+        let content = Content { key, version: version.number(), payload: Payload::plain(Default::default()) };
+        Some(self.append_to_proxy_of(kind, origin_of(id), &content))
     }
 
     /// If a record's key is a tombstone's, the values that its key has now.

@@ -80,6 +80,10 @@ pub fn is_tombstone(id: u64) -> bool {
     id & TOMBSTONE != 0
 }
 
+pub fn origin_of(id: u64) -> NodeId {
+    NodeId((id & SLOT & !TOMBSTONE) as u8)
+}
+
 impl ValueTree {
     pub fn digest(&self) -> u32 {
         self.sum
@@ -114,9 +118,9 @@ impl ValueTree {
         self.leaves(id..=id).next().map(Leaf::value)
     }
 
-    /// Whether it has any entry of that one's key.
-    pub fn has_key_of(&self, id: u64) -> bool {
-        self.leaves(id & !SLOT..=id | SLOT).next().is_some()
+    /// The entries of that one's key.
+    pub fn of_key(&self, id: u64) -> impl Iterator<Item = Current> {
+        self.leaves(id & !SLOT..=id | SLOT).map(Leaf::value)
     }
 
     pub fn coverage(&self, theirs: &Listed) -> Coverage {

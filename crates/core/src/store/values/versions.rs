@@ -233,6 +233,7 @@ impl Store {
         shown: impl Fn() -> Version,
     ) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
+        self.follow_wall_clock(wall_ms);
         let (wall, mut after) = (self.versions.at(wall_ms), floor_of(after));
         if epoch_of(wall.max(after).max(self.clock.top())) > 0 {
             // The key's versions and the clock may be in different epochs.
