@@ -111,7 +111,8 @@ impl Archive {
         let log = Log::open_read_only(disk)?;
         // Even a new log has a table.
         let damaged = log.opened_damaged() || log.entries_from(&[]).next().is_none();
-        let store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
+        let mut store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
+        let damaged = damaged || store.opened_damaged() || !store.take_undecodable().is_empty();
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();
         let mut archive = Self { store, heads: BTreeMap::new(), damaged, copies: BTreeSet::new() };

@@ -112,6 +112,7 @@ pub struct Log {
     opened_damaged: bool,
     /// The keys that opening found put after the last commit that it had to skip.
     put_since_damage: BTreeSet<Vec<u8>>,
+    undecodable: std::sync::Mutex<BTreeSet<Vec<u8>>>,
     damaged_runs: BTreeSet<RunNo>,
     failed: retry::Failed,
     /// See [`describe_runs_by`](Self::describe_runs_by).
@@ -128,6 +129,22 @@ impl Log {
     /// Whether a commit that opening had to skip may have changed or deleted the entry that it found for `key`.
     pub fn may_be_outdated(&self, key: &[u8]) -> bool {
         self.opened_damaged && !self.put_since_damage.contains(key)
+    }
+
+    /// Notes an entry of which the caller can make no sense. Returns whether that is news.
+    pub fn note_undecodable(&self, key: &[u8]) -> bool {
+        self.undecodable.lock().is_ok_and(|mut keys| keys.insert(key.to_vec()))
+    }
+
+    /// The keys that have been noted so since the last call.
+    pub fn take_undecodable(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.undecodable).into_inner().unwrap_or_default().into_iter().collect()
+    }
+
+    /// Deletes an entry, and has the log count as [opened damaged](Self::opened_damaged).
+    pub fn delete_damaged(&mut self, key: &[u8]) {
+        self.delete(key);
+        self.opened_damaged = true;
     }
 
     /// Stores bytes of a run, none of which is held yet.

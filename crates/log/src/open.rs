@@ -164,6 +164,7 @@ impl Log {
             is_condensing: false,
             opened_damaged: false,
             put_since_damage: BTreeSet::new(),
+            undecodable: Default::default(),
             damaged_runs: BTreeSet::new(),
             failed: Failed::default(),
             run_tag: None,

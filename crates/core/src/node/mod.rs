@@ -149,9 +149,32 @@ impl Node {
 
     /// Starts a boot.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Time) -> Result<Self, OpenError> {
+        let mut damaged = Vec::<Vec<u8>>::new();
+        // Only reading an entry shows that it does not decode, and a start must know of damage from the beginning.
+        let mut node = loop {
+            let mut log = Log::open(disk.clone(), config.team.disk_budget)?;
+            damaged.iter().for_each(|key| log.delete_damaged(key));
+            let mut node = Self::load(config.clone(), log, now)?;
+            let found = node.store.take_undecodable();
+            if found.iter().all(|key| damaged.contains(key)) {
+                break node;
+            }
+            damaged.extend(found);
+        };
+        node.store.renew_witness()?;
+        node.store.start_hold();
+        node.store.note_local_ends();
+        node.apply_deferred_marks(now);
+        node.follow_store(now);
+        node.step_claims(now);
+        Ok(node)
+    }
+
+    /// Builds the node from its log, and changes no file.
+    fn load(config: Config, log: Log, now: Time) -> Result<Self, OpenError> {
         let Config { team, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
-        let mut store = Store::open(Log::open(disk, team.disk_budget)?, schema.clone(), me, boot)?;
+        let mut store = Store::open(log, schema.clone(), me, boot)?;
         cursors::drop_unwanted_disputes(&mut store);
         let links = AllLinks::new(&schema, me, boot, now);
         let radios = RadioState::all(&schema, &keys, &links, me);
@@ -201,12 +224,6 @@ impl Node {
         node.apply(now, &runs, EntryBudget::UNLIMITED);
         node.runs_grew(now, &runs);
         node.store.finish_opening()?;
-        node.store.renew_witness()?;
-        node.store.start_hold();
-        node.store.note_local_ends();
-        node.apply_deferred_marks(now);
-        node.follow_store(now);
-        node.step_claims(now);
         Ok(node)
     }
 

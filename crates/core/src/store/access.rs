@@ -59,7 +59,7 @@ impl Store {
         section: Section,
         key: &[u8],
     ) -> Option<(T, U)> {
-        self.log.get(&table::key(section as u8, key)).map(table::decode_extended)
+        table::load_extended(&self.log, &table::key(section as u8, key))
     }
 
     pub fn save(&mut self, section: Section, key: &[u8], value: &impl Serialize) {
@@ -87,6 +87,11 @@ impl Store {
     /// Whether opening had to skip damaged commits, so that entries may be old or missing.
     pub fn opened_damaged(&self) -> bool {
         self.log.opened_damaged()
+    }
+
+    /// The keys of the entries that have been found not to decode.
+    pub fn take_undecodable(&mut self) -> Vec<Vec<u8>> {
+        self.log.take_undecodable()
     }
 
     /// The bytes of a run that can be read.
@@ -134,6 +139,7 @@ impl Store {
     }
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
+        table::drop_undecodable(&mut self.log);
         self.follow_wall_clock(wall_ms);
         self.save_clock();
         self.versions.save(&mut self.log);
@@ -159,7 +165,8 @@ impl Store {
 
     /// The types that it has regained meanwhile.
     pub fn regained(&self) -> Vec<TypeId> {
-        let numbers: Vec<u16> = table::take(&mut self.log.get(&[table::BEHIND]).unwrap_or_default());
+        let numbers: Vec<u16> =
+            table::load_with(&self.log, &[table::BEHIND], |fields| fields.take_later()).unwrap_or_default();
         numbers.into_iter().filter_map(|number| self.kind_of(number)).collect()
     }
 

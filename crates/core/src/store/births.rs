@@ -144,8 +144,7 @@ impl Store {
     /// disk keeps none, since a note would cover the records of a lost one. Those of a backup are as true as they were.
     pub fn load_births(&mut self, now: Time, clock: Option<u64>, may_be_dated: impl Fn(u64) -> bool) {
         self.births.clock = clock;
-        let stored =
-            table::tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), table::decode(note)));
+        let stored = table::load_tagged(&self.log, table::BIRTHS).map(|(key, note)| (key.to_vec(), note));
         for (key, mut note) in stored.collect::<Vec<(_, BirthNote)>>() {
             let is_present = Some(note.clock) == clock;
             let is_sound = !self.opened_damaged() && (!is_present || note.born <= now.0);
@@ -193,8 +192,9 @@ impl Store {
 
     /// The boots that have notes, of the type with this [prefix](Self::type_prefix).
     pub fn boots_with_births(&self, prefix: &[u8]) -> BTreeSet<BootId> {
-        let notes = table::tagged(&self.log, table::BIRTHS).filter(|(key, _)| key.starts_with(prefix));
-        notes.map(|(_, note)| table::decode::<BirthNote>(note).boot).collect()
+        let notes = table::load_tagged::<BirthNote>(&self.log, table::BIRTHS)
+            .filter(|(key, _)| key.starts_with(prefix));
+        notes.map(|(_, note)| note.boot).collect()
     }
 
     /// Whether any note was made on this clock.

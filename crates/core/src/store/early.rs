@@ -116,10 +116,10 @@ impl Store {
 
     pub(super) fn load_early(&mut self) {
         let entry = |(name, value): (&[u8], _)| {
-            Some((self.kind_of(u16::from_be_bytes(*name.first_chunk()?))?, table::decode(value)))
+            Some((self.kind_of(u16::from_be_bytes(*name.first_chunk()?))?, value))
         };
         let saved: Vec<(_, (String, Current))> =
-            table::tagged(&self.log, table::EARLY).filter_map(entry).collect();
+            table::load_tagged(&self.log, table::EARLY).filter_map(entry).collect();
         for (kind, (key, value)) in saved {
             // Damage may have taken the run's name, its end, or the pins that reading makes again.
             if self.get(value.run).is_none() {

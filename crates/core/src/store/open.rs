@@ -34,6 +34,9 @@ fn save_identity(log: &mut Log, team: &Team, me: NodeId, roles: Option<Roles>) {
 impl Store {
     pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
+        if log.get(&[table::UNDECODABLE]).is_some() {
+            log.delete_damaged(&[table::UNDECODABLE]);
+        }
         log.describe_runs_by(table::RUN);
         log.wait_for_reads(true);
         let blank = stored_format.is_none();
@@ -45,7 +48,7 @@ impl Store {
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
             clock: VersionClock::start(
-                log.get(&[table::CLOCK]).map(table::decode_extended).unwrap_or_default(),
+                table::load_extended(&log, &[table::CLOCK]).unwrap_or_default(),
                 ceiling.durable(),
             ),
             ceiling,
@@ -111,17 +114,18 @@ impl Store {
 
 /// Returns the table's format, if the log says whose it is.
 pub fn check_identity(log: &Log, team: &Team, me: NodeId) -> Result<Option<u32>, OpenError> {
-    let Some(bytes) = log.get(&[table::IDENTITY]) else { return Ok(None) };
-    let format: u32 = table::decode(bytes);
+    let Some(format) = table::load::<u32>(log, &[table::IDENTITY]) else { return Ok(None) };
     if format > table::FORMAT {
         return Err(OpenError::Mismatch(format!(
             "the log's records have format {format}, and this version of rille reads format {}: upgrade rille",
             table::FORMAT
         )));
     }
-    let (identity, roles): (Identity, Option<Roles>) = table::decode_extended(bytes);
-    let origins =
-        || table::tagged(log, table::RUN).map(|(_, value)| table::decode::<StoredRun>(value).origin);
+    let Some((identity, roles)) = table::load_extended::<Identity, Option<Roles>>(log, &[table::IDENTITY])
+    else {
+        return Ok(None);
+    };
+    let origins = || table::load_tagged::<StoredRun>(log, table::RUN).map(|(_, run)| run.origin);
     // A team file with a table for a newcomer, and no list of newcomers beside it, makes a founder of that node. Only
     // teammates with the same mistake have taken such a log for one of their team, and no vote rests on a minority's list.
     let met: NodeSet = origins().chain([me]).collect();
@@ -179,10 +183,9 @@ pub fn has_place(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> 
 /// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.
 fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
     let mut taken: BTreeSet<u16> =
-        table::tagged(log, table::TYPE).map(|(_, value)| table::decode::<StoredType>(value).number).collect();
-    let used: BTreeSet<u16> = table::tagged(log, table::RUN)
-        .map(|(_, value)| table::decode::<StoredRun>(value).type_number)
-        .collect();
+        table::load_tagged::<StoredType>(log, table::TYPE).map(|(_, stored)| stored.number).collect();
+    let used: BTreeSet<u16> =
+        table::load_tagged::<StoredRun>(log, table::RUN).map(|(_, run)| run.type_number).collect();
     let mut number = |kind| {
         let def = &schema[kind];
         let key = table::key(table::TYPE, def.name.as_bytes());

@@ -31,7 +31,7 @@ pub(super) fn is_restored(log: &Log) -> io::Result<bool> {
 impl Store {
     /// Whether the log, if it is a backup at all, is a whole one from its node's last boot, and knows that boot's last roster.
     pub fn is_of_last_boot(&self) -> bool {
-        match self.log.get(&[table::WITNESS]).map(table::decode_extended) {
+        match table::load_extended(&self.log, &[table::WITNESS]) {
             Some((RestoreNote::Witness(witness), born @ Some(_))) => {
                 !self.log.opened_damaged() && self.log.stamp_birth(&witness) == born
             }

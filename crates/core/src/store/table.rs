@@ -127,6 +127,8 @@ pub const SUBSCRIBED: u8 = b'j';
 pub const BUDGET: u8 = b'$';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
+/// Present if an entry has been dropped that did not decode.
+pub const UNDECODABLE: u8 = b'|';
 /// A key of the claims state machine: its value.
 pub const CLAIMS: u8 = b'C';
 
@@ -179,31 +181,67 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
-/// The log has checked the bytes and [`Identity::format`] their version, so a failure is a bug.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("a table value of this format version")
+/// What is left to read of a value.
+pub struct Fields<'a>(&'a [u8]);
+
+impl Fields<'_> {
+    pub fn take<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let field;
+        (field, self.0) = postcard::take_from_bytes(self.0).ok()?;
+        Some(field)
+    }
+
+    /// A field that an older format did not write has its default.
+    pub fn take_later<T: DeserializeOwned + Default>(&mut self) -> Option<T> {
+        if self.0.is_empty() { Some(T::default()) } else { self.take() }
+    }
+
+    /// One of each.
+    pub fn take_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(&mut self) -> Option<(T, U)> {
+        Some((self.take()?, self.take_later()?))
+    }
 }
 
-/// The first field of a value, and the bytes after it.
-pub fn split<T: DeserializeOwned>(bytes: &[u8]) -> (T, &[u8]) {
-    postcard::take_from_bytes(bytes).expect("a table value of this format version")
+/// Reads an entry. One that does not decode, despite its checksum, counts as missing, and is noted as [damage](drop_undecodable).
+pub fn decode<T>(
+    log: &Log,
+    (key, value): (&[u8], &[u8]),
+    read: impl Fn(&mut Fields) -> Option<T>,
+) -> Option<T> {
+    let decoded = read(&mut Fields(value));
+    if decoded.is_none() && log.note_undecodable(key) {
+        tracing::warn!(key = %key.escape_ascii(), "an entry of the log's table does not decode, and counts as damage");
+    }
+    decoded
 }
 
-/// Takes the next field of a value. One that an older format did not write has its default.
-pub fn take<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> T {
-    let field;
-    (field, *bytes) = if bytes.is_empty() { (T::default(), *bytes) } else { split(bytes) };
-    field
+/// Deletes the entries that have been found not to decode since the start, and has the next start repair that.
+pub fn drop_undecodable(log: &mut Log) {
+    for key in log.take_undecodable() {
+        log.delete(&key);
+        log.put(&[UNDECODABLE], &[]);
+    }
 }
 
-/// A value and a field after it, which versions up to 0.3.0 did not write.
-pub fn decode_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(bytes: &[u8]) -> (T, U) {
-    let (value, mut rest) = split(bytes);
-    (value, take(&mut rest))
+pub fn load_with<T>(log: &Log, key: &[u8], read: impl Fn(&mut Fields) -> Option<T>) -> Option<T> {
+    decode(log, (key, log.get(key)?), read)
 }
 
 pub fn load<T: DeserializeOwned>(log: &Log, key: &[u8]) -> Option<T> {
-    log.get(key).map(decode)
+    load_with(log, key, |fields| fields.take())
+}
+
+pub fn load_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(
+    log: &Log,
+    key: &[u8],
+) -> Option<(T, U)> {
+    load_with(log, key, |fields| fields.take_extended())
+}
+
+/// The keys with this tag, without it, and their values.
+pub fn load_tagged<T: DeserializeOwned>(log: &Log, tag: u8) -> impl Iterator<Item = (&[u8], T)> {
+    let entries = log.entries_from(&[tag]).take_while(move |(key, _)| key.first() == Some(&tag));
+    entries.filter_map(|entry| Some((&entry.0[1..], decode(log, entry, |fields| fields.take())?)))
 }
 
 pub fn save(log: &mut Log, key: &[u8], value: &impl Serialize) {
@@ -245,8 +283,13 @@ pub fn checked_values<'a>(
     first: &str,
 ) -> impl Iterator<Item = (&'a str, NodeId, (Current, Checksum))> + use<'a> {
     let tag = [CURRENT, high, low];
-    log.entries_from(&[&tag, first.as_bytes()].concat()).map_while(move |(entry, value)| {
+    let entries = log.entries_from(&[&tag, first.as_bytes()].concat());
+    entries.take_while(move |(entry, _)| entry.starts_with(&tag)).filter_map(move |(entry, value)| {
         let (key, [_, origin]) = entry.strip_prefix(&tag)?.split_last_chunk()?;
-        Some((str::from_utf8(key).ok()?, NodeId(*origin), decode_extended(value)))
+        Some((
+            str::from_utf8(key).ok()?,
+            NodeId(*origin),
+            decode(log, (entry, value), |fields| fields.take_extended())?,
+        ))
     })
 }

@@ -61,8 +61,7 @@ impl Store {
     /// This runs when a run is first loaded, which is in a later boot if the team file lacks its type.
     pub(super) fn upgrade_skips(&mut self, no: RunNo) {
         let key = table::key(table::GIVEN_UP, &no.to_be_bytes());
-        let (_, skipped): (GivenUp, Range<u64>) =
-            self.log.get(&key).map(table::decode_extended).unwrap_or_default();
+        let (_, skipped): (GivenUp, Range<u64>) = table::load_extended(&self.log, &key).unwrap_or_default();
         let (untaken_key, mut known) = ([key, vec![2]].concat(), self.known_replicated(no));
         let taken: u64 = table::load(&self.log, &untaken_key).unwrap_or(0);
         self.log.delete(&untaken_key);
@@ -86,9 +85,9 @@ impl Store {
     }
 
     fn upgrade_from_format_1(&mut self) {
-        let values = table::tagged(&self.log, table::CURRENT);
+        let values = table::load_tagged(&self.log, table::CURRENT);
         let values: Vec<(_, Current)> =
-            values.map(|(key, value)| (table::key(table::CURRENT, key), table::decode(value))).collect();
+            values.map(|(key, value)| (table::key(table::CURRENT, key), value)).collect();
         for (key, value) in values {
             let next = |place: &Current| table::load(&self.log, &table::place_key(SPARE, *place));
             let mut places = std::iter::successors(Some(value), next).take(MOST_SPARES + 1);

@@ -43,6 +43,7 @@ mod status;
 mod subscribers;
 mod team;
 mod tokens;
+mod undecodable;
 mod unicast;
 mod upgrades;
 mod urgent;

@@ -53,8 +53,10 @@ impl Store {
     /// Deletes the entries of boots that have no living records.
     pub(super) fn drop_dead_raises(&mut self) {
         let living = self.boots_with_births(&[]);
-        let is_dead = |&(key, value): &(&[u8], &[u8])| {
-            key.is_empty() || !living.contains(&table::decode::<Raised>(value).boot)
+        let is_dead = |&(key, _): &(&[u8], &[u8])| {
+            key.is_empty()
+                || table::load::<Raised>(&self.log, &table::key(RAISED, key))
+                    .is_some_and(|it| !living.contains(&it.boot))
         };
         let dead: Vec<_> = table::tagged(&self.log, RAISED)
             .filter(is_dead)

@@ -38,7 +38,7 @@ fn key(tag: u8, no: RunNo, start: u64) -> Vec<u8> {
 impl Store {
     /// Each delta with its base.
     fn pinning(&self) -> impl Iterator<Item = (Place, Place)> {
-        table::tagged(&self.log, table::BASE).map(|(_, value)| table::decode(value))
+        table::load_tagged(&self.log, table::BASE).map(|(_, places)| places)
     }
 
     /// Counts the pins, once the values are loaded.
@@ -62,7 +62,7 @@ impl Store {
         if self.log.opened_damaged() {
             // Reading a value pins its bases again, before entering the records anew would supersede them.
             let values: Vec<Current> =
-                table::tagged(&self.log, table::CURRENT).map(|(_, value)| table::decode(value)).collect();
+                table::load_tagged(&self.log, table::CURRENT).map(|(_, value)| value).collect();
             for value in values {
                 if self.get(value.run).is_some_and(|run| self.schema.is_bulk_latest(run.name.kind)) {
                     self.fetch(value);
@@ -159,7 +159,7 @@ impl Store {
 
     /// Each deleted value that is kept, with its tombstone.
     fn deleted(&self) -> Vec<(Place, Place)> {
-        let deleted = table::tagged(&self.log, table::DELETED).map(|(_, entry)| table::decode(entry));
+        let deleted = table::load_tagged(&self.log, table::DELETED).map(|(_, places)| places);
         deleted.filter(|(value, _): &(Place, Place)| !self.is_left_out(value.run)).collect()
     }
 

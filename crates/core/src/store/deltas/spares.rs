@@ -70,7 +70,7 @@ impl Store {
 
     pub(in crate::store) fn load_spares(&mut self) {
         for (key, bytes) in table::tagged(&self.log, table::SPARE) {
-            let (no, start): (RunNo, u64) = table::decode(key);
+            let Ok((no, start)) = postcard::from_bytes::<(RunNo, u64)>(key) else { continue };
             self.spares.add(no, start..start + bytes.len() as u64);
         }
         let runs: Vec<_> = self.spares.of_runs.keys().copied().filter(|no| self.get(*no).is_some()).collect();

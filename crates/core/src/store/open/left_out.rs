@@ -24,13 +24,12 @@ impl Store {
 
     /// The same for all the types of this disk that the file lacks. With `is_damaged`, their records are entered anew too.
     pub(in crate::store) fn note_all_missed(&mut self, is_damaged: bool) {
-        let is_missed = |(_, stored): &(_, &[u8])| {
-            let StoredType { number, policy, urgent } = table::decode(stored);
+        let is_missed = |&(_, StoredType { number, policy, urgent }): &(_, StoredType)| {
             self.kind_of(number).is_none()
                 && !urgent
                 && (policy == Policy::Latest || policy == Policy::None && is_damaged)
         };
-        let missed = table::tagged(&self.log, table::TYPE).filter(is_missed);
+        let missed = table::load_tagged(&self.log, table::TYPE).filter(is_missed);
         for name in missed.map(|(name, _)| String::from_utf8_lossy(name).into_owned()).collect::<Vec<_>>() {
             match is_damaged {
                 true => table::save(&mut self.log, &missed_key(&name), &true),

@@ -33,8 +33,7 @@ fn recipients_key(stored: &StoredType) -> Vec<u8> {
 
 impl Store {
     fn left_out(&self) -> Vec<LeftOut> {
-        let types = table::tagged(&self.log, table::TYPE)
-            .map(|(name, value)| (name, table::decode::<StoredType>(value)));
+        let types = table::load_tagged::<StoredType>(&self.log, table::TYPE);
         let left_out = |(name, stored): (&[u8], StoredType)| {
             let is_its = |no: &RunNo| {
                 let run = table::load::<StoredRun>(&self.log, &run_key(*no));
@@ -98,7 +97,7 @@ impl Store {
 
     /// What the table says of a run. Its name has no true type.
     fn left_out_run(&self, no: RunNo) -> Option<Run> {
-        let (stored, later_boots) = table::decode_extended(self.log.get(&run_key(no))?);
+        let (stored, later_boots) = table::load_extended(&self.log, &run_key(no))?;
         Some(self.stored_run(no, self.schema.claims, &stored, pages::load(&self.log, no, later_boots)?))
     }
 
@@ -148,8 +147,10 @@ impl Store {
     }
 
     fn prune_before(&mut self, no: RunNo, end: u64) {
-        let Some(entry) = self.log.get(&run_key(no)) else { return };
-        let (run, later_boots): (StoredRun, usize) = table::decode_extended(entry);
+        let Some((run, later_boots)) = table::load_extended::<StoredRun, usize>(&self.log, &run_key(no))
+        else {
+            return;
+        };
         if end > run.pruned {
             table::save(&mut self.log, &run_key(no), &(StoredRun { pruned: end, ..run }, later_boots));
             self.log.discard(no, 0..end);

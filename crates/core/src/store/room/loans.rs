@@ -35,7 +35,7 @@ impl Store {
 
     /// The copies that have one.
     pub fn loans(&self) -> Vec<Place> {
-        let loans = table::tagged(&self.log, table::LOAN).map(|(_, entry)| table::decode(entry));
+        let loans = table::load_tagged(&self.log, table::LOAN).map(|(_, place)| place);
         loans.filter(|copy: &Place| !self.is_left_out(copy.run)).collect()
     }
 

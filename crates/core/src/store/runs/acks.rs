@@ -179,8 +179,10 @@ impl Store {
     }
 
     fn saved_acks(&self, no: RunNo) -> Saved {
-        let mut rest = self.log.get(&table::key(table::ACKED, &no.to_be_bytes())).unwrap_or_default();
-        (table::take(&mut rest), table::take(&mut rest), table::take(&mut rest), table::take(&mut rest))
+        let read = |it: &mut table::Fields| {
+            Some((it.take_later()?, it.take_later()?, it.take_later()?, it.take_later()?))
+        };
+        table::load_with(&self.log, &table::key(table::ACKED, &no.to_be_bytes()), read).unwrap_or_default()
     }
 
     fn save_acked(&mut self, no: RunNo) {
@@ -198,8 +200,8 @@ impl Store {
 
     /// The latest unbroken stretch of an own run that keepers have vouched for. It outlasts their disks and their roles.
     pub fn known_replicated(&self, no: RunNo) -> Ack {
-        let entry = self.log.get(&table::key(table::REPLICATED, &no.to_be_bytes()));
-        let (to, from) = entry.map(table::decode_extended).unwrap_or_default();
+        let key = table::key(table::REPLICATED, &no.to_be_bytes());
+        let (to, from) = table::load_extended(&self.log, &key).unwrap_or_default();
         Ack { from, to, is_rooted: true, as_guest: false }
     }
 

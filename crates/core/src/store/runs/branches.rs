@@ -23,10 +23,11 @@ pub struct Branches {
 impl Store {
     /// Call it once the runs are loaded. `is_faulty`: whether this boot has noticed a fault.
     pub(super) fn load_branches(&mut self, is_faulty: bool) {
-        let ranks = table::tagged(&self.log, table::RANK).filter_map(|(_, entry)| {
-            let (type_number, origin, boot, rank) = table::decode(entry);
-            Some((RunName { kind: self.kind_of(type_number)?, origin, boot }, rank))
-        });
+        let ranks = table::load_tagged(&self.log, table::RANK).filter_map(
+            |(_, (type_number, origin, boot, rank))| {
+                Some((RunName { kind: self.kind_of(type_number)?, origin, boot }, rank))
+            },
+        );
         self.runs.branches =
             Branches { ranks: ranks.collect(), halted: self.runs().map(|(no, _)| no).collect() };
         if is_faulty {

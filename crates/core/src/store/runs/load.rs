@@ -13,14 +13,11 @@ use crate::wire::{Ancestry, RunName};
 impl Store {
     pub(in crate::store) fn load_runs(&mut self, is_damaged: impl Fn(TypeId) -> bool) {
         let stored: Vec<(RunNo, StoredRun, usize, Option<u64>)> = table::tagged(&self.log, table::RUN)
-            .filter_map(|(key, value)| {
-                let (run, mut rest) = table::split(value);
-                Some((
-                    RunNo::from_be_bytes(key.try_into().ok()?),
-                    run,
-                    table::take(&mut rest),
-                    table::take(&mut rest),
-                ))
+            .filter_map(|(key, _)| {
+                let no = RunNo::from_be_bytes(key.try_into().ok()?);
+                let read =
+                    |it: &mut table::Fields| Some((no, it.take()?, it.take_later()?, it.take_later()?));
+                table::load_with(&self.log, &table::key(table::RUN, key), read)
             })
             .collect();
         // Damage can take a run's entry and leave its bytes. Its number must not be given to another run.

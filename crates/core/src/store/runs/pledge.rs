@@ -27,8 +27,11 @@ pub struct Pledges {
 
 impl Pledges {
     pub fn load(log: &Log) -> Self {
-        let given = table::tagged(log, table::PLEDGE).filter_map(|(key, value)| {
-            Some((RunNo::from_be_bytes(key.try_into().ok()?), table::decode_extended(value)))
+        let given = table::tagged(log, table::PLEDGE).filter_map(|(key, _)| {
+            Some((
+                RunNo::from_be_bytes(key.try_into().ok()?),
+                table::load_extended(log, &table::key(table::PLEDGE, key))?,
+            ))
         });
         Self {
             given: given.collect(),
@@ -86,9 +89,9 @@ impl Store {
 
     /// The holes that have been given up and that a teammate may not have heard of, each with the nodes that were not asked.
     pub fn outcomes(&self) -> impl Iterator<Item = (RunNo, Range<u64>, NodeSet)> {
-        table::tagged(&self.log, table::OUTCOME).filter_map(|(_, value)| {
-            Some(table::decode::<(RunNo, _, _)>(value)).filter(|(no, ..)| self.get(*no).is_some())
-        })
+        let outcomes =
+            table::load_tagged::<(RunNo, _, _)>(&self.log, table::OUTCOME).map(|(_, outcome)| outcome);
+        outcomes.filter(|(no, ..)| self.get(*no).is_some())
     }
 
     pub fn save_outcome(&mut self, no: RunNo, lost: &Range<u64>, excused: NodeSet) {

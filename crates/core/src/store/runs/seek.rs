@@ -95,8 +95,7 @@ impl Store {
         let (name, key) = (place.into(), self.query_key(place.into()));
         let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
         let seq = self.nearest(name, place.seq).map_or(0, beyond);
-        let (stored, is_unsure): (Option<StoredQuery>, _) =
-            self.log.get(&key).map(table::decode_extended).unzip();
+        let (stored, is_unsure): (Option<StoredQuery>, _) = table::load_extended(&self.log, &key).unzip();
         if stored.is_none() && place.origin == self.me && (is_vouched || self.find(&name).is_some()) {
             self.note_lost_past();
         }

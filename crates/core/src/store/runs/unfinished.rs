@@ -23,10 +23,10 @@ fn key(no: RunNo) -> Vec<u8> {
 /// write has put there since. A mark of a version up to 0.4.0 does not say how far that is, and its removal was written
 /// only once: after damage it may be that of a saved write, so its bytes stay.
 pub(in crate::store) fn discard(log: &mut Log) {
-    let mark = |(key, value): (&[u8], _)| {
+    let mark = |(key, _): (&[u8], _)| {
         Some((
             RunNo::from_be_bytes(key.try_into().ok()?),
-            table::decode_extended::<Range<u64>, Option<u64>>(value),
+            table::load_extended::<Range<u64>, Option<u64>>(log, &table::key(table::UNFINISHED, key))?,
         ))
     };
     for (no, (range, limit)) in table::tagged(log, table::UNFINISHED).filter_map(mark).collect::<Vec<_>>() {

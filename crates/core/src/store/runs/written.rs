@@ -9,8 +9,8 @@ use rille_types::{BootId, Policy, TypeId};
 use crate::store::{Store, table};
 
 fn entries(log: &Log) -> Vec<(Vec<u8>, (RunNo, u64))> {
-    let entry = |(kind, value)| (table::key(table::WRITTEN, kind), table::decode(value));
-    table::tagged(log, table::WRITTEN).map(entry).collect()
+    let entry = |(kind, value)| (table::key(table::WRITTEN, kind), value);
+    table::load_tagged(log, table::WRITTEN).map(entry).collect()
 }
 
 fn key_before_damage(no: RunNo) -> Vec<u8> {

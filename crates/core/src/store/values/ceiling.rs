@@ -131,11 +131,11 @@ impl Store {
     }
 
     pub(in crate::store) fn load_key_ceilings(&mut self) {
-        for (entry, height) in table::tagged(&self.log, table::KEY_CEILING) {
+        for (entry, height) in table::load_tagged(&self.log, table::KEY_CEILING) {
             if let Some((number, hash)) = entry.split_first_chunk()
                 && let (Some(kind), Ok(hash)) = (self.kind_of(u16::from_be_bytes(*number)), hash.try_into())
             {
-                let (hash, height) = (u64::from_be_bytes(hash), table::decode(height));
+                let hash = u64::from_be_bytes(hash);
                 self.ceiling.keys.insert((kind, hash), KeyCeiling { durable: height, staged: height });
                 self.clock.add_lead(kind, hash, height);
             }

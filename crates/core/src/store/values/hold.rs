@@ -341,8 +341,8 @@ impl Store {
 
     /// Holds the shelved writes again whose types have come back, and copies them to the epoch that they have missed.
     pub(in crate::store) fn take_shelved_writes(&mut self) {
-        let shelved = table::tagged(&self.log, table::SHELVED)
-            .map(|(_, entry)| table::decode::<(RunNo, u64, u64)>(entry));
+        let shelved =
+            table::load_tagged::<(RunNo, u64, u64)>(&self.log, table::SHELVED).map(|(_, entry)| entry);
         for (no, from, start) in shelved.filter(|(no, ..)| self.get(*no).is_some()).collect::<Vec<_>>() {
             self.log.delete(&table::key(table::SHELVED, &no.to_be_bytes()));
             self.hold_earlier_writes(no, from, Stage::Copying(start));

@@ -171,7 +171,7 @@ impl Store {
     /// The first such entry from a key on: its own key, the winner and the loser.
     fn first_replaced(&self, from: &[u8]) -> Option<(Vec<u8>, Current, Current)> {
         let (key, value) = self.log.entries_from(from).next().filter(|(key, _)| key[0] == table::REPLACED)?;
-        let (winner, loser) = table::decode(value);
+        let (winner, loser) = table::decode(&self.log, (key, value), |fields| fields.take())?;
         Some((key.to_vec(), winner, loser))
     }
 
@@ -187,13 +187,15 @@ impl Store {
             .filter_map(|(key, value)| {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
-                let (end, copied): (u64, Option<(String, Version)>) = table::decode_extended(value);
+                let entry = table::key(table::STALE, key);
+                let (end, copied, is_original): (u64, Option<(String, Version)>, bool) =
+                    table::decode(&self.log, (&entry, value), |it| {
+                        Some((it.take()?, it.take_later()?, it.take_later()?))
+                    })?;
                 let name = self.get(no)?.name;
-                let is_original =
-                    || table::decode_extended::<(u64, Option<(String, Version)>), bool>(value).1;
                 let may_go = match copied {
                     None => self.acked_by_all(no) >= end,
-                    Some((key, version)) if is_original() => {
+                    Some((key, version)) if is_original => {
                         let is_theirs =
                             |it: Current| it.version > version && self[it.run].name.origin != self.me;
                         self.acked_by_all(no) >= end
@@ -201,7 +203,7 @@ impl Store {
                     }
                     Some((key, version)) => self.is_superseded(name.kind, &key, name.origin, version),
                 };
-                may_go.then(|| (table::key(table::STALE, key), no, start..end))
+                may_go.then_some((entry, no, start..end))
             })
             .collect();
         let next = entries.map(|(key, _)| key.to_vec()).next();

@@ -55,7 +55,7 @@ pub struct Versions {
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
         let ((standing, own_top), faults): ((Standing, _), Faults) =
-            log.get(&[table::STANDING]).map(table::decode_extended).unwrap_or_default();
+            table::load_extended(log, &[table::STANDING]).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();

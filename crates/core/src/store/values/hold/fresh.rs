@@ -28,7 +28,7 @@ struct Greeters {
 impl Store {
     /// `None` if the disk has had no fault.
     fn greeters(&self) -> Option<Greeters> {
-        self.log.get(&[table::FRESH]).map(|mut entry| table::take(&mut entry))
+        table::load_with(&self.log, &[table::FRESH], |fields| fields.take_later())
     }
 
     /// If a greeting is a member's, and shows that only retired nodes have greeted this disk before, returns the first version
