@@ -6,7 +6,7 @@ use rille_log::RunNo;
 use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeDef, TypeId};
 use serde::{Deserialize, Serialize};
 
-use super::meaning::{MarkMeaning, meanings};
+use super::meaning::{MarkMeaning, STAMP, meanings};
 use super::{DeadMarks, RunCursor, keys, stamps};
 use crate::store::{Section, Store};
 use crate::urgent::Board;
@@ -132,6 +132,10 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
             MarkMeaning::Offset { .. } => others()
                 .chain(same.map(|same| (key, same)))
                 .any(|(at, other)| implies(store, MarkMeaning::of(&store.schema, &at, other), meaning)),
+            // A token that is further on has dropped the mark of an early value in its turn.
+            MarkMeaning::Key { .. } if same.is_none() && store.schema.is_bulk_latest(key.0) => {
+                others().any(|(at, other)| other.seq > old.0.get(&at).map_or(0, |it| it.seq) && at.2 != STAMP)
+            }
             MarkMeaning::OldBoot { version } if same.is_none() => {
                 others().any(|(_, it)| it.version >= version)
             }

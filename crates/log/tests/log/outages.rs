@@ -203,12 +203,13 @@ fn writes_that_break_off_at_any_byte_pass_for_no_damage() {
         let mut log = open(&disk, SMALL_BUDGET);
         let (start, _) = work(&mut log, Model::new(), 20, &mut random(seed));
         disk.set_failing_writes(true);
-        work(&mut log, start.clone(), 25, &mut random(1));
+        work(&mut log, start, 25, &mut random(1));
         drop(log);
         for _ in 0..seed % 8 {
             if let Ok(mut log) = Log::open(Arc::new(disk.clone()), SMALL_BUDGET) {
                 assert!(!log.opened_damaged(), "seed {seed}");
-                work(&mut log, start.clone(), 25, &mut random(1));
+                let shown = Model::of(&mut log);
+                work(&mut log, shown, 25, &mut random(1));
             }
         }
         disk.set_failing_writes(false);
