@@ -201,7 +201,8 @@ fn writes_that_break_off_at_any_byte_pass_for_no_damage() {
     for seed in 0..200 {
         let disk = SimDisk::new(seed);
         let mut log = open(&disk, SMALL_BUDGET);
-        let (start, _) = work(&mut log, Model::new(), 20, &mut random(seed));
+        work(&mut log, Model::new(), 20, &mut random(seed));
+        let start = Model::of(&mut log);
         disk.set_failing_writes(true);
         work(&mut log, start, 25, &mut random(1));
         drop(log);
