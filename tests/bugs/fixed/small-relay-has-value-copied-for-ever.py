@@ -2,9 +2,13 @@
 
 --control: the node with the small budget is an observer, for which no copies are made.
 """
-import os, time
-import record_lab as lab
+
+import os
+import time
+
 import rille
+
+import record_lab as lab
 
 types = [lab.kind("tile", "latest", "key"), lab.kind("scan", "all", "key")]
 roles = {2: "observer" if lab.CONTROL else "relay"}
@@ -25,4 +29,7 @@ while not refusal and time.monotonic() < end:
     except rille.DiskFull as error:
         refusal = error
 air, used = radio.shared.sent_bytes // 10**6, [n.status()["disk_used"] // 10**6 for n in (a, b)]
-lab.verdict(not refusal and air < 17, f"one value of 5 MB has taken {air} MB of air, and {used} MB of the voters' disks; a write: {refusal or 'saved'}")
+lab.verdict(
+    not refusal and air < 17,
+    f"one value of 5 MB has taken {air} MB of air, and {used} MB of the voters' disks; a write: {refusal or 'saved'}",
+)

@@ -2,9 +2,14 @@
 
 --control: nobody wants the key.  --cursor: a named cursor in place of the token.
 """
-import os, sys, time
-import record_lab as lab
+
+import os
+import sys
+import time
+
 import rille
+
+import record_lab as lab
 
 radio, (a, b) = lab.team(2, [lab.kind("tile", "latest", "key")])
 radio.groups([a.start(), b.start()])
@@ -19,6 +24,8 @@ if not lab.CONTROL:
         assert planner.fetch("tile", "goal", newer_than=last.version - 1, timeout=30).payload == b"new"
 
 got, token = [], None
+
+
 def run_program():
     global token
     with rille.Client(b.dir) as client:
@@ -27,9 +34,12 @@ def run_program():
             got.extend((e.payload, e.id.seq, e.version) for e in events if e.key == "goal")
             client.acknowledge("c", token := events.token())
 
+
 run_program()
 assert writer.wait_replicated(last, timeout=60)
 time.sleep(1)
 run_program()
 assert got[-1][0] == b"new"
-lab.verdict(len(set(got)) == len(got), f"(payload, seq, version) of the key over two runs of the program: {got}")
+lab.verdict(
+    len(set(got)) == len(got), f"(payload, seq, version) of the key over two runs of the program: {got}"
+)
