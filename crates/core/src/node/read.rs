@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, epoch_of, refined};
+use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
@@ -65,8 +65,8 @@ impl Node {
             }
             bytes += record.payload.len() as u64;
             let counted = |&Floor { origin, version, .. }: &Floor| {
-                let (faults, epoch) = (self.store.versions.faults(), epoch_of(record.version));
-                faults.counted_in(epoch, origin, version.into(), origin == record.id.origin).refined()
+                let rival = (record.version.into(), record.id.origin);
+                self.store.versions.faults.urgent.counted_beside(rival, origin, version.into()).refined()
             };
             let outranks = |floor: &Floor| match read.each_origin {
                 true => floor.origin == record.id.origin && counted(floor) > record.version,

@@ -173,7 +173,8 @@ impl Store {
 
     /// Whether a value and a rival are in another order than their numbers. Only entering them [mends that](super::values::lift).
     fn is_misranked(&self, key: &str, value: Current) -> bool {
-        self.all_of_key(self[value.run].name.kind, key).any(|rival| self.are_misranked(value, rival))
+        self.all_of_key(self[value.run].name.kind, key)
+            .any(|rival| self.are_misranked(value, rival) || self.is_ahead_of_news(value, rival))
     }
 
     fn list_early(&mut self, key: String, value: Current) {

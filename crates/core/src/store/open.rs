@@ -48,7 +48,10 @@ impl Store {
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
             clock: VersionClock::start(
-                table::load_extended(&log, &[table::CLOCK]).unwrap_or_default(),
+                table::load_with(&log, &[table::CLOCK], |it| {
+                    Some((it.take()?, it.take_later()?, it.take_later()?))
+                })
+                .unwrap_or_default(),
                 ceiling.durable(),
             ),
             ceiling,

@@ -54,7 +54,8 @@ impl Floors {
         let lowest = self.0.get(&(kind, origin)).and_then(|keys| keys.get(key));
         self.admit(kind, origin, key, version)
             && lowest.is_none_or(|lowest| {
-                store.versions.faults().counted_in(version.epoch(), origin, lowest.version, true) <= version
+                store.versions.faults.bulk.counted_beside((version, origin), origin, lowest.version)
+                    <= version
             })
     }
 

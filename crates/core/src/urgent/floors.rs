@@ -143,7 +143,7 @@ impl Urgent {
 
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
-        self.board.follow_faults(now, store.versions.faults());
+        self.board.follow_faults(now, &store.versions.faults.urgent);
         let mut undated = Vec::new();
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
@@ -163,7 +163,7 @@ impl Urgent {
             }
         }
         for ((.., origin), floor, _) in self.board.floors().filter(|((.., origin), ..)| *origin != self.me) {
-            store.versions.hear_of_past(origin, floor.into());
+            store.versions.hear_urgent(origin, floor.into());
         }
         for (kind, key, floor) in undated {
             if store.has_room(Class::MissionCritical) {

@@ -184,7 +184,7 @@ impl Urgent {
         is_doubted: bool,
     ) {
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
-        store.versions.hear_of_past(record.id.origin, record.version.into());
+        store.versions.hear_urgent(record.id.origin, record.version.into());
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.feeds[feed].note_version(&record, part.first());
         self.supersede_past(&record);

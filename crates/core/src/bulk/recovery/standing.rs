@@ -10,7 +10,7 @@ use rille_types::{BootId, NodeId, NodeSet, PerNode, Time};
 
 use super::gossip::Untold;
 use crate::bulk::Context;
-use crate::wire::{Draft, Fault, Item, Standing, ValueItem};
+use crate::wire::{Draft, FaultNews, Item, Standing, ValueItem};
 
 /// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);
@@ -27,7 +27,7 @@ pub struct Standings {
 struct PeerStanding {
     /// The last that it told.
     standing: Option<Standing>,
-    faults: Vec<Fault>,
+    news: FaultNews,
     /// The question of its hold, until that is answered.
     question: Option<Option<BootId>>,
     /// When it may be asked again.
@@ -44,16 +44,17 @@ impl Standings {
         &mut self,
         cx: &mut Context,
         from: NodeId,
-        (standing, faults): (Standing, &[Fault]),
+        (standing, news): (Standing, &FaultNews),
         asks: bool,
     ) {
         let peer = &mut self.peers[from];
-        (peer.standing, peer.faults) = (Some(standing), faults.to_vec());
+        (peer.standing, peer.news) = (Some(standing), news.clone());
         if asks {
             self.askers.add(NodeSet::of(from));
         }
         cx.store.versions.learn(standing);
-        cx.store.versions.learn_faults(faults);
+        cx.store.versions.learn_news(cx.now, news);
+        cx.store.retry_after_news();
     }
 
     pub fn take_question(&mut self, from: NodeId, boot: Option<BootId>) {
@@ -63,8 +64,7 @@ impl Standings {
     pub fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let (standing, question) = (cx.store.versions.standing(), cx.store.hold_question());
         let any = |test: &dyn Fn(&PeerStanding) -> bool| listeners.iter().any(|node| test(&self.peers[node]));
-        let faults = cx.store.versions.faults();
-        let misses_fault = |peer: &PeerStanding| faults.has_news_for(&peer.faults);
+        let misses_fault = |peer: &PeerStanding| cx.store.versions.has_news_for(&peer.news);
         let lags = |peer: &PeerStanding| {
             peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs) || misses_fault(peer)
         };
@@ -74,7 +74,15 @@ impl Standings {
             || question.is_some()
             || self.askers.is_due(listeners)
             || any(&|peer| peer.question.is_some() || misses_fault(peer));
-        let item = || Item::Value(ValueItem::Standing { standing, faults: faults.list().to_vec(), asks });
+        let item = || {
+            let tells_clock =
+                standing.epoch > 0 || cx.store.lacks_past() || any(&|peer| peer.news.clock.is_some());
+            Item::Value(ValueItem::Standing {
+                standing,
+                news: cx.store.versions.news(cx.now, tells_clock).into(),
+                asks,
+            })
+        };
         if !is_wanted || !draft.push(&item()) {
             return;
         }

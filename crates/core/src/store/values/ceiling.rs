@@ -105,6 +105,9 @@ impl Store {
     pub fn hear_urgent(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> bool {
         let stamp = Stamp { version: self.clock.in_own_epoch(stamp.version), ..stamp };
         self.clock.hear(kind, key, stamp);
+        if self.has_floors(kind) {
+            self.clock.note_floored(stamp.version);
+        }
         match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
             true => self.admit_lead(kind, key, stamp.version),
             false => self.ceiling.admit(stamp),

@@ -34,6 +34,8 @@ pub(super) fn later(one: u64, other: u64) -> u64 {
     if is_plain { one.max(other) } else { Version::from(one).join(other.into()).number() }
 }
 
+type SavedClock = (u64, Option<u64>, Option<u64>);
+
 pub struct VersionClock {
     /// The highest version given out or seen. Every commit saves it.
     top: u64,
@@ -45,6 +47,8 @@ pub struct VersionClock {
     common_lead: (u64, Duration),
     /// The part of that lead which the types with floors have too.
     floored_lead: u64,
+    /// The top of those types. Every commit saves it too.
+    floored_top: u64,
     leads: BTreeMap<TypeId, Leads>,
     /// The reading when it last [ran on](Self::run_on).
     last_reading: u64,
@@ -67,7 +71,7 @@ pub struct Stamp {
 
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
-    pub(in crate::store) fn start((top, near_top): (u64, Option<u64>), ceiling: u64) -> Self {
+    pub(in crate::store) fn start((top, near_top, floored_top): SavedClock, ceiling: u64) -> Self {
         let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
         let mut clock = Self {
             top,
@@ -75,15 +79,22 @@ impl VersionClock {
             reading: 1,
             common_lead: Default::default(),
             floored_lead: 0,
+            floored_top: 0,
             last_reading: 0,
             leads: BTreeMap::new(),
         };
         clock.outrank(near_top);
-        Self { floored_lead: refined(top).min(near_top), last_reading: clock.reading, ..clock }
+        let floored_top = refined(floored_top.unwrap_or(top));
+        Self { floored_top, floored_lead: floored_top.min(near_top), last_reading: clock.reading, ..clock }
     }
 
-    pub(in crate::store) fn saved(&self) -> (u64, Option<u64>) {
-        (self.top, Some(self.near_top))
+    pub(in crate::store) fn saved(&self) -> SavedClock {
+        (self.top, Some(self.near_top), Some(self.floored_top))
+    }
+
+    /// Notes a version of a type with floors.
+    pub(super) fn note_floored(&mut self, version: u64) {
+        self.floored_top = later(self.floored_top, version);
     }
 
     /// The lowest version that a record may get.
@@ -115,6 +126,7 @@ impl VersionClock {
     /// Makes every later write outrank `version`, which a restart may have put ahead of every clock.
     pub fn outrank(&mut self, version: u64) {
         self.floored_lead = self.floored_lead.max(version);
+        self.note_floored(version);
         if version >= self.lowest_of(false) {
             self.reading =
                 self.reading.max(version.saturating_sub(HEADROOM.min(Version::from(version).time())));
@@ -176,6 +188,9 @@ impl VersionClock {
             self.common_lead.0 = self.common_lead.0.max(version);
             self.floored_lead = if has_floors { version } else { self.floored_lead };
         }
+        if has_floors {
+            self.note_floored(version);
+        }
         self.hear(kind, key, stamp);
         stamp
     }
@@ -217,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_reaches_a_lead_gives_none_of_its_versions_again() {
-        let mut clock = VersionClock::start((0, None), 0);
+        let mut clock = VersionClock::start((0, None, None), 0);
         let mut stamp = |key, after, wall| {
             clock.sweep(Duration::ZERO);
             clock.stamp((TypeId(0), false), key, after, wall).version
@@ -230,7 +245,7 @@ mod tests {
     #[test]
     fn a_boot_s_lead_becomes_its_clock_once_that_much_time_has_passed() {
         let ceiling = rille_types::version_at(0, 60_000);
-        let mut clock = VersionClock::start((0, None), ceiling);
+        let mut clock = VersionClock::start((0, None, None), ceiling);
         for second in 1..=6 {
             let Stamp { version, is_ahead } = clock.stamp((TypeId(0), false), &second.to_string(), 0, 0);
             assert_eq!((version, is_ahead), (ceiling + second, second < 6));
@@ -240,14 +255,14 @@ mod tests {
 
     #[test]
     fn a_clock_that_starts_in_1970_enters_a_new_epoch_at_its_beginning() {
-        let mut clock = VersionClock::start((0, None), rille_types::version_at(0, 3000));
+        let mut clock = VersionClock::start((0, None, None), rille_types::version_at(0, 3000));
         let version = clock.stamp((TypeId(0), false), "key", 0, rille_types::version_at(1, 0)).version;
         assert_eq!(version, rille_types::version_at(1, 3000) + 1);
     }
 
     #[test]
     fn it_passes_the_leads_that_it_has_no_room_for() {
-        let mut clock = VersionClock::start((0, None), 0);
+        let mut clock = VersionClock::start((0, None, None), 0);
         for number in 0..=MOST_LEADS {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }

@@ -86,10 +86,16 @@ impl Store {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         // One search of the table finds all three.
         let (mut old, mut tombstone, mut is_misranked) = (None, None, false);
+        let mut awaits_news = false;
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
             is_misranked |= self.are_misranked(value, new);
+            awaits_news |= self.is_ahead_of_news(new, value);
+        }
+        if awaits_news {
+            self.values.awaiting_news.insert(new.run);
+            return false;
         }
         is_misranked |= self.early.of_key(kind, plain_key(key)).any(|value| self.are_misranked(value, new));
         let must_wait = is_misranked && self.schema.is_bulk(kind) && self.waits_for_lifting(key, new);

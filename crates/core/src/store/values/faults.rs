@@ -2,11 +2,24 @@
 //!
 //! An epoch puts what follows a fault above the faulty node's past, whatever the clocks said. It is not meant to order anything
 //! else. So a value keeps the rank of its time unless it is of that past, or is so early that the past may have replaced it.
+//!
+//! Some of that past may be with absent nodes. If clocks agree, its times are below those of the new epoch, and so are those of all
+//! that it had seen. If they are found to disagree, all values so far count as early.
 
 use rille_types::{NodeId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Fault, MOST_FAULTS};
+
+/// Which pasts keep a value from being lifted, apart from its own origin's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pasts {
+    All,
+    /// All but those of the last epoch, into which a node that knew less of them has lifted an earlier value.
+    Earlier,
+    /// None, since it is ranked against its own origin's.
+    None,
+}
 
 /// In the order of their epochs and nodes. Groups that are apart can each begin the same epoch.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -18,7 +31,7 @@ impl Faults {
     }
 
     pub(super) fn add(&mut self, fault: Fault) {
-        match self.0.binary_search_by_key(&(fault.epoch, fault.node), |it| (it.epoch, it.node)) {
+        match self.0.binary_search_by_key(&fault.name(), Fault::name) {
             Ok(at) => self.0[at].past_ms = self.0[at].past_ms.max(fault.past_ms),
             Err(at) => self.0.insert(at, fault),
         }
@@ -44,17 +57,28 @@ impl Faults {
         joined.0 != theirs
     }
 
-    /// What an origin's version counts as beside those of `epoch`: its time there, if it may be lifted. With `passes_pasts`, only
-    /// its origin's own faults prevent that. A fault that is forgotten, or that an older release never told, may be anybody's.
-    pub fn counted_in(&self, epoch: u64, origin: NodeId, version: Version, passes_pasts: bool) -> Version {
+    /// What an origin's version counts as beside those of `epoch`: its time there, if it may be lifted. A fault that is
+    /// forgotten, or that an older release never told, may be anybody's.
+    pub fn counted_in(&self, epoch: u64, origin: NodeId, version: Version, pasts: Pasts) -> Version {
         let forgotten = if self.0.len() == MOST_FAULTS { self.0[0].epoch } else { 0 };
+        let counts = |fault: &Fault| pasts == Pasts::All || pasts == Pasts::Earlier && fault.epoch < epoch;
         let is_passed =
-            |fault: &Fault| fault.node != origin && (passes_pasts || fault.past_ms < version.wall_ms());
+            |fault: &Fault| fault.node != origin && !(counts(fault) && version.wall_ms() <= fault.past_ms);
         let may_enter = |epoch| {
             let mut faults = self.0.iter().filter(|fault| fault.epoch == epoch).peekable();
             epoch > forgotten && faults.peek().is_some() && faults.all(is_passed)
         };
         let rises = version.epoch() < epoch && (version.epoch() + 1..=epoch).all(may_enter);
         if rises { version.in_epoch(epoch) } else { version }
+    }
+
+    /// The same for a version that a client or a teammate names, beside a rival's.
+    pub fn counted_beside(
+        &self,
+        (rival, of): (Version, NodeId),
+        origin: NodeId,
+        version: Version,
+    ) -> Version {
+        self.counted_in(rival.epoch(), origin, version, if of == origin { Pasts::None } else { Pasts::All })
     }
 }

@@ -227,7 +227,7 @@ impl Store {
         }
     }
 
-    fn lacks_past(&self) -> bool {
+    pub fn lacks_past(&self) -> bool {
         self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me)
     }
 
@@ -317,7 +317,7 @@ impl Store {
             true => drop(self.release_hold()),
             false => self.save_hold(),
         }
-        self.versions.hear_of_past(self.me, answer.top.into());
+        self.versions.hear_of_own_past(answer.top.into());
     }
 
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use rille_log::RunNo;
 use rille_types::{NodeId, Version};
 
+use super::faults::Pasts;
 use super::tombstone::{deleted_key, plain_key};
 use super::versions::LAST_EPOCH;
 use crate::store::Store;
@@ -32,17 +33,26 @@ pub fn refined(version: u64) -> u64 {
 pub(super) struct LiftedCopies(BTreeMap<(RunNo, u64, Version), Current>);
 
 impl Store {
-    /// What an origin's version counts as beside an entry. One origin's writes keep their order in any case. So do values of
-    /// which one has been lifted already, by a node that knew less of a fault's past.
+    /// What a version that a client or a teammate names counts as beside an entry.
     pub fn counted_against(&self, entry: Current, origin: NodeId, version: Version) -> Version {
-        let run = &self[entry.run];
-        let passes_pasts = run.name.origin == origin || run.ancestry == Ancestry::Proxy;
-        self.versions.faults().counted_in(entry.version.epoch(), origin, version, passes_pasts)
+        self.versions.faults.bulk.counted_beside(self.rank(entry), origin, version)
     }
 
     /// The version that a value needs, if it is as late as a rival with a higher number.
     fn lift_beside(&self, value: Current, rival: Current) -> Option<Version> {
-        let counted = || self.counted_against(rival, self[value.run].name.origin, value.version).refined();
+        let (origin, run) = (self[value.run].name.origin, &self[rival.run]);
+        let pasts = match run.ancestry {
+            _ if run.name.origin == origin => Pasts::None,
+            Ancestry::Proxy => Pasts::Earlier,
+            _ => Pasts::All,
+        };
+        let counted = || {
+            self.versions
+                .faults
+                .bulk
+                .counted_in(rival.version.epoch(), origin, value.version, pasts)
+                .refined()
+        };
         let lifted = (value.version.number() < rival.version.number()).then(counted)?;
         (lifted >= rival.version.refined()).then_some(lifted.into())
     }
@@ -50,6 +60,19 @@ impl Store {
     /// Whether two entries of a key are in another order than their numbers.
     pub(in crate::store) fn are_misranked(&self, one: Current, other: Current) -> bool {
         self.lift_beside(one, other).or_else(|| self.lift_beside(other, one)).is_some()
+    }
+
+    /// Whether a teammate's record would beat a later entry by an epoch whose fault has yet to be told. It may have been overheard.
+    pub(in crate::store) fn is_ahead_of_news(&self, new: Current, entry: Current) -> bool {
+        entry.version < new.version
+            && entry.version.time() >= new.version.time()
+            && self[new.run].name.origin != self.me
+            && self.versions.awaits_news_of(new.version.epoch())
+    }
+
+    /// Has the runs go on that have waited for that.
+    pub fn retry_after_news(&mut self) {
+        self.values.put_off.append(&mut self.values.awaiting_news);
     }
 
     /// Copies the entries of a key that would lose to an earlier one once `new` is entered. Returns whether `new` must wait,

@@ -35,6 +35,8 @@ pub struct ValueTable {
     digests: Digests,
     /// The runs whose records wait for a later [step](steps).
     put_off: BTreeSet<RunNo>,
+    /// Those that wait for news of a fault.
+    awaiting_news: BTreeSet<RunNo>,
     contested: Contested,
     damage: Damage,
     lifted: LiftedCopies,
@@ -46,6 +48,7 @@ impl ValueTable {
         Self {
             digests: Digests::new(types),
             put_off: BTreeSet::new(),
+            awaiting_news: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
             lifted: LiftedCopies::default(),

@@ -9,18 +9,18 @@
 //! - A write's version is above every version of its key that is in the table or on its way there, in epoch and in time.
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
 
+mod news;
+
 use rille_log::Log;
-use rille_types::{
-    FIRST_VERSION, NodeId, NodeSet, PerNode, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at,
-};
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
 use rustc_hash::FxHashMap;
 
+use self::news::FaultLog;
 use super::clock::{Stamp, later};
-use super::faults::Faults;
 use super::lift::refined;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
-use crate::wire::{Fault, Standing};
+use crate::wire::Standing;
 use crate::{Floor, MAX_VERSION};
 
 pub(super) const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
@@ -34,13 +34,12 @@ impl Standing {
 pub struct Versions {
     me: NodeId,
     standing: Standing,
-    faults: Faults,
+    pub faults: FaultLog,
     /// The epoch and the faults in the last commit that was begun.
-    saved: (u64, Faults),
+    saved: (u64, FaultLog),
     /// For each origin, the highest version heard from it, [refined]. This node's has the latest time too.
     tops: Vec<u64>,
-    /// The same for the other versions that this boot has heard of.
-    heard: PerNode<Version>,
+    evidence: news::Evidence,
     /// The teammates whose tops have risen since the last commit began.
     risen: NodeSet,
     /// For each type and key, the highest version that this node has written and not yet entered in the table. A
@@ -54,7 +53,7 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let ((standing, own_top), faults): ((Standing, _), Faults) =
+        let ((standing, own_top), faults): ((Standing, _), FaultLog) =
             table::load_extended(log, &[table::STANDING]).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
@@ -66,7 +65,7 @@ impl Versions {
             saved: (standing.epoch, faults.clone()),
             faults,
             tops: tops.into_iter().map(refined).collect(),
-            heard: PerNode::default(),
+            evidence: Default::default(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
             shown: 0,
@@ -96,21 +95,6 @@ impl Versions {
         self.standing = self.standing.join(standing);
     }
 
-    pub fn faults(&self) -> &Faults {
-        &self.faults
-    }
-
-    /// Takes the faults that a neighbour has told, and adds what this node has heard of their pasts.
-    pub fn learn_faults(&mut self, faults: &[Fault]) {
-        for fault in faults.iter().filter(|fault| (1..=self.standing.epoch).contains(&fault.epoch)) {
-            self.faults.add(*fault);
-            if let Some(top) = self.tops.get(fault.node.index()).filter(|_| fault.node != self.me) {
-                self.faults.hear(fault.node, (*top).into());
-                self.faults.hear(fault.node, self.heard[fault.node]);
-            }
-        }
-    }
-
     /// The version that stands for a Unix time in the present epoch.
     pub fn at(&self, wall_ms: u64) -> u64 {
         version_at(self.standing.epoch.min(LAST_EPOCH), wall_ms)
@@ -133,19 +117,13 @@ impl Versions {
     pub(in crate::store) fn hear(&mut self, origin: NodeId, version: Version) -> bool {
         let top = Version::from(self.top(origin));
         if origin != self.me {
-            self.faults.hear(origin, version);
+            self.faults.bulk.hear(origin, version);
             self.raise_top(origin, version);
-        } else if version > top || !self.faults.has_had_fault(origin, version) {
+        } else if version > top || !self.faults.bulk.has_had_fault(origin, version) {
             // A teammate may lift any of these, and its copy must not pass for a write.
             self.raise_top(origin, top.join(version));
         }
         origin == self.me && version.exceeds(top)
-    }
-
-    /// Notes any version, which may be of a past that a fault has taken or will take.
-    pub fn hear_of_past(&mut self, origin: NodeId, version: Version) {
-        self.faults.hear(origin, version);
-        self.heard[origin] = self.heard[origin].max(version);
     }
 
     fn raise_top(&mut self, origin: NodeId, version: Version) {
@@ -158,7 +136,7 @@ impl Versions {
     /// Starts an epoch above all that have been heard of. `past` is the own top from before the fault, as far as the disk has it.
     pub(super) fn start_epoch(&mut self, past: Version) {
         self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
-        self.faults.add(Fault { epoch: self.standing.epoch, node: self.me, past_ms: past.wall_ms() });
+        self.add_own_fault(past);
         self.raise_top(self.me, self.at(0).into());
     }
 
@@ -243,7 +221,7 @@ impl Store {
         self.stamp_on_clock(kind, key, after, wall)
     }
 
-    fn has_floors(&self, kind: TypeId) -> bool {
+    pub(super) fn has_floors(&self, kind: TypeId) -> bool {
         self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
     }
 

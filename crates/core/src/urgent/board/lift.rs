@@ -8,7 +8,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, Time, TypeId, Version, epoch_of};
 
 use super::{Board, KeySlot, Post};
-use crate::store::values::faults::Faults;
+use crate::store::values::faults::{Faults, Pasts};
 use crate::{Record, RecordId};
 
 /// How long a value may be ahead of the news of its epoch's fault, which comes in another frame.
@@ -42,7 +42,12 @@ impl Board {
         }
         let beside = |(other, slot): (NodeId, &KeySlot)| {
             let is_lifted = slot.shown.number() != slot.version;
-            let counted = self.faults.counted_in(slot.shown.epoch(), origin, version, is_lifted);
+            let counted = self.faults.counted_in(
+                slot.shown.epoch(),
+                origin,
+                version,
+                if is_lifted { Pasts::Earlier } else { Pasts::All },
+            );
             // What has been learnt since must not put it below its predecessor.
             let follows = other == origin && is_lifted && version.number() >= slot.version;
             let least = slot.shown.number() + u64::from(version.number() > slot.version);
@@ -103,6 +108,7 @@ impl Board {
                 && self.slot(record).is_some_and(|own| now < own.written_by + NEWS_TIME)
         };
         slot.shown.time() > version.time()
-            && (awaits_news() || self.faults.counted_in(version.epoch(), origin, slot.shown, false) > version)
+            && (awaits_news()
+                || self.faults.counted_in(version.epoch(), origin, slot.shown, Pasts::All) > version)
     }
 }
