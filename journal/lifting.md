@@ -36,8 +36,16 @@ Each node lifts these on its own board, and sends nothing. The swarm found three
 - The version clock fell back to the wall clock in a new epoch, so an older value was lifted above its successor (8800185). It now keeps its time.
 - A client's floor of a lifted value made its origin think that it was behind (8800028).
 
+## What a tester found
+
+A model tester broke the first version in four ways within a quarter of an hour: see [the entry](bugs/restores/holes-in-lifting.md). The worst was the history that I had listed below as beyond every design.
+That was too quick: in its likely forms, two nodes that meet can see that their clocks disagree.
+
+I also ranked one origin's values by their times whatever the pasts were. But after a deletion that was not passed by a lift, its next write can have an earlier time (disks 8804520). And floors must not
+follow a copy past a fault's past, or they wait for a lift that never comes (disks 162).
+
 ## What no design can tell
 
-A teammate's clock is an hour ahead, and it writes `x`. A node sees that, replies, passes the reply only to a third node, and loses its disk. Its new disk writes the key, and meets `x`.
+A teammate's clock is an hour ahead, and it writes `x`. A node sees that, replies, passes the reply only to a third node, and loses its disk. Its new disk writes the key, and meets `x`, by which time the teammate's clock has been put right.
 In the twin, the teammate wrote `x` an hour later by a right clock, and there is no reply. Until the third node is back, both look the same, and `x` wins by the wall clock.
 In the first history it then beats a reply to it. A node that has the reply as well prevents that.

@@ -4,6 +4,8 @@
 --control: all clocks are right.
 """
 
+# Variants: --delete, --urgent, --fast
+
 import sys
 import time
 

@@ -3,6 +3,8 @@
 --control: nobody wants the key.  --cursor: a named cursor in place of the token.
 """
 
+# Variants: --cursor
+
 import os
 import sys
 import time

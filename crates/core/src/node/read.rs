@@ -7,7 +7,8 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
+use crate::store::values::faults::Pasts;
+use crate::store::{PAGE_BYTES, PAGE_KEYS, epoch_of, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
@@ -65,8 +66,13 @@ impl Node {
             }
             bytes += record.payload.len() as u64;
             let counted = |&Floor { origin, version, .. }: &Floor| {
-                let rival = (record.version.into(), record.id.origin);
-                self.store.versions.faults.urgent.counted_beside(rival, origin, version.into()).refined()
+                let epoch = epoch_of(record.version);
+                self.store
+                    .versions
+                    .faults
+                    .urgent
+                    .counted_in(epoch, origin, version.into(), Pasts::All)
+                    .refined()
             };
             let outranks = |floor: &Floor| match read.each_origin {
                 true => floor.origin == record.id.origin && counted(floor) > record.version,

@@ -8,6 +8,7 @@ use rille_types::{NodeId, TypeId, Version};
 
 use crate::Floor;
 use crate::store::Store;
+use crate::store::values::faults::Pasts;
 
 #[derive(Default)]
 pub struct Floors(BTreeMap<(TypeId, NodeId), BTreeMap<String, Lowest>>);
@@ -54,7 +55,7 @@ impl Floors {
         let lowest = self.0.get(&(kind, origin)).and_then(|keys| keys.get(key));
         self.admit(kind, origin, key, version)
             && lowest.is_none_or(|lowest| {
-                store.versions.faults.bulk.counted_beside((version, origin), origin, lowest.version)
+                store.versions.faults.bulk.counted_in(version.epoch(), origin, lowest.version, Pasts::All)
                     <= version
             })
     }

@@ -329,3 +329,31 @@ fn the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead() {
         assert_all_read(&mut team, kind, "later");
     }
 }
+
+#[test]
+#[should_panic(expected = "on node 0")]
+fn a_lost_reply_keeps_down_a_value_whose_clock_has_been_put_right_since() {
+    let mut team = met(4);
+    team.group(&[0, 2, 3]);
+    write_at(&mut team, 2, LATEST, HOUR_MS, "replaced");
+    team.group(&[0, 3]);
+    write_at(&mut team, 0, LATEST, 1000, "reply");
+    strike(&mut team, true);
+    write_at(&mut team, 0, LATEST, 9000, "last");
+    team.group(&[0, 1, 2]);
+    team.run(7);
+    assert_all_read(&mut team, LATEST, "last");
+}
+
+#[test]
+#[should_panic(expected = "on node 0")]
+fn a_write_that_has_missed_a_fault_wins_though_its_own_node_has_one_next() {
+    let mut team = met(4);
+    strike(&mut team, true);
+    write_at(&mut team, 0, LATEST, 1000, "earlier");
+    team.group(&[2, 3]);
+    write_at(&mut team, 2, LATEST, 2000, "later");
+    team.replace_disk(2, team.disks[2].copy_files());
+    team.run(7);
+    assert_all_read(&mut team, LATEST, "later");
+}

@@ -17,8 +17,6 @@ pub enum Pasts {
     All,
     /// All but those of the last epoch, into which a node that knew less of them has lifted an earlier value.
     Earlier,
-    /// None, since it is ranked against its own origin's.
-    None,
 }
 
 /// In the order of their epochs and nodes. Groups that are apart can each begin the same epoch.
@@ -70,15 +68,5 @@ impl Faults {
         };
         let rises = version.epoch() < epoch && (version.epoch() + 1..=epoch).all(may_enter);
         if rises { version.in_epoch(epoch) } else { version }
-    }
-
-    /// The same for a version that a client or a teammate names, beside a rival's.
-    pub fn counted_beside(
-        &self,
-        (rival, of): (Version, NodeId),
-        origin: NodeId,
-        version: Version,
-    ) -> Version {
-        self.counted_in(rival.epoch(), origin, version, if of == origin { Pasts::None } else { Pasts::All })
     }
 }

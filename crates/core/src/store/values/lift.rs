@@ -35,17 +35,13 @@ pub(super) struct LiftedCopies(BTreeMap<(RunNo, u64, Version), Current>);
 impl Store {
     /// What a version that a client or a teammate names counts as beside an entry.
     pub fn counted_against(&self, entry: Current, origin: NodeId, version: Version) -> Version {
-        self.versions.faults.bulk.counted_beside(self.rank(entry), origin, version)
+        self.versions.faults.bulk.counted_in(entry.version.epoch(), origin, version, Pasts::All)
     }
 
     /// The version that a value needs, if it is as late as a rival with a higher number.
     fn lift_beside(&self, value: Current, rival: Current) -> Option<Version> {
-        let (origin, run) = (self[value.run].name.origin, &self[rival.run]);
-        let pasts = match run.ancestry {
-            _ if run.name.origin == origin => Pasts::None,
-            Ancestry::Proxy => Pasts::Earlier,
-            _ => Pasts::All,
-        };
+        let origin = self[value.run].name.origin;
+        let pasts = if self[rival.run].ancestry == Ancestry::Proxy { Pasts::Earlier } else { Pasts::All };
         let counted = || {
             self.versions
                 .faults
