@@ -7,6 +7,7 @@ while it waits. That call only starts taking it, and by the next the command has
 --held: the node stands still during each of the C program's calls, so that these end before its answer.
 """
 # Variants: --python
+# Open variants: --held
 
 import subprocess
 import sys
