@@ -8,7 +8,7 @@ import time
 
 import rille
 
-from connectors_lab import CONTROL, cdr, need, robots, verdict
+from connectors_lab import CONTROL, cdr, need, robots, until, verdict
 
 SIZE = 30_000 if CONTROL else 400_000
 robot, teammate = robots(2, [{"name": "/cloud", "type": "map.fine"}], 20_000_000)
@@ -22,7 +22,7 @@ node.create_timer(2, lambda: publisher.publish(String(data="local-" + "_" * {SIZ
 need(lambda: got, "the subscriber hears a local publisher")
 client = rille.Client(teammate.node.dir)
 send = lambda text: client.wait_replicated(client.write("map.fine", "/cloud", cdr(text)))
-need(lambda: send("hello") or time.sleep(1) or "hello" in got, "small messages arrive")
+need(lambda: send("hello") and until(lambda: "hello" in got, 1), "small messages arrive")
 got.clear()
 for _ in range(5):
     send("remote" + "_" * SIZE)
