@@ -14,3 +14,6 @@ The first fix gave viewers nothing. That silenced a plain program with the senso
 **Cost.** A topic without a reliable subscriber takes room in the node, which the log tells after ten minutes. A viewer gets the backlog again with the first recorder, since ROS cannot address one subscriber.
 
 **Tests.** `bridge-viewer-uses-up-backlog` and `bridge-viewer-sees-backlog-once` in `tests/bugs/fixed`.
+
+**A wrong test.** `bridge-large-messages-miss-best-effort` failed once with 3 of 5. Its wait for a first small message ended at once, so some large ones fell into a viewer's first 4 s
+and came as a burst. A plain publisher's burst of four delivered one, in five runs of five. The test now waits, and held in ten runs of ten on Jazzy and on Kilted.
