@@ -327,6 +327,12 @@ impl Node {
         self.subscriptions.get_mut(&subscription)?.next(now, &mut self.store, posts, deferred)
     }
 
+    /// A subscription's next event of a time-sensitive type.
+    pub fn next_urgent_event(&mut self, now: Time, subscription: SubscriptionId) -> Option<Event> {
+        let posts = (&self.urgent.board, &mut self.dead_marks);
+        self.subscriptions.get_mut(&subscription)?.next_post(now, &self.schema, posts)
+    }
+
     /// Whether a subscription that has no next event still owes records that damage or a failing disk withholds.
     pub fn is_stalled(&self, subscription: SubscriptionId) -> bool {
         self.subscriptions.get(&subscription).is_some_and(|subscription| subscription.runs().is_stalled())

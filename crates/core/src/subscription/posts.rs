@@ -25,6 +25,18 @@ pub struct PostCursor {
     old_marks: Token,
 }
 
+impl super::Subscription {
+    /// The next event of a time-sensitive type.
+    pub fn next_post(
+        &mut self,
+        now: Time,
+        schema: &Schema,
+        posts: (&Board, &mut DeadMarks),
+    ) -> Option<Event> {
+        self.posts.next(now, schema, posts, &self.floors)
+    }
+}
+
 impl PostCursor {
     pub fn new(
         now: Time,

@@ -1,7 +1,9 @@
 //! Subscriptions and claim watches. Both take from the node only as their client reads, so a stuck client
 //! costs no more than its connection's buffer.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rille_client::proto::{self, Events};
@@ -12,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Result};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Outlet};
 use super::turns::Turns;
 use super::{packing, replies};
 use crate::shared::Shared;
@@ -21,6 +23,9 @@ use crate::shared::Shared;
 const BATCH_BYTES: usize = 64 << 10;
 /// What an event takes beside its key and payload, roughly.
 const EVENT_OVERHEAD_BYTES: usize = 96;
+
+/// How often a subscription that waits for its turn with bulk records is given its time-sensitive ones.
+const URGENT_GAP: Duration = Duration::from_millis(20);
 
 /// How long a replay waits for records that the disk withholds. A read error has passed or become damage by then.
 const STALL_PATIENCE: Duration = Duration::from_secs(15);
@@ -34,6 +39,8 @@ struct Subscription {
     boot: BootId,
     id: SubscriptionId,
     turns: Turns,
+    /// Whether it has events that are read and not yet sent, which no later ones may pass.
+    has_read: AtomicBool,
 }
 
 /// The events of one message.
@@ -59,13 +66,18 @@ enum Supply {
 
 impl Batch {
     fn read(node: &mut Node, now: Time, id: SubscriptionId) -> Self {
+        let batch = Self::gather(|deferred| node.next_event_deferring(now, id, deferred));
+        match batch.supply {
+            Supply::Dry if node.is_stalled(id) => Self { supply: Supply::Stalled, ..batch },
+            _ => batch,
+        }
+    }
+
+    fn gather(mut next: impl FnMut(&mut Deferred) -> Option<Event>) -> Self {
         let mut batch = Self::default();
         while batch.bytes() < BATCH_BYTES {
-            let Some(event) = node.next_event_deferring(now, id, &mut batch.deferred) else {
-                return Self {
-                    supply: if node.is_stalled(id) { Supply::Stalled } else { Supply::Dry },
-                    ..batch
-                };
+            let Some(event) = next(&mut batch.deferred) else {
+                return Self { supply: Supply::Dry, ..batch };
             };
             let content = event.record.as_ref().map_or(0, |record| record.key.len() + record.payload.len());
             batch.bytes += content + EVENT_OVERHEAD_BYTES;
@@ -86,11 +98,45 @@ impl Drop for Subscription {
 }
 
 impl Subscription {
+    fn message(&self, events: Vec<Event>) -> Events {
+        Events {
+            start: None,
+            events: events.into_iter().map(|event| replies::event(&self.shared, event)).collect(),
+        }
+    }
+
+    /// Waits for its next `batch`, and sends time-sensitive events until that has been read.
+    async fn sending_urgent<T>(&self, outlet: &Outlet, batch: impl Future<Output = Result<T>>) -> Result<T> {
+        self.has_read.store(false, Ordering::Relaxed);
+        let mut batch = pin!(batch);
+        loop {
+            let is_due = async {
+                tokio::time::sleep(URGENT_GAP).await;
+                outlet.ready().await;
+            };
+            tokio::select! {
+                biased;
+                batch = &mut batch => return batch,
+                () = is_due => {}
+            }
+            if self.has_read.load(Ordering::Relaxed) {
+                return batch.await;
+            }
+            let Batch { events, .. } = self.shared.with_same_boot(self.boot, |boot, now| {
+                Batch::gather(|_| boot.node.next_urgent_event(now, self.id))
+            })?;
+            if !events.is_empty() {
+                outlet.send(self.message(events), None).await?;
+            }
+        }
+    }
+
     /// The next events, and what follows them.
     async fn batch(&self) -> Result<(Vec<Event>, Supply)> {
         let (boot, id) = (self.boot, self.id);
         let read = move |shared: &Shared| {
             let batch = shared.with_same_boot(boot, |boot, now| Batch::read(&mut boot.node, now, id));
+            self.has_read.store(true, Ordering::Relaxed);
             let bytes = batch.as_ref().map_or(0, Batch::bytes);
             (batch, bytes)
         };
@@ -127,7 +173,11 @@ impl Subscriber {
             let (id, start) = boot.node.subscribe(now, request).map_err(replies::refusal)?;
             Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
         })??;
-        Ok((Subscription { shared: self.shared.clone(), boot, id, turns }, start, readiness))
+        Ok((
+            Subscription { shared: self.shared.clone(), boot, id, turns, has_read: false.into() },
+            start,
+            readiness,
+        ))
     }
 
     /// Follows a subscription until `pick` makes something of an event.
@@ -152,6 +202,8 @@ impl Subscriber {
         other_marks: Vec<proto::Mark>,
     ) -> Result<Response<Unsent<Events>>> {
         let (outbox, is_urgent) = (self.outbox.clone(), self.is_urgent(&request));
+        let is_mixed = !is_urgent
+            && request.kinds.iter().any(|kind| self.shared.team().types[kind.index()].limits.is_some());
         let (subscription, start, mut readiness) = self.open(request)?;
         let mut start = replies::token(self.shared.team(), start);
         start.marks.extend(other_marks);
@@ -160,14 +212,16 @@ impl Subscriber {
             let mut moved_at = Instant::now();
             loop {
                 outlet.ready().await;
-                let share = if is_urgent { None } else { Some(outbox.reserve().await) };
-                let (events, supply) = subscription.batch().await?;
+                let batch = async {
+                    let share = if is_urgent { None } else { Some(outbox.reserve().await) };
+                    Ok((share, subscription.batch().await?))
+                };
+                let (share, (events, supply)) =
+                    if is_mixed { subscription.sending_urgent(&outlet, batch).await? } else { batch.await? };
                 if events.is_empty() {
                     drop(share);
                 } else {
-                    let events =
-                        events.into_iter().map(|event| replies::event(&subscription.shared, event)).collect();
-                    outlet.send(Events { start: None, events }, share).await?;
+                    outlet.send(subscription.message(events), share).await?;
                     moved_at = Instant::now();
                 }
                 let woken = match supply {
