@@ -40,4 +40,4 @@ pub use node::{Config, Node, Question, Released, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;
-pub use urgent::Coders;
+pub use urgent::{Coders, Legacy};

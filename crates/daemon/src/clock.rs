@@ -47,8 +47,13 @@ impl Clock {
     }
 
     pub fn now(&self) -> Time {
-        let host = host_micros();
-        Time(host.saturating_add_signed(self.gained_micros(host)))
+        self.now_and_suspended().0
+    }
+
+    /// Also gives how much of that time the host has spent in suspend.
+    pub fn now_and_suspended(&self) -> (Time, Duration) {
+        let Reading { steady, suspended, .. } = Reading::now();
+        (Time(steady.saturating_add_signed(self.gained_micros(steady))), Duration::from_micros(suspended))
     }
 
     /// The same in all processes whose [`now`](Self::now) is the same clock, if the kernel tells.

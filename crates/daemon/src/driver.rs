@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_claims::Handover;
+use rille_core::Legacy;
 use rille_log::Committed;
 use rille_types::Time;
 
@@ -47,7 +48,7 @@ enum End {
 pub enum Exit {
     Stopped,
     /// The team has grown, and the node's directory says so by now.
-    Outgrown(Box<Identity>, Option<Handover>),
+    Outgrown(Box<Identity>, Option<Handover>, Option<Legacy>),
 }
 
 impl Driver {
@@ -102,7 +103,8 @@ impl Driver {
                     tracing::error!("a commit failed: {error}");
                 }
                 let handover = self.shared.with_boot(|boot, _| boot.node.handover()).unwrap_or(None);
-                return Ok(End::Exit(Exit::Outgrown(Box::new(grown), handover)));
+                let legacy = self.shared.with_boot(|boot, _| boot.node.leave_legacy()).ok();
+                return Ok(End::Exit(Exit::Outgrown(Box::new(grown), handover, legacy)));
             } else if self.growth.problem != problem {
                 self.show_problems();
             }

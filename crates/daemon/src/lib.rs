@@ -91,12 +91,14 @@ async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
     // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.
     let (mut has_grown, mut handover, mut last_error) = (false, None, String::new());
+    let mut legacy = None;
     loop {
-        match serve_team(dir, identity.clone(), handover, &options, stop.as_mut()).await {
+        match serve_team(dir, identity.clone(), (handover, &mut legacy), &options, stop.as_mut()).await {
             Ok(Exit::Stopped) => break,
-            Ok(Exit::Outgrown(grown, last)) => {
+            Ok(Exit::Outgrown(grown, last, left)) => {
                 tracing::info!("the team has grown, so the node starts a new boot");
                 (identity, has_grown, handover, options.from_now) = (*grown, true, last, false);
+                legacy = left;
             }
             Err(Failure::ToStart(error)) if has_grown => {
                 let error = format!("{error:#}");
@@ -132,7 +134,7 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 async fn serve_team(
     dir: &NodeDir,
     identity: Identity,
-    handover: Option<rille_claims::Handover>,
+    (handover, legacy): (Option<rille_claims::Handover>, &mut Option<rille_core::Legacy>),
     options: &Options,
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Exit, Failure> {
@@ -166,6 +168,9 @@ async fn serve_team(
     let link = Link::new(&identity, clock)?;
     let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
     shared.start_boot().await?;
+    if let Some(legacy) = legacy.take() {
+        let _ = shared.with_boot(|boot, now| boot.node.take_legacy(now, legacy));
+    }
     if let Some(handover) = handover {
         let _ = shared.with_boot(|boot, now| boot.node.take_over(now, handover));
     }

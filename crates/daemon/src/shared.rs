@@ -142,7 +142,10 @@ impl Shared {
     /// Uses the node without waking the driver: for the driver itself, and for calls that only look.
     pub fn with_boot<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
         let mut boot = lock(&self.boot);
-        Ok(action(boot.as_mut().map_err(|down| down.clone())?, self.clock.now()))
+        let boot = boot.as_mut().map_err(|down| down.clone())?;
+        let (now, suspended) = self.clock.now_and_suspended();
+        boot.node.follow_suspends(now, suspended);
+        Ok(action(boot, now))
     }
 
     /// Gives the node an input, after which the driver polls it.

@@ -19,6 +19,8 @@ pub struct Reading {
     pub steady: u64,
     /// On `CLOCK_BOOTTIME`, by which timers and clients go.
     pub boot_time: u64,
+    /// How much of that was spent in suspend.
+    pub suspended: u64,
 }
 
 impl Reading {
@@ -61,7 +63,11 @@ impl Steady {
         let lead = boot_time - nanos_on(ClockId::Monotonic);
         let suspended = self.suspended_nanos.fetch_max(lead, Ordering::Relaxed).max(lead);
         let steady = nanos_on(ClockId::MonotonicRaw) + suspended;
-        Reading { steady: steady as u64 / 1000, boot_time: boot_time as u64 / 1000 }
+        Reading {
+            steady: steady as u64 / 1000,
+            boot_time: boot_time as u64 / 1000,
+            suspended: suspended.max(0) as u64 / 1000,
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 --control: the writer does not restart.
 """
 
-# Open variants: --quick
+# Variants: --quick
 
 import os
 import sys

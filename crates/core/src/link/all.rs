@@ -158,6 +158,12 @@ impl AllLinks {
         gone.iter().for_each(|node| self.merge(node));
     }
 
+    /// Allows for a suspend of this node's host.
+    pub fn loosen_anchors(&mut self) {
+        let peers = self.each.iter_mut().flat_map(|links| &mut links.peers);
+        peers.filter_map(|peer| peer.session.as_mut()).for_each(|session| session.loosen_anchor());
+    }
+
     /// Brings the ways and the view up to date, after a change to a radio's link with `node`.
     pub fn merge(&mut self, node: NodeId) {
         let neighbours = self.each.iter().fold(NodeSet::EMPTY, |nodes, links| nodes | links.neighbours);

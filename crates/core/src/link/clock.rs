@@ -8,6 +8,8 @@ use super::plateau::{LEAST_STEP, Plateau};
 
 /// Two clocks may run apart by one part in this many. Crystals stay within a tenth of that.
 pub const DRIFT_DIVISOR: i64 = 1000;
+/// Many hosts measure a suspend with a clock that ticks once a second, and so are wrong by this much either way.
+pub const SUSPEND_ERROR: Duration = Duration::from_secs(1);
 /// Covers the rounding of stamps, which may run a little ahead to stay unique.
 pub const STAMP_SLACK_MICROS: i64 = 5000;
 /// What a byte takes on the slowest channel that a team may share, of 50 kbps.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeSet, Radio, Time};
 
 use super::Kinds;
-use super::clock::{Anchor, LagMeter};
+use super::clock::{Anchor, LagMeter, SUSPEND_ERROR};
 use super::doze::Doze;
 use crate::intervals::ms;
 use crate::rate::Rate;
@@ -121,6 +121,12 @@ impl Session {
         self.is_overdue(now - (self.expected_by - self.heard_at) * usual_losses)
     }
 
+    /// Allows for a suspend of either node since the anchor was taken.
+    pub(super) fn loosen_anchor(&mut self) {
+        self.anchor.ours -= SUSPEND_ERROR.as_micros() as i64;
+        self.distrust_anchor();
+    }
+
     /// Ends a long pause between echoes.
     pub(super) fn distrust_anchor(&mut self) {
         self.echoes = self.echoes.min(1);
@@ -147,6 +153,9 @@ impl Session {
         (bytes, airtime): (usize, Duration),
         patience: f64,
     ) -> Duration {
+        if self.anchor.earliest(envelope.stamp.0 as i64) > arrived.0 as i64 {
+            self.loosen_anchor();
+        }
         let wait = self.lag.wait(arrived, envelope.stamp, (bytes, airtime));
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);
         (self.heard_at, self.spoke_at) = (now, arrived - wait - airtime);

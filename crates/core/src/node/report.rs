@@ -124,7 +124,11 @@ impl Node {
             owed_mission_critical,
             owed_key,
             missing: self.store.missing_of(node),
-            owed_time_sensitive: self.urgent.owed(now, node),
+            owed_time_sensitive: if self.store.retired.contains(node) {
+                0
+            } else {
+                self.urgent.owed(now, node)
+            },
             waiting: self.urgent.reports.waiting(now, node),
             drain: self.bulk.drain_time(now, &self.store, &self.links, node, backlog),
         }

@@ -116,6 +116,24 @@ impl Outbox {
 }
 
 impl Node {
+    /// Gives up the time-sensitive records that the next boot cannot read from the disk. The node must not be used afterwards.
+    pub fn leave_legacy(&mut self) -> crate::Legacy {
+        self.urgent.leave_legacy()
+    }
+
+    /// Takes [those of the last boot](Self::leave_legacy), before any frame.
+    pub fn take_legacy(&mut self, now: Time, legacy: crate::Legacy) {
+        self.urgent.take_legacy(now, &mut self.store, legacy);
+        self.commits.within(now, Duration::ZERO);
+    }
+
+    /// Takes how long the host has been suspended since its clock began. A driver calls this before anything else at each `now`.
+    pub fn follow_suspends(&mut self, now: Time, total: Duration) {
+        if self.urgent.follow_suspends(now, &mut self.store, total) {
+            self.links.loosen_anchors();
+        }
+    }
+
     /// The frame to send now, if any.
     pub fn poll_frame(&mut self, now: Time) -> Option<Transmit> {
         self.run_timers(now);

@@ -134,6 +134,17 @@ impl Store {
         self.births.notes.insert(kind, kept);
     }
 
+    /// Has every noted record expire sooner.
+    pub fn age_births(&mut self, by: Duration) {
+        for (kind, mut notes) in std::mem::take(&mut self.births.notes) {
+            for note in &mut notes {
+                (note.born, note.expires) = ((Time(note.born) - by).0, (Time(note.expires) - by).0);
+                self.save_note(kind, note);
+            }
+            self.births.notes.insert(kind, notes);
+        }
+    }
+
     fn drop_useless(&mut self, now: Time, kind: TypeId, notes: &mut VecDeque<BirthNote>) {
         while let Some(old) = notes.pop_front_if(|note| note.useless_at <= now) {
             self.log.delete(&self.note_key(kind, &old));
@@ -171,7 +182,7 @@ impl Store {
                     self.births.notes.entry(kind).or_default().push_back(note);
                 }
                 // Its type is left out, and may be back in time.
-                None if is_sound && is_present && self.first_stage != Some(super::Stage::Behind) => {}
+                None if is_sound && is_hopeful => {}
                 _ => self.log.delete(&table::key(table::BIRTHS, &key)),
             }
         }
@@ -195,6 +206,11 @@ impl Store {
         let notes = table::load_tagged::<BirthNote>(&self.log, table::BIRTHS)
             .filter(|(key, _)| key.starts_with(prefix));
         notes.map(|(_, note)| note.boot).collect()
+    }
+
+    /// The [prefixes](Self::type_prefix) of the types that have notes, be they left out.
+    pub fn types_with_births(&self) -> BTreeSet<[u8; 2]> {
+        table::tagged(&self.log, table::BIRTHS).filter_map(|(key, _)| key.first_chunk().copied()).collect()
     }
 
     /// Whether any note was made on this clock.

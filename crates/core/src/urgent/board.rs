@@ -110,6 +110,14 @@ impl Board {
         counted(self.posts.range(first..)).map(|(number, post)| (*number, post))
     }
 
+    pub(super) fn into_posts(self) -> impl Iterator<Item = Post> {
+        self.posts.into_values()
+    }
+
+    pub(super) fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.posts.values_mut().map(|post| &mut post.record)
+    }
+
     /// The posts of some records of a stream, in order.
     pub fn posts_of(&self, ids: RangeInclusive<RecordId>) -> impl Iterator<Item = &Post> {
         self.streams.numbers(ids).map(|number| &self.posts[&number])

@@ -29,6 +29,8 @@ use crate::{CallId, Notice, Receipt, Record, RecordId};
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
+/// After this long a question goes by every radio, this often. The best one may have failed, which takes seconds to show.
+const DETOUR_GAP: Duration = ms(400);
 /// Records that have had no room are not measured again for this long.
 const ROOM_PAUSE: Duration = ms(1000);
 /// A version that has left is sought so many parts before the newest. A key that is further apart is not busy.
@@ -40,6 +42,8 @@ pub struct Confirmations {
     /// When the last round of questions began, and the neighbours that it has yet to reach.
     asked_at: Time,
     unasked: NodeSet,
+    /// For each radio, when questions last went by it to a node whose usual way is another.
+    detours: BTreeMap<(usize, NodeId), Time>,
     pub(super) staged: Vec<Save>,
     /// Not yet reported, each with the time at which it became durable.
     pub(super) saved: Vec<(Save, Time)>,
@@ -57,6 +61,8 @@ struct LoggedPart {
 
 #[derive(PartialEq)]
 pub struct Save {
+    /// The radio by which the question came, if that is not the usual way to its origin.
+    detour: Option<usize>,
     as_guest: bool,
     kind: TypeId,
     origin: NodeId,
@@ -70,6 +76,7 @@ struct Wait {
     named: Option<NodeId>,
     /// No later than one lifetime from the call, or a wait on a key that keeps being rewritten would never end.
     ends: Time,
+    began: Time,
     /// The first parts of the records asked about: this one, or newer versions of it.
     asked: Vec<u64>,
     far: FarQuestion,
@@ -78,6 +85,15 @@ struct Wait {
 impl Confirmations {
     pub(super) fn sweep(&mut self, now: Time) {
         self.sweeper.retain(&mut self.logged, |_, logged| now < logged.until);
+        self.saved.retain(|(save, at)| save.detour.is_none() || now < *at + DETOUR_GAP * 2);
+    }
+
+    /// When the questions are next put to any of `listeners` whose usual way is another radio.
+    fn detour_due(&self, links: &Links, listeners: NodeSet) -> Time {
+        let Some((_, oldest)) = self.waits.first_key_value() else { return Time::NEVER };
+        let last =
+            |node| self.detours.get(&(links.radio, node)).map_or(oldest.began, |at| oldest.began.max(*at));
+        (listeners - links.talkers()).iter().map(|node| last(node) + DETOUR_GAP).min().unwrap_or(Time::NEVER)
     }
 
     /// Whether a frame for `listeners` should carry the questions.
@@ -103,7 +119,7 @@ impl Urgent {
         if is_live {
             let ends = self.expires(receipt.id.kind, now.0 as i64);
             let (asked, far) = Default::default();
-            self.confirmations.waits.insert(call, Wait { receipt, named, ends, asked, far });
+            self.confirmations.waits.insert(call, Wait { receipt, named, ends, began: now, asked, far });
         }
         is_live
     }
@@ -159,24 +175,31 @@ impl Urgent {
     pub fn expire_waits(&mut self, now: Time, readers: NodeSet, mut notify: impl FnMut(Notice)) {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
         let has_ended = |_: &CallId, wait: &mut Wait| {
-            wait.ends <= now
-                || wait.named.is_some_and(|node| !readers.contains(node))
-                || !self.is_answerable(now, &wait.receipt)
+            wait.named.is_some_and(|node| !readers.contains(node))
+                || !wait.far.is_under_way(now)
+                    && (wait.ends <= now || !self.is_answerable(now, &wait.receipt))
         };
         waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Unconfirmed(call)));
         self.confirmations.waits = waits;
     }
 
-    /// When a question or an answer is worth a frame for these neighbours.
-    pub(super) fn confirmations_due(&self, listeners: NodeSet) -> Time {
+    /// When a question or an answer is worth a frame for `audience`.
+    pub(super) fn confirmations_due(&self, links: &Links, audience: NodeSet) -> Time {
+        let neighbours = audience & links.neighbours;
+        let listeners = neighbours & links.talkers();
         let Confirmations { waits, asked_at, unasked, saved, .. } = &self.confirmations;
         let question = match () {
             () if waits.is_empty() || listeners.is_empty() => Time::NEVER,
             () if (*unasked & listeners).is_empty() => *asked_at + ASK_GAP,
             () => *asked_at,
         };
-        let answers = saved.iter().filter(|(save, _)| listeners.contains(save.origin));
-        answers.map(|(_, at)| *at).fold(question, Time::min)
+        let answers = saved.iter().filter(|(save, _)| match save.detour {
+            Some(radio) => radio == links.radio && neighbours.contains(save.origin),
+            None => listeners.contains(save.origin),
+        });
+        answers
+            .map(|(_, at)| *at)
+            .fold(question.min(self.confirmations.detour_due(links, neighbours)), Time::min)
     }
 
     /// Adds what `audience` is owed. An origin that is no neighbour any more asks again when it is back.
@@ -187,16 +210,20 @@ impl Urgent {
         audience: NodeSet,
         draft: &mut Draft,
     ) {
-        self.confirmations.saved.retain(|&(Save { as_guest, kind, origin, boot, seq }, _)| {
-            let is_told =
-                audience.contains(origin) && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
+        self.confirmations.saved.retain(|&(Save { detour, as_guest, kind, origin, boot, seq }, _)| {
+            let is_told = audience.contains(origin)
+                && detour.is_none_or(|radio| radio == links.radio)
+                && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
             !is_told && links.all_neighbours.contains(origin)
         });
-        if self.confirmations.take_turn_to_ask(
-            now,
-            audience & links.neighbours & links.talkers(),
-            links.all_neighbours,
-        ) {
+        let listeners = audience & links.neighbours;
+        let is_detour = self.confirmations.detour_due(links, listeners) <= now;
+        if is_detour {
+            self.confirmations.detours.extend(listeners.iter().map(|node| ((links.radio, node), now)));
+        }
+        if self.confirmations.take_turn_to_ask(now, listeners & links.talkers(), links.all_neighbours)
+            || is_detour
+        {
             self.fill_questions(now, links.all_neighbours, draft);
         }
     }
@@ -225,7 +252,8 @@ impl Urgent {
         let Ok(index) = self.find_feed(kind, origin, boot) else { return };
         self.feeds[index].want_again(seq);
         // Questions are repeated faster than many can be answered.
-        let save = Save { as_guest: store.is_guest(), kind, origin, boot, seq };
+        let detour = (links.neighbours - links.talkers()).contains(origin).then_some(links.radio);
+        let save = Save { detour, as_guest: store.is_guest(), kind, origin, boot, seq };
         if self.log_asked(links.session(origin).heard_at, store, index, seq)
             && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
         {

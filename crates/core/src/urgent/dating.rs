@@ -268,6 +268,12 @@ impl Dating {
         own.or_else(|| self.known(boot))
     }
 
+    /// Whether any record that may live is of a clock without a tight date.
+    pub(super) fn has_undated_births(&self, store: &Store) -> bool {
+        let is_open = |number| self.dates.get(number).is_none_or(|date| !date.is_tight);
+        self.clocks.iter().any(|(number, clock)| is_open(number) && store.has_births_on(clock.name))
+    }
+
     /// The boots whose dates could improve those of this node's records, or of its last clocks, by which teammates date theirs.
     pub(super) fn wanted(&self, store: &Store) -> BTreeSet<BootId> {
         let (mut boots, mut sought) = (BTreeSet::new(), BTreeSet::new());

@@ -31,16 +31,20 @@ struct Doubt {
 impl Doubts {
     /// The store's birth notes must have been loaded.
     pub(super) fn load(store: &mut Store) -> Self {
-        let mut types = BTreeMap::new();
-        for kind in store.schema.clone().urgent_latest() {
-            let key = store.type_prefix(kind);
-            let boots = store.boots_with_births(&key);
-            if store.first_stage() == Some(Stage::Behind) && !boots.is_empty() {
-                store.save(Section::UrgentHold, &key, &Doubt { is_open: true, boots });
+        if store.first_stage() == Some(Stage::Behind) {
+            let is_stream = |key: &[u8; 2]| {
+                store
+                    .kind_of(u16::from_be_bytes(*key))
+                    .is_some_and(|kind| !store.schema.is_urgent_latest(kind))
+            };
+            for key in store.types_with_births().into_iter().filter(|key| !is_stream(key)).collect::<Vec<_>>()
+            {
+                let doubt = Doubt { is_open: true, boots: store.boots_with_births(&key) };
+                store.save(Section::UrgentHold, &key, &doubt);
             }
-            types.extend(store.load(Section::UrgentHold, &key).map(|doubt| (kind, doubt)));
         }
-        Self { types, top: store.saved_top() }
+        let load = |kind| Some((kind, store.load(Section::UrgentHold, &store.type_prefix(kind))?));
+        Self { types: store.schema.urgent_latest().filter_map(load).collect(), top: store.saved_top() }
     }
 
     /// Takes the highest own version that a teammate has had. One that the disk does not know ends the doubted brief values,

@@ -208,6 +208,14 @@ impl Feed {
         }
     }
 
+    /// Takes what this node's last boot had of it, without what that knew of teammates.
+    pub fn take_parts_of(&mut self, mut old: Self) {
+        old.parts.iter_mut().for_each(|part| part.sent.clone_from(&self.sent));
+        let (acks, covers, sent) = (self.acks.clone(), self.covers.clone(), self.sent.clone());
+        let (bases, told, relayed, unshown) = Default::default();
+        *self = Self { acks, covers, sent, bases, told, relayed, unshown, ..old };
+    }
+
     /// Looks at the newest parts, where nearly all changes are.
     pub fn check_invariants(&self) {
         assert!(self.hops.is_none_or(|hops| self.hops_left < hops), "a part has gained hops on its way");
@@ -528,6 +536,21 @@ impl Feed {
 
     fn forget(&mut self, parts: Range<usize>) {
         self.parts.drain(parts).for_each(|part| self.done.remove(part.seq..part.seq + 1));
+        self.note_change();
+    }
+
+    /// Forgets the records whose first parts are `is_unwanted`.
+    pub fn forget_records(&mut self, is_unwanted: impl Fn(&Held) -> bool) {
+        let mut end = 0;
+        self.parts.retain(|part| {
+            if part.index == 0 && is_unwanted(part) {
+                end = part.seq + part.count;
+                self.done.remove(part.seq..end);
+                self.waiting.remove(&part.seq);
+            }
+            part.seq >= end
+        });
+        self.parts.shrink_to_fit();
         self.note_change();
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A long-lived value is shown only once its *floor* is durable. For a brief one that would be a commit for each pose, so only a
 //! clean stop writes those. A flag on the disk says that a type's floors are *incomplete*, also while one waits for room.
+//! A clean stop *lends* those the room of other records, and the next start gives it back.
 //!
 //! Invariant: no value is shown unless its floor or its type's flag is durable.
 
@@ -25,7 +26,12 @@ enum Incomplete {
     Until { clock: u64, micros: u64 },
     /// Until its boot ended, but only for keys that have no floor at all.
     NoRoom,
+    /// The same until a time on the clock of this name.
+    NoRoomUntil { clock: u64, micros: u64 },
 }
+
+/// Stands for the deadline of a floor whose room is lent.
+const LENT: u64 = u64::MAX;
 
 #[derive(Default)]
 pub struct FloorFlags {
@@ -56,7 +62,7 @@ fn set_flag(store: &mut Store, kind: TypeId, flag: Option<Incomplete>) -> bool {
     is_change
 }
 
-fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
+pub(super) fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
     [&store.type_prefix(kind), &[origin.0][..], key.as_bytes()].concat()
 }
 
@@ -108,7 +114,10 @@ impl Urgent {
     }
 
     fn save_floor(&mut self, now: Time, store: &mut Store, slot: (TypeId, &str, NodeId), version: u64) {
-        let (kind, key) = (slot.0, floor_key(store, slot.0, slot.1, slot.2));
+        self.save_entry(now, store, (slot.0, floor_key(store, slot.0, slot.1, slot.2)), version);
+    }
+
+    fn save_entry(&mut self, now: Time, store: &mut Store, (kind, key): (TypeId, Vec<u8>), version: u64) {
         let saved = store.load(Section::UrgentFloors, &key);
         // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
         if saved.is_some() || self.flags.waiting.is_empty() && store.has_room(Class::MissionCritical) {
@@ -130,9 +139,15 @@ impl Urgent {
     fn flag(&self, now: Time, kind: TypeId) -> Option<Incomplete> {
         let FloorFlags { clock, inherited, lacked_room, waiting, .. } = &self.flags;
         let is_waiting = waiting.range((kind, Vec::new())..).next().is_some_and(|((of, _), _)| *of == kind);
+        let no_room_until = |Time(micros)| {
+            let clock = clock.filter(|_| !is_waiting || self.flags.is_stopping);
+            clock.map_or(Incomplete::NoRoom, |clock| Incomplete::NoRoomUntil { clock, micros })
+        };
         match inherited.get(&kind).filter(|until| now < **until + self.limits(kind).expiry * 2) {
-            None => is_waiting.then_some(Incomplete::NoRoom),
-            Some(_) if lacked_room.contains(&kind) => Some(Incomplete::NoRoom),
+            None => is_waiting.then(|| no_room_until(now)),
+            Some(&until) if lacked_room.contains(&kind) => {
+                Some(no_room_until(if is_waiting { now } else { until }))
+            }
             Some(&Time(micros)) => Some(
                 clock
                     .filter(|_| !is_waiting)
@@ -144,7 +159,7 @@ impl Urgent {
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
         self.board.follow_faults(now, &store.versions.faults.urgent);
-        let mut undated = Vec::new();
+        let (mut undated, mut lent) = (Vec::new(), Vec::new());
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
                 && let Some((floor, deadline)) = store.load_extended(Section::UrgentFloors, entry)
@@ -154,6 +169,7 @@ impl Urgent {
                 match deadline {
                     // Up to format 4 there was none.
                     0 => undated.push((kind, entry.to_vec(), floor)),
+                    LENT => lent.push((kind, entry.to_vec(), floor)),
                     _ => life = life.min(self.boots.time_left(now, Duration::from_secs(deadline))),
                 }
                 let (key, floor, keep_until) =
@@ -177,6 +193,10 @@ impl Urgent {
             let until = match store.load(Section::UrgentIncomplete, &store.type_prefix(kind)) {
                 _ if may_lack_flags && is_brief => Some(now),
                 Some(Incomplete::Until { clock: name, micros }) if clock == Some(name) => Some(Time(micros)),
+                Some(Incomplete::NoRoomUntil { clock: name, micros }) => {
+                    self.flags.lacked_room.insert(kind);
+                    Some(if clock == Some(name) { Time(micros) } else { now })
+                }
                 flag => {
                     self.flags.lacked_room.extend((flag == Some(Incomplete::NoRoom)).then_some(kind));
                     flag.map(|_| now)
@@ -185,20 +205,20 @@ impl Urgent {
             self.flags.inherited.extend(until.map(|until| (kind, until.min(now))));
             self.flags.is_unsaved |= is_brief && set_flag(store, kind, Some(Incomplete::ToTheEnd));
         }
+        for (kind, key, floor) in lent {
+            store.delete(Section::UrgentFloors, &key);
+            if self.has_floors(kind) {
+                self.save_entry(now, store, (kind, key), floor);
+            }
+        }
     }
 
-    /// Puts the own floors from `first_version` on above all that is known, where a power cut has taken their values.
+    /// Puts the own floors of held values above all that is known, where a power cut has taken their values.
     /// Otherwise a value of the lost past would come back in the place of one that has replaced it.
     /// A value that is revived later rises with its floor if `with_values`, and otherwise stays hidden.
-    pub(super) fn raise_lone_floors(
-        &mut self,
-        now: Time,
-        store: &mut Store,
-        first_version: u64,
-        with_values: bool,
-    ) {
+    pub(super) fn raise_lone_floors(&mut self, now: Time, store: &mut Store, with_values: bool) {
         let slots = self.board.floors().filter(|(slot, version, was_shown)| {
-            slot.2 == self.me && *version >= first_version && !was_shown
+            slot.2 == self.me && !was_shown && self.hold.covers(store, slot.0, slot.1, *version)
         });
         for (kind, key, first) in
             slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
@@ -216,14 +236,34 @@ impl Urgent {
     pub fn prepare_to_stop(&mut self) -> bool {
         self.flags.is_stopping = true;
         self.flags.owes_floors = self.schema.urgent_latest().any(|kind| !self.has_floors(kind));
-        self.flags.owes_floors || self.boots.has_deadlines()
+        self.flags.owes_floors || !self.flags.waiting.is_empty() || self.boots.has_deadlines()
     }
 
-    /// Stages the floors of the brief values, if the node is about to stop. No other commit is running.
-    pub(super) fn save_brief_floors(&mut self, now: Time, store: &mut Store) {
-        if !std::mem::take(&mut self.flags.owes_floors) {
+    /// Stages the floors that are only in memory, if the node is about to stop. No other commit is running.
+    pub(super) fn save_last_floors(&mut self, now: Time, store: &mut Store) {
+        if !self.flags.is_stopping {
             return;
         }
+        if std::mem::take(&mut self.flags.owes_floors) {
+            self.save_brief_floors(now, store);
+        }
+        let bytes: u64 = self
+            .flags
+            .waiting
+            .keys()
+            .map(|(_, key)| Store::room_for_key(&String::from_utf8_lossy(key)))
+            .sum();
+        if bytes < store.disk_room().saturating_sub(store.room_kept_from_deletion()) / 2 {
+            for ((_, key), version) in std::mem::take(&mut self.flags.waiting) {
+                store.save(Section::UrgentFloors, &key, &(version, LENT));
+            }
+        }
+        for kind in self.schema.urgent_latest() {
+            set_flag(store, kind, self.flag(now, kind));
+        }
+    }
+
+    fn save_brief_floors(&mut self, now: Time, store: &mut Store) {
         let shown = self.board.floors().map(|(slot, version, _)| (slot, version));
         let staged = self
             .staged
@@ -235,9 +275,6 @@ impl Urgent {
         let floors = floors.map(|((kind, key, origin), version)| (kind, key.to_owned(), origin, version));
         for (kind, key, origin, version) in floors.collect::<Vec<_>>() {
             self.save_floor(now, store, (kind, &key, origin), version);
-        }
-        for kind in self.schema.urgent_latest().filter(|kind| !self.has_floors(*kind)) {
-            set_flag(store, kind, self.flag(now, kind));
         }
     }
 

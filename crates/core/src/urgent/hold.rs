@@ -14,21 +14,27 @@
 //! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
 //! - A backup's hold may have ended since, and its values been replaced. So after a noticed restore they keep their versions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
 
 use super::Urgent;
 use super::feed::Feed;
+use super::floors::floor_key;
 use crate::Record;
 use crate::link::Links;
-use crate::store::{Section, Stage, Store, epoch_of};
+use crate::store::{Section, Stage, Store, epoch_of, refined};
 use crate::wire::Greeting;
+
+/// The length of a type's prefix. The keys of that length in the hold's section are those of [doubts](super::doubts).
+const PREFIX_BYTES: usize = size_of::<u16>();
 
 pub struct ValueHold {
     stage: ValueStage,
     /// The own values from this version on are held.
     first_version: u64,
+    /// But not those from before the hold whose keys were that far ahead. These are their floors, by their keys in the table.
+    finals: BTreeMap<Vec<u8>, u64>,
     tops: PerNode<OriginTop>,
     /// Whether the values that are written again have been sent to retired nodes.
     pub was_misled: bool,
@@ -80,10 +86,27 @@ impl ValueHold {
             [Some(Stage::NewLog), _] | [_, Some(Stage::NewLog | Stage::Newcomer)] => (ValueStage::NewLog, 0),
             _ => (ValueStage::Intact(store.clock.top()), store.clock.lowest()),
         };
+        let section = if saved.is_some() { Section::UrgentHold } else { Section::UrgentFloors };
+        let is_own = |key: &[u8]| stage != ValueStage::NewLog && key.get(PREFIX_BYTES) == Some(&store.me.0);
+        let floors = store.section(section).filter(|(key, _)| is_own(key));
+        let floors = floors.filter_map(|(key, _)| Some((key.to_vec(), refined(store.load(section, key)?))));
+        let finals = floors.filter(|(_, floor)| *floor >= first_version).collect();
+        let hold = Self { stage, first_version, finals, tops: PerNode::default(), was_misled: false };
         if stage == ValueStage::Behind {
-            store.save(Section::UrgentHold, &[], &first_version);
+            hold.save(store);
         }
-        Self { stage, first_version, tops: PerNode::default(), was_misled: false }
+        hold
+    }
+
+    fn save(&self, store: &mut Store) {
+        store.save(Section::UrgentHold, &[], &self.first_version);
+        self.finals.iter().for_each(|(key, floor)| store.save(Section::UrgentHold, key, floor));
+    }
+
+    /// Whether an own value is among those that are held.
+    pub(super) fn covers(&self, store: &Store, kind: TypeId, key: &str, version: u64) -> bool {
+        version >= self.first_version
+            && self.finals.get(&floor_key(store, kind, key, store.me)).is_none_or(|floor| version > *floor)
     }
 
     /// Notes the version of a value that has come, or without a `boot` that of a floor.
@@ -99,7 +122,10 @@ impl ValueHold {
 
     /// Stages the end, in the commit that completes the values which are written again.
     pub fn stage_end(store: &mut Store) {
-        store.delete(Section::UrgentHold, &[]);
+        let keys = store.section(Section::UrgentHold).filter(|(key, _)| key.len() != PREFIX_BYTES);
+        for key in keys.map(|(key, _)| key.to_vec()).collect::<Vec<_>>() {
+            store.delete(Section::UrgentHold, &key);
+        }
     }
 }
 
@@ -144,14 +170,17 @@ impl Urgent {
         let first_version = misled_from.into_iter().chain(held_from).min()?;
         (self.hold.stage, self.hold.first_version) = (ValueStage::Ending, first_version);
         self.hold.was_misled = misled_from.is_some();
-        store.save(Section::UrgentHold, &[], &first_version);
+        if self.hold.was_misled {
+            self.hold.finals.clear();
+        }
+        self.hold.save(store);
         // Only a teammate that has met a new log can date its survivors. The disk may then be an image from before that meeting.
-        self.raise_lone_floors(now, store, first_version, stage != ValueStage::NewLog);
+        self.raise_lone_floors(now, store, stage != ValueStage::NewLog);
         let posted = self.schema.urgent_latest().flat_map(|kind| self.board.values(now, kind, ""));
         let is_held = |record: &&Record| {
             self.schema.is_urgent_latest(record.id.kind)
                 && record.id.origin == self.me
-                && record.version >= first_version
+                && self.hold.covers(store, record.id.kind, &record.key, record.version)
         };
         let lasts: BTreeMap<_, _> = posted
             .chain(unposted)
@@ -167,9 +196,12 @@ impl Urgent {
     pub fn end_hold(&mut self, now: Time, rewritten: &[TypeId]) {
         self.hold.stage = ValueStage::Ended;
         self.thinning.retain(|kind, _| !rewritten.contains(kind));
+        let finals: BTreeSet<_> = self.hold.finals.values().collect();
         let own = self.feeds.iter_mut().filter(|feed| feed.is_own && rewritten.contains(&feed.kind));
         for part in own.flat_map(|feed| &mut feed.parts) {
-            if part.record_seq >= self.hold.first_version {
+            if part.record_seq >= self.hold.first_version
+                && (part.record_boot == self.boot || !finals.contains(&part.record_seq))
+            {
                 (part.superseded, part.expires) = (true, part.expires.min(now));
             }
         }
@@ -178,6 +210,9 @@ impl Urgent {
     /// Panics if a teammate could be heard before the first greeting, since its versions would then pass for held ones.
     pub(super) fn check_hold(&self) {
         let is_waiting = !matches!(self.hold.stage, ValueStage::Ending | ValueStage::Ended);
-        assert!(!is_waiting || self.feeds.iter().all(|feed| feed.is_own), "parts came before a greeting");
+        assert!(
+            !is_waiting || self.feeds.iter().all(|feed| feed.is_own || feed.updated <= self.born),
+            "parts came before a greeting"
+        );
     }
 }

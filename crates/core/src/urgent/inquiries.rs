@@ -1,6 +1,7 @@
 //! Asks neighbours about boots that have ended, and answers them.
 //!
-//! - A node that cannot [date](super::dating) an earlier clock asks for the dates of the boots that are tied to it.
+//! - A node that cannot [date](super::dating) an earlier clock asks for the dates of the boots that are tied to it. If living records
+//!   wait for that, a neighbour that has no date passes the question on, and answers when it is repeated.
 //! - A node whose living records wait behind a hole asks who is *drained*. A neighbour answers once the asker has all that it can
 //!   send, with itself and the nodes that it has been told of. The records follow a gap only when those include a later boot of their
 //!   origin, and every voter and member. A timeout would lose those before them whenever a holder is out of range.
@@ -24,6 +25,8 @@ use crate::wire::{Draft, FeedName, Item, PastItem};
 /// The pause between rounds of questions for dates is the age of the newest session, within these bounds. Both are guesses.
 const LEAST_DATE_PAUSE: Duration = ms(100);
 const LONGEST_DATE_PAUSE: Duration = Duration::from_secs(30);
+/// How often such a question is passed on at most.
+const DATE_HOPS: u8 = 8;
 /// The answer about a hole may reach a neighbour at any time, and the records behind it may live for only 10 s.
 const HOLE_PAUSE: Duration = Duration::from_secs(2);
 /// The team's questions, of about this many bytes each, take no more than one part in so many of the air.
@@ -36,11 +39,21 @@ const MOST_BYTES: usize = 50;
 pub struct PastInquiries {
     /// Each item that waits for a frame, and whom it is for.
     unsent: BTreeMap<PastItem, NodeSet>,
+    /// The questions for dates that the next round passes on, each with its hops and its addressees.
+    passed_on: BTreeMap<BootId, (u8, NodeSet)>,
     /// When the last round of questions for dates began.
     dates_asked_at: Time,
-    /// When the next of those may, and the next about holes.
+    /// When the next of those may, the next that passes them on, and the next about holes.
     dates_at: Time,
+    passing_at: Time,
     holes_at: Time,
+}
+
+/// The pause that pays for the air of so many questions.
+fn pause(links: &Links, questions: usize) -> Duration {
+    let copies = if links.intervals.broadcast { 1 } else { links.neighbours.len() };
+    let bytes = questions * copies * QUESTION_BYTES;
+    links.rate(links.neighbours).bytes_time(bytes * (links.neighbours.len() + 1) * AIR_DIVISOR)
 }
 
 impl Urgent {
@@ -73,18 +86,25 @@ impl Urgent {
         let last = self.inquiries.dates_asked_at;
         let is_due = |node| now - last >= (last - links.session(node).opened_at).min(LONGEST_DATE_PAUSE);
         if now >= self.inquiries.dates_at && links.neighbours.iter().any(is_due) {
-            let boots = self.dating.wanted(store).into_iter().map(PastItem::AskDate).collect();
+            let hops = if self.dating.has_undated_births(store) { DATE_HOPS } else { 0 };
+            let boots =
+                self.dating.wanted(store).into_iter().map(|boot| PastItem::AskDate(boot, hops)).collect();
             self.inquiries.dates_at = now + self.inquire(links, boots).max(LEAST_DATE_PAUSE);
             self.inquiries.dates_asked_at = now;
+        } else if now >= self.inquiries.passing_at && !self.inquiries.passed_on.is_empty() {
+            let questions = std::mem::take(&mut self.inquiries.passed_on);
+            self.inquiries.passing_at = now + pause(links, questions.len()).max(LEAST_DATE_PAUSE);
+            let items =
+                questions.into_iter().map(|(boot, (hops, nodes))| (PastItem::AskDate(boot, hops), nodes));
+            self.inquiries.unsent.extend(items);
         }
     }
 
     /// Has the neighbours asked. Returns the pause that pays for the air.
     fn inquire(&mut self, links: &Links, questions: Vec<PastItem>) -> Duration {
-        let copies = if links.intervals.broadcast { 1 } else { links.neighbours.len() };
-        let bytes = questions.len() * copies * QUESTION_BYTES;
+        let pause = pause(links, questions.len());
         self.inquiries.unsent.extend(questions.into_iter().map(|question| (question, links.neighbours)));
-        links.rate(links.neighbours).bytes_time(bytes * (links.neighbours.len() + 1) * AIR_DIVISOR)
+        pause
     }
 
     /// The feeds whose holes nobody is filling, and that may have ended.
@@ -102,7 +122,18 @@ impl Urgent {
         let ours =
             |feed: FeedName| Some(FeedName { kind: session.kinds.ours(&self.schema, feed.kind)?, ..feed });
         match item {
-            PastItem::AskDate(boot) => self.tell_date(boot, from),
+            PastItem::AskDate(boot, hops) => {
+                self.tell_date(boot, from);
+                let others = (links.neighbours - NodeSet::of(from)).iter();
+                let beyond: NodeSet = others.filter(|node| !links.are_linked(from, *node)).collect();
+                if hops > 0
+                    && !beyond.is_empty()
+                    && self.dating.of_boot(boot).is_none_or(|date| !date.is_tight)
+                {
+                    let (most, nodes) = self.inquiries.passed_on.entry(boot).or_default();
+                    (*most, *nodes) = ((*most).max(hops.min(DATE_HOPS) - 1), *nodes | beyond);
+                }
+            }
             PastItem::Date { boot, its_millis, own_millis, is_tight } => {
                 let date = Date { theirs: its_millis * 1000, ours: own_millis * 1000, is_tight };
                 self.dating.learn(boot, date.then(Date::of(session)));

@@ -8,7 +8,7 @@
 //! - A boot's last sequence is saved in the commit of that record.
 //! - A boot is named until its records have expired, and always by the first record after it.
 //! - Every boot whose records may live is listed. A record names only the last, whose records name those before them.
-//! - After a noticed disk fault the disk may not know its last record. If it had written the type, the next record is number 2,
+//! - After a noticed disk fault the disk may not know its last record. The next record of each type is then number 2,
 //!   so that every subscriber is told of a gap. Only the boots whose records it can still send stay listed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +32,8 @@ const CROWDED_GAP: Duration = Duration::from_secs(1);
 /// The key of the running time. The keys of two bytes in its section are type numbers. Each has its boots, and whether a fault
 /// has followed them.
 const RUNNING_TIME: &[u8] = &[];
+/// The key of a flag: a fault may have taken records of types that this disk has not written.
+const HAD_FAULT: &[u8] = &[2];
 /// Follows a type number in the key of its longest lifetime.
 const LONGEST_EXPIRY: &[u8] = &[0];
 
@@ -64,6 +66,7 @@ impl OwnBoots {
     /// The store's birth notes must have been loaded.
     pub fn load(now: Time, store: &mut Store) -> Self {
         if store.first_stage() == Some(Stage::Behind) {
+            store.save(Section::UrgentBoots, HAD_FAULT, &true);
             let entries = [Section::UrgentBoots, Section::UrgentLast].map(|section| store.section(section));
             let types = entries.into_iter().flatten().map(|(key, _)| key.to_vec());
             for key in types.filter(|key| key.len() == size_of::<u16>()).collect::<Vec<_>>() {
@@ -100,6 +103,7 @@ impl OwnBoots {
     pub fn first_count(&self, store: &Store, kind: TypeId) -> u64 {
         match store.load_extended::<Vec<WritingBoot>, bool>(Section::UrgentBoots, &store.type_prefix(kind)) {
             Some((writers, has_fault)) => u64::from(has_fault || writers.is_empty()),
+            None if store.load(Section::UrgentBoots, HAD_FAULT) == Some(true) => 1,
             None => old_numbers::first_count(store, kind),
         }
     }

@@ -28,6 +28,7 @@ mod hops;
 mod hubs;
 mod inquiries;
 mod lateness;
+mod legacy;
 mod level;
 mod lineage;
 mod load;
@@ -47,6 +48,7 @@ mod send;
 mod sizes;
 mod streams;
 mod survivors;
+mod suspends;
 mod sweep;
 mod thinning;
 
@@ -73,6 +75,7 @@ pub use self::hold::ValueHold;
 use self::hubs::Hubs;
 use self::inquiries::PastInquiries;
 use self::lateness::Lateness;
+pub use self::legacy::Legacy;
 use self::level::UrgentLevel;
 use self::lineage::OwnBoots;
 pub use self::lineage::{EarlierBoots, MOST_BOOTS, MOST_LIVING_BOOTS};
@@ -81,6 +84,7 @@ use self::reports::TeamReports;
 use self::revival::Revivals;
 use self::rivals::Rivals;
 pub use self::sizes::{Measured, Sizes};
+use self::suspends::Suspends;
 use self::thinning::Thinning;
 use crate::intervals::ms;
 use crate::link::clock::DRIFT_DIVISOR;
@@ -119,6 +123,7 @@ pub struct Urgent {
     undated: Option<BTreeSet<TypeId>>,
     pub revivals: Revivals,
     doubts: Doubts,
+    suspends: Suspends,
     confirmations: Confirmations,
     copies: ConfirmedCopies,
     /// For each radio.
@@ -143,6 +148,7 @@ pub struct Urgent {
 /// What the end of a commit sets off here.
 #[derive(Default)]
 pub struct AfterCommit {
+    began: Time,
     posts: Vec<Post>,
     saves: Vec<confirm::Save>,
 }
@@ -170,6 +176,7 @@ impl Urgent {
             undated: Some(BTreeSet::new()),
             revivals: Revivals::default(),
             doubts: Doubts::load(store),
+            suspends: Suspends::load(store, clock),
             confirmations: Confirmations::default(),
             hubs: radios().map(|_| Hubs::default()).collect(),
             questions: radios().map(|_| Questions::default()).collect(),
@@ -279,15 +286,19 @@ impl Urgent {
         self.rivals.begin_commit(now, store);
         self.boots.begin_commit(now, store);
         self.dating.note_reading(now, store, true);
-        self.save_brief_floors(now, store);
+        self.save_last_floors(now, store);
         self.level.taken += self.staged.len();
         AfterCommit {
+            began: now,
             posts: std::mem::take(&mut self.staged),
             saves: std::mem::take(&mut self.confirmations.staged),
         }
     }
 
-    pub fn settle(&mut self, now: Time, staged: AfterCommit) {
+    pub fn settle(&mut self, now: Time, mut staged: AfterCommit) {
+        if self.suspends.follow(staged.began) {
+            staged.posts.iter_mut().for_each(|post| suspends::age(&mut post.record));
+        }
         self.flags.is_unsaved = false;
         self.level.posted += staged.posts.len();
         self.rivals.settle(now);

@@ -9,7 +9,8 @@ use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 use super::feed::Held;
 use super::load::WriteContext;
 use super::thinning::Outgoing;
-use super::{Channel, Coder, MOST_LIVING_BOOTS, Measured, Post, Ticket, Urgent, coding};
+use super::{Channel, Coder, MOST_LIVING_BOOTS, Measured, Post, Ticket, Urgent, coding, suspends};
+use crate::link::clock::SUSPEND_ERROR;
 use crate::link::{AllLinks, GOOD_DELIVERY, Links};
 use crate::store::Store;
 use crate::wire::{Draft, Part, SEAL_BYTES};
@@ -168,7 +169,11 @@ impl Urgent {
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
-    pub fn publish(&mut self, now: Time, record: Record, coder: Option<Coder>, born: Time) {
+    pub fn publish(&mut self, now: Time, mut record: Record, coder: Option<Coder>, mut born: Time) {
+        if self.suspends.follow(born) {
+            suspends::age(&mut record);
+            born = born - SUSPEND_ERROR;
+        }
         let id = record.id;
         match coder.map(|coder| Outgoing { record: record.clone(), coder, born: born.0 as i64, since: born })
         {

@@ -15,6 +15,15 @@ use crate::store::Store;
 use crate::store::values::clock::Stamp;
 use crate::wire::{Coding, Envelope, Part};
 
+/// What the sender of a value knows about newer ones.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Word {
+    /// It is the origin, and has none.
+    Newest,
+    Relayed,
+    Superseded,
+}
+
 impl Urgent {
     /// Takes a part from a frame. Returns whether its sender should be greeted, because the bound on its clock is too loose for
     /// the part to be used.
@@ -81,18 +90,25 @@ impl Urgent {
             feed.follows.extend(earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)));
         }
         self.choose_current(index, part.relayed.is_none());
-        let Some(Whole { record, earlier, is_ahead, is_doubted, .. }) = whole else {
+        let Some(whole) = whole else {
             self.post_in_order(now, index);
             return is_doubtful;
         };
-        self.feeds[index].identify(part.first(), record.id);
-        if record.id.boot != boot {
-            self.feeds[index].note_survivor(record.id.boot, part.first() + part.count);
+        let id = whole.record.id;
+        self.feeds[index].identify(part.first(), id);
+        if id.boot != boot {
+            self.feeds[index].note_survivor(id.boot, part.first() + part.count);
         }
-        let stamp = Stamp { version: record.version, is_ahead };
         if self.feeds[index].is_latest {
-            self.accept_value(now, store, index, (record, stamp), part, is_doubted);
+            let word = match part.relayed {
+                _ if part.superseded => Word::Superseded,
+                Some(_) => Word::Relayed,
+                None => Word::Newest,
+            };
+            self.accept_value(now, store, (index, part.first()), whole, word);
         } else {
+            let Whole { record, earlier, is_ahead, .. } = whole;
+            let stamp = Stamp { version: record.version, is_ahead };
             store.clock.hear(kind, "", stamp);
             self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
             self.post_in_order(now, index);
@@ -168,33 +184,36 @@ impl Urgent {
             |other: &Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
         match self.feeds.iter().position(is_current) {
             Some(current) if !has_spoken && !is_later(&self.feeds[current]) => return,
-            Some(current) => self.feeds[current].is_current = false,
+            Some(current) => {
+                self.feeds[current].is_current = false;
+                self.drop_partial_resend(current);
+            }
             None => {}
         }
         self.feeds[index].is_current = true;
     }
 
-    fn accept_value(
+    pub(super) fn accept_value(
         &mut self,
         now: Time,
         store: &mut Store,
-        feed: usize,
-        (record, stamp): (Record, Stamp),
-        part: &Part,
-        is_doubted: bool,
+        (feed, first): (usize, u64),
+        Whole { record, is_ahead, is_doubted, .. }: Whole,
+        word: Word,
     ) {
+        let stamp = Stamp { version: record.version, is_ahead };
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
         store.versions.hear_urgent(record.id.origin, record.version.into());
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
-        self.feeds[feed].note_version(&record, part.first());
+        self.feeds[feed].note_version(&record, first);
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
         // written since, or its origin has just said that it is the newest.
-        let may_be_vouched = !part.superseded && !is_doubted;
-        let is_newest = part.relayed.is_none() && may_be_vouched;
+        let may_be_vouched = word != Word::Superseded && !is_doubted;
+        let is_newest = word == Word::Newest && may_be_vouched;
         if !is_newest && !self.is_guarded(&record) {
             self.level.withhold(&record);
-            self.feeds[feed].unshown.extend(may_be_vouched.then_some(part.first()));
+            self.feeds[feed].unshown.extend(may_be_vouched.then_some(first));
             return;
         }
         let must_wait = self.note_shown(now, store, &record) || !is_below_ceiling;

@@ -18,6 +18,7 @@ use super::thinning::Outgoing;
 use super::{Coder, Post, Urgent, Whole, assemble};
 use crate::Record;
 use crate::intervals::ms;
+use crate::link::clock::SUSPEND_ERROR;
 use crate::store::runs::reader::Reader;
 use crate::store::{Store, Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors};
 
@@ -55,6 +56,8 @@ struct Revival {
     is_outdated: bool,
     /// Whether a read has just failed, which the next step tries again.
     awaits_disk: bool,
+    /// How much older its survivors are for the suspends since their notes were read.
+    aged: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -68,6 +71,18 @@ enum RevivalStage {
 }
 
 impl Revivals {
+    /// Allows for a [suspend](super::suspends).
+    pub(super) fn age(&mut self) {
+        for revival in self.types.values_mut() {
+            revival.aged += SUSPEND_ERROR;
+            revival
+                .taken_back
+                .iter_mut()
+                .chain(&mut revival.put_off)
+                .for_each(|(_, outgoing)| outgoing.age());
+        }
+    }
+
     pub fn due(&self) -> Time {
         if self.types.is_empty() { Time::NEVER } else { self.next_step }
     }
@@ -229,7 +244,9 @@ impl Urgent {
     }
 
     fn publish_survivor(&mut self, now: Time, revival: &mut Revival) -> Option<usize> {
-        let (record, born) = revival.living.pop_front()?;
+        let (mut record, born) = revival.living.pop_front()?;
+        let born = born - revival.aged.as_micros() as i64;
+        record.expires = Some(self.expires(record.id.kind, born));
         let (def, bytes) = (&self.schema[record.id.kind], record.payload.len());
         let is_due = match def.policy {
             Policy::None => true,

@@ -46,7 +46,7 @@ impl Urgent {
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
         let is_left = !(audience & self.hubs[links.radio].left(now)).is_empty();
         let release = if is_left { Time::NEVER } else { self.release_due() };
-        let soon = self.confirmations_due(audience & links.neighbours & links.talkers()).min(release);
+        let soon = self.confirmations_due(links, audience).min(release);
         let is_asked = self.questions[links.radio].is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };
@@ -107,11 +107,7 @@ impl Urgent {
     }
 
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
-        if self.confirmations_due(audience & links.neighbours & links.talkers()) <= now {
-            CONFIRMATION_BYTES
-        } else {
-            0
-        }
+        if self.confirmations_due(links, audience) <= now { CONFIRMATION_BYTES } else { 0 }
     }
 
     /// Whether busy values take most of a radio without broadcast.

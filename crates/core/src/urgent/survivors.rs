@@ -4,6 +4,7 @@
 //! and a node that has had one knows it again. Those from before a power cut are [dated](super::dating) only when a teammate
 //! is met. A stream that has begun by then is sent anew behind them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{BootId, DEADLINE, Time, TypeId};
@@ -63,6 +64,29 @@ impl Urgent {
         // Each restart would leave one more copy in memory. One that relays have brought stays, or they would bring it again.
         feeds.retain(|feed| !(feed.has_survived && feed.has_spoken));
         self.feeds = feeds;
+    }
+
+    /// Drops the survivors of a boot that has ended, where an earlier feed has them behind no hole. It has not sent them all, so
+    /// each such restart would leave one more partial copy in memory.
+    pub(super) fn drop_partial_resend(&mut self, index: usize) {
+        let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
+        if feed.is_latest || !feed.is_lasting || feed.frontier() > feed.survivors_end {
+            return;
+        }
+        let others = self
+            .feeds
+            .iter()
+            .filter(|it| (it.kind, it.origin) == (kind, origin) && it.boot != boot && !it.has_survived);
+        let parts = others.flat_map(|other| other.parts.range(..other.position(other.frontier())));
+        let copies: BTreeMap<_, _> = (parts.filter(|part| part.record_seq > 0 && !part.superseded))
+            .map(|part| ((part.record_boot, part.record_seq), part.expires))
+            .collect();
+        let margin = self.date_margin(kind);
+        self.feeds[index].forget_records(|head| {
+            copies
+                .get(&(head.record_boot, head.record_seq))
+                .is_some_and(|expires| head.expires <= *expires + margin)
+        });
     }
 
     /// How much sooner than its first copies a survivor expires, unless its date is loose. That is for its birth note, and

@@ -12,6 +12,7 @@ use rille_types::Time;
 use super::Coder;
 use crate::Record;
 use crate::intervals::ms;
+use crate::link::clock::SUSPEND_ERROR;
 use crate::wire::Part;
 
 /// The longest gap between two versions of a busy key. It leaves 350 ms of the deadline for the way.
@@ -31,6 +32,12 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    /// Allows for a [suspend](super::suspends).
+    pub fn age(&mut self) {
+        super::suspends::age(&mut self.record);
+        self.born -= SUSPEND_ERROR.as_micros() as i64;
+    }
+
     /// The bytes of its key and payload, once coded.
     pub fn size(&self) -> usize {
         self.coder.coded().1.len().min(self.record.key.len() + self.record.payload.len())
@@ -52,6 +59,10 @@ impl Thinning {
     pub fn hold(&mut self, version: Outgoing) {
         let since = self.held.get(&version.record.key).map_or(version.since, |skipped| skipped.since);
         self.held.insert(version.record.key.clone(), Outgoing { since, ..version });
+    }
+
+    pub fn age(&mut self) {
+        self.held.values_mut().for_each(Outgoing::age);
     }
 
     pub fn is_held(&self, key: &str) -> bool {

@@ -10,21 +10,13 @@ use crate::codec::{Put, Take};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PastItem {
     /// When a boot's stamps read `its_millis`, the sender's read `own_millis` at least. Either may be before its start.
-    Date {
-        boot: BootId,
-        its_millis: i64,
-        own_millis: i64,
-        is_tight: bool,
-    },
+    Date { boot: BootId, its_millis: i64, own_millis: i64, is_tight: bool },
     /// `node` has all that the sender can give of that feed's stream, and the sender all that the other `nodes` could.
-    Drained {
-        feed: FeedName,
-        node: NodeId,
-        nodes: NodeSet,
-    },
+    Drained { feed: FeedName, node: NodeId, nodes: NodeSet },
     /// The sender has parts of a feed behind a hole that nobody fills.
     Hole(FeedName),
-    AskDate(BootId),
+    /// With the number of times that it may yet be passed on.
+    AskDate(BootId, u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,9 +56,10 @@ impl PastItem {
                 out.push(ItemKind::Hole.tag(&[false]));
                 feed.encode(out);
             }
-            Self::AskDate(boot) => {
+            Self::AskDate(boot, hops) => {
                 out.push(ItemKind::AskDate.tag(&[]));
                 out.extend(boot.0);
+                out.push(hops);
             }
         }
     }
@@ -85,7 +78,7 @@ impl PastItem {
                 nodes: take_nodes(input)?,
             },
             ItemKind::Hole => Self::Hole(FeedName::decode(input)?),
-            _ => Self::AskDate(input.boot()?),
+            _ => Self::AskDate(input.boot()?, input.byte()?),
         })
     }
 }

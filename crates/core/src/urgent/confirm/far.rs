@@ -29,6 +29,13 @@ pub(super) struct FarQuestion {
     gap: Duration,
 }
 
+impl FarQuestion {
+    /// Whether its answer may still come. That can take longer than the record lives.
+    pub(super) fn is_under_way(&self, now: Time) -> bool {
+        self.subject.is_some() && now < self.due - self.gap + FIRST_GAP
+    }
+}
+
 impl Urgent {
     pub fn has_waits(&self) -> bool {
         !self.confirmations.waits.is_empty()
@@ -45,7 +52,7 @@ impl Urgent {
     ) -> Vec<Probe> {
         let keepers: Vec<_> = self.schema.ids().map(keeper).collect();
         let is_due = |(_, wait): &(&CallId, &Wait)| {
-            wait.named.is_none_or(|node| far.contains(node)) && wait.far.due <= now
+            wait.named.is_none_or(|node| far.contains(node)) && (wait.far.due..wait.ends).contains(&now)
         };
         // With more waits than probes, the oldest records would all expire before their answers came.
         let mut due: Vec<_> = (self.confirmations.waits.iter().filter(is_due))

@@ -48,7 +48,7 @@ fn a_write_is_refused_while_more_boots_have_living_records_than_a_token_has_mark
 }
 
 /// Restarts node 0 as one whose log may be a backup.
-fn restart_suspected(team: &mut Script, is_power_cut: bool) {
+pub fn restart_suspected(team: &mut Script, is_power_cut: bool) {
     Node::mark_restored(&team.team, NodeId(0), Arc::new(team.disks[0].clone())).unwrap();
     if is_power_cut { team.restart(0) } else { team.restart_process(0) }
 }
@@ -172,5 +172,53 @@ fn an_origin_that_writes_on_passes_on_the_records_that_its_disk_has_lost() {
         let mut given: Vec<_> = team.history(2, kind).into_iter().flatten().collect();
         given.sort();
         assert_eq!(given, [&b"lost"[..], b"new", b"saved"], "{broadcast} {has_backup}");
+    }
+}
+
+#[test]
+fn a_backups_value_is_not_taken_for_a_held_one_because_its_key_was_far_ahead() {
+    for (is_noticed, restarts) in [(false, 0), (true, 0), (true, 1)] {
+        let (mut team, kind) = team(2, true, Policy::Latest, 600);
+        let after = rille_types::version_at(0, 3_600_000);
+        let write = rille_core::Write { kind, key: "drill".into(), payload: b"old"[..].into(), after };
+        let call = team.nodes[0].write(team.now, team.wall_ms, vec![write]).unwrap();
+        team.receipts(0, call);
+        team.run(1);
+        let backup = team.disks[0].snapshot();
+        team.restart_process(0);
+        team.write(0, kind, "drill", b"new");
+        team.run(2);
+        team.group(&[]);
+        team.disks[0] = backup;
+        if is_noticed {
+            restart_suspected(&mut team, false)
+        } else {
+            team.restart_process(0)
+        }
+        team.run(1);
+        (0..restarts).for_each(|_| team.restart_process(0));
+        team.group(&[0, 1]);
+        team.run(8);
+        (0..2)
+            .for_each(|node| assert_eq!(team.get(node, kind, "drill"), Some(b"new".into()), "{is_noticed}"));
+    }
+}
+
+#[test]
+fn the_next_boot_of_a_process_gives_and_relays_what_the_last_had_of_an_absent_origin() {
+    for policy in [Policy::All, Policy::Latest] {
+        let (mut team, kind) = team(3, true, policy, 600);
+        team.group(&[0, 1]);
+        team.write(0, kind, "", &noise(0, 2000));
+        team.run(1);
+        team.group(&[1, 2]);
+        let legacy = team.nodes[1].leave_legacy();
+        team.restart_process(1);
+        team.nodes[1].take_legacy(team.now, legacy);
+        team.nodes[1].check_invariants();
+        team.run(5);
+        (1..3).for_each(|node| {
+            assert!(team.history(node, kind) == [Some(noise(0, 2000))], "{policy:?} {node}")
+        });
     }
 }

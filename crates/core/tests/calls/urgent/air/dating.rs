@@ -268,3 +268,19 @@ fn a_value_that_expires_early_does_not_give_way_to_the_one_that_it_has_beaten() 
         }
     }
 }
+
+#[test]
+fn a_date_comes_through_relays_that_never_met_the_boot() {
+    for broadcast in [false, true] {
+        let (mut team, kind) = team(4, broadcast, Policy::All, 600);
+        team.group(&[0, 3]);
+        (0..4).for_each(|node| team.restart(node));
+        team.run(3);
+        team.group(&[]);
+        team.write(0, kind, "", b"steep");
+        team.restart(0);
+        team.restart_process(3);
+        play(&mut team, 15_000, chain);
+        assert_eq!(team.history(1, kind), [Some(b"steep".into())], "{broadcast}");
+    }
+}

@@ -94,3 +94,30 @@ fn a_relay_brings_back_a_value_that_has_a_floor_though_others_had_no_room() {
     team.run(10);
     assert_eq!(team.read_each(0, kind, rille_core::Keys::One("drill".into())).records.len(), 1);
 }
+
+#[test]
+fn a_clean_stop_saves_the_floors_that_had_no_room() {
+    let (mut team, kind) = with_full_node();
+    for batch in 0..25 {
+        let keys: Vec<_> = (0..20).map(|number| format!("{:0200}", batch * 20 + number)).collect();
+        team.write_all(0, kind, &Vec::from_iter(keys.iter().map(|key| (&key[..], &b""[..])))).unwrap();
+        team.run_lossy(100, 0, 0);
+    }
+    team.group(&[1, 2]);
+    team.write_all(1, kind, &[("drill", b"go"), ("light", b"on")]).unwrap();
+    team.run(1);
+    team.group(&[0, 1]);
+    team.write(1, kind, "drill", b"stop");
+    team.run(3);
+    team.group(&[0, 2]);
+    for _ in 0..4 {
+        team.stop_and_start(0);
+        team.run(5);
+        assert_eq!(team.get(0, kind, "light"), Some(b"on".into()));
+        assert!(!team.history(0, kind).contains(&Some(b"go".into())));
+        team.write(0, kind, "pose", b"here");
+    }
+    team.restart_process(0);
+    team.run(5);
+    assert!(!team.history(0, kind).contains(&Some(b"go".into())));
+}

@@ -135,3 +135,44 @@ fn a_wait_for_a_far_node_ends_once_that_has_saved_the_record() {
         assert_eq!(team.export(3, kind), [Some(b"steep".into())]);
     }
 }
+
+#[test]
+fn a_far_node_confirms_a_pose_though_its_answer_outlasts_that() {
+    confirm_far_poses(&[(true, 3), (false, 3), (false, 5)]);
+}
+
+/// Demands that the last node of each line confirms just the poses that reach it, with a commit that takes as long as they live.
+pub fn confirm_far_poses(lines: &[(bool, usize)]) {
+    for &(broadcast, size) in lines {
+        let (mut team, kind) = team(size, broadcast, Policy::Latest, 2);
+        team.line_up();
+        // Idle relays are slow to pass on the first poses.
+        for _ in 0..10 {
+            team.write(0, kind, "pose", b"there");
+            team.run(1);
+        }
+        let mut arrivals = 0;
+        for _ in 0..8 {
+            let receipt = team.write(0, kind, "pose", b"here");
+            let version = receipt.version;
+            let call =
+                team.nodes[0].wait_received(team.now, receipt, rille_types::NodeId(size as u8 - 1)).unwrap();
+            team.stuck_disks.extend([size - 1]);
+            let mut has_arrived = false;
+            for _ in 0..1000 {
+                team.step();
+                let values = team.read(size - 1, kind, rille_core::Keys::One("pose".into()));
+                has_arrived |= values.records.iter().any(|value| value.version == version);
+            }
+            team.stuck_disks.clear();
+            team.run(3);
+            assert_eq!(
+                team.answers(0).contains(&Notice::Replicated(call)),
+                has_arrived,
+                "the answer is not whether the pose has arrived: {broadcast} {size}"
+            );
+            arrivals += usize::from(has_arrived);
+        }
+        assert!(arrivals > 0, "{broadcast} {size}");
+    }
+}

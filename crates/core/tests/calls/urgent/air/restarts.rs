@@ -65,7 +65,11 @@ fn a_node_that_was_away_gets_the_living_records_of_an_origin_that_has_lost_power
 
 /// Node 1 holds `count` living records of node 0, which has since lost power and written one more. Node 2 has been away.
 /// `is_dated`: whether node 0 can date them.
-fn after_a_power_cut(broadcast: bool, count: u8, is_dated: bool) -> (Script, TypeId, Vec<Option<Vec<u8>>>) {
+pub fn after_a_power_cut(
+    broadcast: bool,
+    count: u8,
+    is_dated: bool,
+) -> (Script, TypeId, Vec<Option<Vec<u8>>>) {
     let (mut team, kind) = team(3, broadcast, Policy::All, 60);
     if !is_dated {
         team.restart_undated(0);

@@ -1,0 +1,69 @@
+//! A suspend may have lasted a second longer than its clock says.
+
+use super::*;
+
+/// What a node gives of a type just before, and just after, a record that was written at `born` has a second left.
+fn around_last_second(team: &mut Script, node: usize, kind: TypeId, born: rille_types::Time) -> [usize; 2] {
+    [18_500, 19_020].map(|millis| {
+        while team.now < born + Duration::from_millis(millis) {
+            team.step();
+        }
+        team.history(node, kind).iter().flatten().count()
+    })
+}
+
+fn suspend(team: &mut Script, node: usize) {
+    team.nodes[node].follow_suspends(team.now, Duration::from_secs(3));
+}
+
+#[test]
+fn a_record_loses_a_second_on_its_suspended_holder_and_on_those_behind_it() {
+    for (policy, holder) in [Policy::All, Policy::Latest].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        for reader in [holder, 2] {
+            let (mut team, kind) = team(3, true, policy, 20);
+            team.group(&[0, 1]);
+            let born = team.now;
+            team.write(0, kind, "", b"steep");
+            team.run(4);
+            suspend(&mut team, holder);
+            team.group(&[holder, 2]);
+            assert_eq!(
+                around_last_second(&mut team, reader, kind, born),
+                [1, 0],
+                "{policy:?} {holder} {reader}"
+            );
+        }
+    }
+}
+
+#[test]
+fn it_loses_that_once_whether_its_node_was_running_or_not() {
+    for was_running in [false, true] {
+        let (mut team, kind) = team(2, true, Policy::All, 20);
+        team.group(&[]);
+        let born = team.now;
+        team.write(0, kind, "", b"steep");
+        team.run(4);
+        if was_running {
+            suspend(&mut team, 0);
+        }
+        for _ in 0..3 {
+            team.restart_process(0);
+            suspend(&mut team, 0);
+            team.run(1);
+        }
+        team.group(&[0, 1]);
+        assert_eq!(around_last_second(&mut team, 1, kind, born), [1, 0], "{was_running}");
+    }
+}
+
+#[test]
+fn a_write_on_its_way_to_the_disk_loses_it_and_a_later_one_does_not() {
+    let (mut team, kind) = team(2, true, Policy::All, 20);
+    let born = team.now;
+    team.call_write(0, kind, &[("", b"before")]).unwrap();
+    team.now += Duration::from_millis(2);
+    suspend(&mut team, 0);
+    team.write(0, kind, "", b"after");
+    assert_eq!(around_last_second(&mut team, 1, kind, born), [2, 1]);
+}
