@@ -67,3 +67,18 @@ fn a_write_on_its_way_to_the_disk_loses_it_and_a_later_one_does_not() {
     team.write(0, kind, "", b"after");
     assert_eq!(around_last_second(&mut team, 1, kind, born), [2, 1]);
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it has kept its last second")]
+fn a_record_that_a_suspended_teammate_dates_loses_a_second() {
+    let (mut team, kind) = team(2, true, Policy::All, 20);
+    team.group(&[]);
+    let born = team.now;
+    team.write(0, kind, "", b"steep");
+    team.restart(0);
+    team.run(4);
+    suspend(&mut team, 1);
+    team.group(&[0, 1]);
+    assert_eq!(around_last_second(&mut team, 1, kind, born)[1], 0, "it has kept its last second");
+}
