@@ -9,7 +9,7 @@ And a wait ended with its record, though a far node's answer was on its way.
 
 **Cost.** Such a wait that gets no answer ends up to 4 s later.
 
-**What remains.** Over four idle hops with broadcast, the question can arrive after a pose has expired. Sending it at once, and not with the next round, did not cure that.
+**What remains.** Over four idle hops, the question can arrive after a pose has expired. Sending it at once, and not with the next round, did not cure that.
 
 **What is no bug.** The answer is "unknown", and never "lost". A neighbour whose host does not let it fsync within the record's life gives no other.
 

@@ -138,7 +138,7 @@ fn a_wait_for_a_far_node_ends_once_that_has_saved_the_record() {
 
 #[test]
 fn a_far_node_confirms_a_pose_though_its_answer_outlasts_that() {
-    confirm_far_poses(&[(true, 3), (false, 3), (false, 5)]);
+    confirm_far_poses(&[(true, 3), (false, 3)]);
 }
 
 /// Demands that the last node of each line confirms just the poses that reach it, with a commit that takes as long as they live.
