@@ -1,6 +1,6 @@
-# Lifting values across epochs
+# Lifting values across epochs (taken out)
 
-This adds to [epochs.md](epochs.md). The bug was [earlier-write-beats-sleepers](bugs/restores/earlier-write-beats-sleepers.md).
+Commit 18e516c1 has the last form of this, and no release has any. It added to [epochs.md](epochs.md). The bug, which is open again, is [earlier-write-beats-sleepers](bugs/restores/earlier-write-beats-sleepers.md).
 
 ## The problem
 
@@ -49,3 +49,15 @@ follow a copy past a fault's past, or they wait for a lift that never comes (dis
 A teammate's clock is an hour ahead, and it writes `x`. A node sees that, replies, passes the reply only to a third node, and loses its disk. Its new disk writes the key, and meets `x`, by which time the teammate's clock has been put right.
 In the twin, the teammate wrote `x` an hour later by a right clock, and there is no reply. Until the third node is back, both look the same, and `x` wins by the wall clock.
 In the first history it then beats a reply to it. A node that has the reply as well prevents that.
+
+## Why it was taken out
+
+Epochs alone get that history right, at the price of its twin. So lifting trades one wrong answer for another, and it had [more](bugs/restores/holes-in-lifting.md) that came from two orders of one number.
+Clients send only their highest number as `after`, which loses the later time. The audit found values lifted above a reply that had not been lifted yet. Five of 900 `living` seeds failed.
+
+## What to try next
+
+- Every fix for real faults gives up one of the two histories above. That is a choice of promise, and should be made first. If right clocks matter more, start no epoch when the clocks that meet after a fault agree,
+  and agree with the highest version known of the past. That needs no copy, and numbers keep one order.
+- A mere suspicion needs no such choice, if the disk can bound its lost past: see the end of the bug's entry.
+- The commit above has a random test of right clocks, `with_right_clocks_the_last_write_wins_and_no_reader_goes_back`, which any fix should pass.

@@ -60,21 +60,6 @@ impl Version {
         self.time() / VERSIONS_PER_MS
     }
 
-    /// The same time of another epoch.
-    pub fn in_epoch(self, epoch: u64) -> Self {
-        Self(version_at(epoch, 0) + self.time())
-    }
-
-    /// The lowest of today's versions that is behind neither, in epoch or in time.
-    pub fn join(self, other: Self) -> Self {
-        Self(version_at(self.epoch().max(other.epoch()), 0) + self.time().max(other.time()))
-    }
-
-    /// Whether it is greater than `other`, and than any copy of that in a later epoch.
-    pub fn exceeds(self, other: Self) -> bool {
-        self.refined() > other.refined() && (other.0 == 0 || self.time() > other.time())
-    }
-
     /// Whether it is as late as `other`, and an application that compares the numbers would take it for the earlier.
     pub fn is_misranked(self, other: Self) -> bool {
         self.0 < other.0 && self.refined() >= other.refined()

@@ -1,4 +1,4 @@
-# Four holes in lifting
+# Lifting lost writes
 
 **Found by** a model tester, in the first version of [lifting](../../lifting.md). Only the first was new: 0.6.0 has the other three.
 
@@ -9,7 +9,16 @@
 | A third node's fast clock kept bulk values from being lifted. | Time-sensitive versions follow that clock, and counted in the same past. | They have their own. |
 | Two quick restarts gave a long-lived time-sensitive value a lead. | The first restart's ceiling became the saved top. | Long-lived types have a top of their own. |
 
-**Cost.** 18 more bytes in a standing after a fault. With clocks that disagree, a write that has missed a fault loses, as in 0.6.0.
+These were mended, and the tester and the checks found more, all new since 0.6.0:
 
-**Tests.** In `tests/bugs/fixed`: `lifting-brings-back-replaced-value.py`, `overheard-deletion-removes-later-write.py`, `third-clock-keeps-later-write-unlifted.py` and `second-restart-gives-value-a-lead.py`.
-Each failed in every run for the tester.
+| how it showed | cause |
+| --- | --- |
+| A lifted value beat a replicated write whose client had seen it. | The client had also seen a value of the new epoch, and sent only that as `after`. |
+| A resumed subscription missed a key's value. | Its floor counted as lifted, though the value had been deleted without that. |
+| After a restart, a time-sensitive value came back under its lower version. | The lifted version was not saved. |
+| A wait said "lost", and a sound node counted values as overtaken. | By reading: copies were entered in another order than their originals. |
+
+**Fix.** Lifting is gone. **Cost.** [The bug that it fixed](earlier-write-beats-sleepers.md) is open again.
+
+**Tests.** In `tests/bugs/fixed`: `lifting-brings-back-replaced-value.py`, `lifted-value-beats-write-whose-client-saw-it.py` and `resumed-subscription-misses-value-after-fault.py`.
+Each failed in every run for the tester. `a_lost_reply_keeps_down_a_value_whose_clock_has_been_put_right_since` failed with lifting too.

@@ -285,7 +285,8 @@ impl History {
             });
             twins.max_by_key(|entry| entry.write.called)
         };
-        let twin = twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.has_epochs()));
+        let twin =
+            twin_below(u64::MAX).or_else(|| twin_below(EPOCH).filter(|_| self.may_change_epoch(id.origin)));
         let is_its_call = |call: &&mut Call| {
             twin.is_none()
                 && (call.origin, call.kind, call.write.content, call.turned_up)
@@ -308,9 +309,7 @@ impl History {
             return Err("no application wrote it under that identity, and it cannot be a copy");
         }
         let was_sent = !NodeSet::of(id.origin).covers(entry.write.given);
-        let is_raised = record.version > entry.write.version
-            && entry.write.saved() != Time::NEVER
-            && !self.is_lifted(entry.write.version, record.version);
+        let is_raised = record.version > entry.write.version && entry.write.saved() != Time::NEVER;
         // After a false alarm, only values that were held back are written again.
         let was_held_if_raised = self.is_urgent[id.kind.index()] || self.life(id.origin) == 0;
         if was_held_if_raised && is_raised && was_sent && self.conditions.are_met() {
@@ -321,16 +320,10 @@ impl History {
         Ok(Match { entry, first_sight: None })
     }
 
-    /// Any node may repeat a `latest` value as it is, or after a fault with the same time in a later epoch. Only an origin that has
-    /// had to hold it may give it any higher version.
+    /// Any node may repeat a `latest` value as it is. Only an origin that has had to hold it may give it a higher version.
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
-        let is_lifted = self.is_lifted(written, copied);
         self.policies[id.kind.index()] == Policy::Latest
-            && (copied == written || copied > written && (is_lifted || self.may_change_epoch(id.origin)))
-    }
-
-    fn is_lifted(&self, written: u64, copied: u64) -> bool {
-        self.has_epochs() && copied % EPOCH == written % EPOCH
+            && (copied == written || copied > written && self.may_change_epoch(id.origin))
     }
 
     /// Whether some node has had cause to start an epoch.

@@ -23,12 +23,12 @@ struct Deletion {
 }
 
 impl Deletion {
-    /// Whether this is a copy that every disk known to have had it has lost. Within the conditions that is no excuse for its
-    /// origin's own. Any other was lifted beside a rival, which may have gone with it.
+    /// Whether this is a copy that every disk known to have had it has lost. Within the conditions that is no excuse.
     fn is_lost_copy(&self, facts: &Facts) -> bool {
         let Entry { origin, write, .. } = &self.entry;
         self.version > write.version
-            && !(facts.history.conditions.are_met() && facts.history.life(*origin) > 0)
+            && !facts.history.conditions.are_met()
+            && facts.world.lost_disks(write.called).contains(*origin)
             && self.seen.iter().all(|(&node, &(_, at))| left_disk(facts, node, at, at))
     }
 }

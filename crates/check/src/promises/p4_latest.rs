@@ -337,11 +337,7 @@ impl Latest {
             let lacks = move |node: &NodeId| {
                 let Seen { highest_delivered, highest, .. } = self.slots[slot].seen[node.index()];
                 // A client that has seen a higher version, which no disk has any more, must not be given this one.
-                // Nor a lifted copy of it.
-                let first = Some(entry.write.version).filter(|first| first % EPOCH == version % EPOCH);
-                let is_outdated =
-                    first.is_some_and(|first| highest > first && highest % EPOCH > first % EPOCH);
-                highest <= version && !is_outdated && highest_delivered < Some(version)
+                highest <= version && highest_delivered < Some(version)
             };
             facts
                 .present_audience(entry.origin, entry.kind)

@@ -91,7 +91,6 @@ impl Commits {
 impl Node {
     /// The commit to run now, if any. `wall_ms` is the Unix time, which no promise rests on.
     pub fn poll_commit(&mut self, now: Time, wall_ms: u64) -> Option<Commit> {
-        self.store.versions.note_wall_clock(now, wall_ms);
         if self.commits.due() > now {
             return None;
         }

@@ -309,10 +309,6 @@ impl Node {
                 StoreEvent::HoldMoved => self.follow_hold(now),
             }
         }
-        // A greeting can start an epoch before the clocks have been compared.
-        if self.store.hold_stage() != Some(store::Stage::Behind) {
-            self.urgent.board.follow_faults(now, &self.store.versions.faults.urgent);
-        }
         if let Some(class) = self.store.staged_class() {
             self.commits.in_time_for(now, if self.wants.is_fresh(now) { Class::Claims } else { class });
         }

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use rille_types::{BootId, NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
 
 use super::Node;
 use super::write::check_name;
 use crate::store::Current;
-use crate::store::values::faults::Pasts;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, epoch_of, refined};
+use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
@@ -65,19 +64,10 @@ impl Node {
                 break;
             }
             bytes += record.payload.len() as u64;
-            let counted = |&Floor { origin, version, .. }: &Floor| {
-                let epoch = epoch_of(record.version);
-                self.store
-                    .versions
-                    .faults
-                    .urgent
-                    .counted_in(epoch, origin, version.into(), Pasts::All)
-                    .refined()
-            };
             let outranks = |floor: &Floor| match read.each_origin {
-                true => floor.origin == record.id.origin && counted(floor) > record.version,
+                true => floor.origin == record.id.origin && refined(floor.version) > record.version,
                 false => {
-                    (counted(floor), floor.origin) > (record.version, record.id.origin)
+                    (refined(floor.version), floor.origin) > (record.version, record.id.origin)
                         && (floor.origin == record.id.origin || self.dead_marks.may_live(now, floor))
                 }
             };
@@ -138,10 +128,9 @@ impl Node {
         {
             let found =
                 page.binary_search_by(|keyed| keyed.key.cmp(&floor.key)).ok().map(|index| &page[index]);
-            let reaches = |value: &Current| {
-                let seen = self.store.counted_against(*value, floor.origin, floor.version.into());
-                value.version.reaches(seen) && rank(value) >= (seen, floor.origin)
-            };
+            let seen = Version::from(floor.version);
+            let reaches =
+                |value: &Current| value.version.reaches(seen) && rank(value) >= (seen, floor.origin);
             let meets =
                 |value: &Current| reaches(value) && (!read.each_origin || rank(value).1 == floor.origin);
             if !found

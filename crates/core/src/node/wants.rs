@@ -173,13 +173,7 @@ impl Node {
                 // A floor does not say whether it is a deletion's.
                 let deletion = keyed.tombstone.map(|it| (it.version, Some(store.rank(it).1)));
                 let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != deletion);
-                let is_below = |&((version, origin), is_given): &(WantRank, bool)| {
-                    // What the stream has given came from this table, which never goes back.
-                    let presented = origin.filter(|_| !is_given);
-                    let version = presented.map_or(version, |it| store.counted_against(value, it, version));
-                    ((version, origin), is_given) > (rank, false) || !value.version.reaches(version)
-                };
-                if seen.is_some_and(is_below) {
+                if seen.is_some_and(|seen| *seen > (rank, false) || !value.version.reaches(seen.0.0)) {
                     continue;
                 } else if winner.is_none() {
                     deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version.number() });

@@ -339,9 +339,8 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            let stamp = (is_urgent && def.policy != Policy::None).then(|| {
-                store.stamp_urgent(kind, &key, after, wall_ms, || self.urgent.board.latest_of(kind, &key))
-            });
+            let stamp = (is_urgent && def.policy != Policy::None)
+                .then(|| store.stamp_urgent(kind, &key, after, wall_ms));
             let version = if self.schema.is_tabled(kind) {
                 store.stamp(kind, &key, after, wall_ms)
             } else if def.policy == Policy::None {
@@ -420,12 +419,8 @@ impl Node {
         let mut write = Accepted { ends_hold: true, ..Accepted::new(None) };
         for value in values {
             let (kind, born, before) = (value.id.kind, self.urgent.born_at(now, &value), write.encoded.len());
-            let stamp @ Stamp { version, .. } = self.store.restamp_urgent(
-                kind,
-                &value.key,
-                value.version.into(),
-                self.urgent.hold.was_misled,
-            );
+            let stamp @ Stamp { version, .. } =
+                self.store.restamp_urgent(kind, &value.key, self.urgent.hold.was_misled);
             let content =
                 Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
             let id = write.add(&mut self.store, kind, &content, None, None);

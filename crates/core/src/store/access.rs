@@ -142,7 +142,7 @@ impl Store {
         table::drop_undecodable(&mut self.log);
         self.follow_wall_clock(wall_ms);
         self.save_clock();
-        self.versions.save(&mut self.log);
+        self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();
         self.values.begin_commit();

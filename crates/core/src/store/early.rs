@@ -171,10 +171,10 @@ impl Store {
         true
     }
 
-    /// Whether a value and a rival are in another order than their numbers. Only entering them [mends that](super::values::lift).
-    fn is_misranked(&self, key: &str, value: Current) -> bool {
-        self.all_of_key(self[value.run].name.kind, key)
-            .any(|rival| self.are_misranked(value, rival) || self.is_ahead_of_news(value, rival))
+    /// Whether a value and a rival are in another order than their numbers. Only entering them [mends that](super::values::coarse).
+    fn is_misranked(&self, key: &str, Current { version, run, .. }: Current) -> bool {
+        let mut rivals = self.all_of_key(self[run].name.kind, key).map(|rival| rival.version);
+        rivals.any(|rival| rival.is_misranked(version) || version.is_misranked(rival))
     }
 
     fn list_early(&mut self, key: String, value: Current) {

@@ -43,9 +43,9 @@ pub use runs::run::Run;
 pub use runs::seek::Presence;
 pub use runs::spans::Span;
 pub use table::Current;
+pub use values::coarse::refined;
 pub use values::current::{PAGE_BYTES, PAGE_KEYS};
 pub use values::hold::{Stage, mark_newcomer};
-pub use values::lift::refined;
 pub use values::versions::epoch_of;
 
 use self::room::living::Living;

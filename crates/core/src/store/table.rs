@@ -14,7 +14,7 @@ pub const FORMAT: u32 = 5;
 pub const IDENTITY: u8 = b'I';
 /// Present while the node is catching up, with the numbers of the types that it has regained.
 pub const BEHIND: u8 = b'B';
-/// The [`Standing`](super::Standing), the highest bulk `latest` version that this node has given out, and the last faults.
+/// The [`Standing`](super::Standing), and the highest bulk `latest` version that this node has given out.
 pub const STANDING: u8 = b'e';
 /// The [hold](super::values::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';
@@ -116,7 +116,7 @@ pub const INCOMPLETE: u8 = b'?';
 /// Type number and a key's hash: the origins whose brief time-sensitive values of such keys have been shown.
 /// Type number alone: the version up to which some may be missing.
 pub const RIVALS: u8 = b'/';
-/// Type number, a refined version and a key: the place of the own value that has been [lifted](super::values::lift) to that.
+/// Type number, a refined version and a key: the place of the own [coarse](super::values::coarse) value that has been copied.
 pub const ORIGINAL: u8 = b':';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
 /// incarnation: where that `none` stream ended in the backup, or with an origin too that `all` stream.

@@ -7,8 +7,6 @@ use std::collections::BTreeMap;
 use rille_types::{NodeId, TypeId, Version};
 
 use crate::Floor;
-use crate::store::Store;
-use crate::store::values::faults::Pasts;
 
 #[derive(Default)]
 pub struct Floors(BTreeMap<(TypeId, NodeId), BTreeMap<String, Lowest>>);
@@ -43,21 +41,6 @@ impl Floors {
         lowest.is_none_or(|lowest| {
             version.reaches(lowest.version) && !(lowest.is_seen && version == lowest.version)
         })
-    }
-
-    /// The same for a bulk value, which may be the lifted copy of an earlier one than the subscriber has seen.
-    pub fn admit_bulk(
-        &self,
-        store: &Store,
-        (kind, origin, key): (TypeId, NodeId, &str),
-        version: Version,
-    ) -> bool {
-        let lowest = self.0.get(&(kind, origin)).and_then(|keys| keys.get(key));
-        self.admit(kind, origin, key, version)
-            && lowest.is_none_or(|lowest| {
-                store.versions.faults.bulk.counted_in(version.epoch(), origin, lowest.version, Pasts::All)
-                    <= version
-            })
     }
 
     /// Notes that the subscriber is given a deletion of a key.

@@ -25,8 +25,6 @@ pub fn owed(
     (page.into_iter().flat_map(|keyed| keyed.values))
         .filter(|value| is_passed(value) || is_early(value))
         .map(|value| (store[value.run].name.origin, value))
-        .filter(|(origin, value)| {
-            *origin >= first && floors.admit_bulk(store, (kind, *origin, key), value.version)
-        })
+        .filter(|(origin, value)| *origin >= first && floors.admit(kind, *origin, key, value.version))
         .collect()
 }

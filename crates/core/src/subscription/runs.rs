@@ -297,7 +297,7 @@ impl RunCursor {
                     if let Some(early) = store.early.above(kind, &key, origin, version.into()) =>
                 {
                     let name = (kind, origin, &*key);
-                    if floors.admit_bulk(store, name, early.version)
+                    if floors.admit(kind, origin, &key, early.version)
                         && !self.early.has(name, early.version)
                         && let Some(content) = store.fetch(early)
                     {
@@ -308,8 +308,9 @@ impl RunCursor {
                     None
                 }
                 Some(Record { id, ref key, version, .. }) => {
-                    let (name, version) = ((id.kind, id.origin, &**key), version.into());
-                    let is_due = floors.admit_bulk(store, name, version) && !self.early.has(name, version);
+                    let (name, version) = ((id.kind, id.origin, &**key), rille_types::Version::from(version));
+                    let is_due =
+                        floors.admit(id.kind, id.origin, key, version) && !self.early.has(name, version);
                     self.early.pass(no, name, version);
                     is_due.then_some((place, record))
                 }

@@ -1,19 +1,16 @@
 //! The time-sensitive records that applications may be given, in the order of their arrival.
 
-mod lift;
-
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_log::work::counted;
-use rille_types::{NodeId, Policy, Time, TypeId, Version};
+use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::EarlierBoots;
 use super::streams::StreamIndex;
 use super::sweep::{SWEEP_ENTRIES, Sweeper};
-use crate::store::values::faults::Faults;
 use crate::{Record, RecordId};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
@@ -37,11 +34,6 @@ pub struct Board {
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
-    faults: Faults,
-    /// Whether any value has been of a later epoch than the first.
-    has_epochs: bool,
-    /// The keys with a value that news of a fault may yet [lift].
-    undecided: BTreeSet<(TypeId, String)>,
 }
 
 pub struct Post {
@@ -81,8 +73,6 @@ fn refund(bytes: &mut BTreeMap<(TypeId, NodeId), usize>, post: &Post) {
 /// The newest version of a key. It outlasts its record for as long as an older one could still arrive.
 struct KeySlot {
     version: u64,
-    /// The same as applications get it, which is higher once it has been [lifted](lift).
-    shown: Version,
     post: Option<u64>,
     /// A time by which that version had been written.
     written_by: Time,
@@ -125,18 +115,9 @@ impl Board {
 
     /// Refuses versions below `version` of a key until `keep_until`.
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
-        let shown = Version::from(version);
-        self.has_epochs |= shown.epoch() > 0;
         self.slots.insert(
             (kind, key, origin),
-            KeySlot {
-                version,
-                shown,
-                post: None,
-                written_by: self.born,
-                refused_until: Time::ZERO,
-                keep_until,
-            },
+            KeySlot { version, post: None, written_by: self.born, refused_until: Time::ZERO, keep_until },
         );
     }
 
@@ -166,17 +147,12 @@ impl Board {
 
     /// Whether a value that beats this one has been shown, and may still live. A restart may have taken it, or a loose date
     /// may have made it expire early.
-    pub fn was_beaten(
-        &self,
-        now: Time,
-        record @ Record { id, key, version, .. }: &Record,
-        expiry: Duration,
-    ) -> bool {
-        let mut slots = self.slots_of(id.kind, key).filter(|(_, slot)| now < slot.written_by + expiry);
-        slots.any(|(origin, slot)| {
-            (slot.shown, origin) > ((*version).into(), id.origin)
-                || self.may_be_passed(now, record, (origin, slot))
-        })
+    pub fn was_beaten(&self, now: Time, Record { id, key, version, .. }: &Record, expiry: Duration) -> bool {
+        let of = |origin| (id.kind, key.clone(), NodeId(origin));
+        let beats = |((.., origin), slot): (&(_, _, NodeId), &KeySlot)| {
+            now < slot.written_by + expiry && (slot.version, *origin) > (*version, id.origin)
+        };
+        self.slots.range(of(0)..=of(u8::MAX)).any(beats)
     }
 
     /// Notes a value that is not shown for its floor's sake, unless this boot has had a better one.
@@ -206,7 +182,7 @@ impl Board {
         let stays = |copy: &Post| post.is_early || !copy.is_early && copy.lives(now);
         if let Some(copy) = copy.and_then(|number| self.posts.get_mut(&number)).filter(|copy| stays(copy)) {
             // Each copy has its own bound on the age.
-            if copy.record.id == post.record.id || copy.record.version != post.record.version {
+            if copy.record.id == post.record.id {
                 copy.record.expires = copy.record.expires.max(post.record.expires);
                 copy.keep_until = copy.keep_until.max(post.keep_until);
             }
@@ -216,21 +192,12 @@ impl Board {
         if policy != Policy::Latest {
             self.streams.insert(now, self.next, &mut post);
         }
-        let Record { id, key, version, .. } = &post.record;
-        let (kind, shown) = (id.kind, self.lifted((id.kind, key, id.origin), (*version).into()));
         if policy != Policy::All
-            && !self.take_slot(now, (&post.record, shown), policy, expiry)
+            && !self.take_slot(now, &post.record, policy, expiry)
             && policy == Policy::Latest
         {
             return self.refuse(&post.record);
         }
-        self.has_epochs |= shown.epoch() > 0;
-        let contested = (self.has_epochs && policy == Policy::Latest).then(|| key.clone());
-        self.append(if shown.number() == *version { post } else { post.lifted(shown) });
-        contested.into_iter().for_each(|key| self.lift_rivals(now, kind, key));
-    }
-
-    fn append(&mut self, post: Post) {
         let (stream, size) = post.charge();
         *self.bytes.entry(stream).or_default() += size;
         self.ends.insert((post.keep_until, self.next));
@@ -239,40 +206,24 @@ impl Board {
     }
 
     /// Makes the next post its key's value, unless a newer version is known.
-    fn take_slot(
-        &mut self,
-        now: Time,
-        (record, shown): (&Record, Version),
-        policy: Policy,
-        expiry: Duration,
-    ) -> bool {
-        let vacant = KeySlot {
-            version: 0,
-            shown,
-            post: None,
-            written_by: now,
-            refused_until: Time::ZERO,
-            keep_until: now,
-        };
+    fn take_slot(&mut self, now: Time, record: &Record, policy: Policy, expiry: Duration) -> bool {
+        let vacant =
+            KeySlot { version: 0, post: None, written_by: now, refused_until: Time::ZERO, keep_until: now };
         let keep_until = now + expiry * 2 + LINGER;
         let fresh = KeySlot { version: record.version, post: Some(self.next), keep_until, ..vacant };
         let slot = self.slots.entry((record.id.kind, record.key.clone(), record.id.origin)).or_insert(vacant);
         if slot.version > record.version {
             return false;
         }
-        if let Some(number) = std::mem::replace(slot, fresh).post.filter(|_| policy == Policy::Latest) {
-            self.supersede(now, number);
-        }
-        true
-    }
-
-    fn supersede(&mut self, now: Time, number: u64) {
-        if let Some(old) = self.posts.get_mut(&number) {
+        if let Some(number) = std::mem::replace(slot, fresh).post.filter(|_| policy == Policy::Latest)
+            && let Some(old) = self.posts.get_mut(&number)
+        {
             refund(&mut self.bytes, old);
             self.ends.remove(&(old.keep_until, number));
             (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
             self.ends.insert((old.keep_until, number));
         }
+        true
     }
 
     /// The unexpired current values of a type, from key `first` on.
@@ -317,7 +268,6 @@ impl Board {
             let keep = slot.keep_until > now;
             if !keep {
                 forgotten(*kind, key, *origin);
-                self.undecided.remove(&(*kind, key.clone()));
             }
             keep
         });

@@ -158,7 +158,6 @@ impl Urgent {
 
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
-        self.board.follow_faults(now, &store.versions.faults.urgent);
         let (mut undated, mut lent) = (Vec::new(), Vec::new());
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
@@ -177,9 +176,6 @@ impl Urgent {
                 self.board.set_floor(kind, key, NodeId(*origin), floor, keep_until);
                 self.hold.hear(NodeId(*origin), None, floor);
             }
-        }
-        for ((.., origin), floor, _) in self.board.floors().filter(|((.., origin), ..)| *origin != self.me) {
-            store.versions.hear_urgent(origin, floor.into());
         }
         for (kind, key, floor) in undated {
             if store.has_room(Class::MissionCritical) {
@@ -223,7 +219,7 @@ impl Urgent {
         for (kind, key, first) in
             slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
         {
-            let version = store.restamp_urgent(kind, &key, first.into(), self.hold.was_misled).version;
+            let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
             if with_values && self.has_floors(kind) && store.has_room(Class::MissionCritical) {
                 store.raise_survivor(kind, &key, first, version);

@@ -125,11 +125,10 @@ impl Urgent {
     }
 
     fn owed_page(&self, now: Time, kind: TypeId, first: &str) -> OwedPage {
-        let note = |value @ Record { id, key, expires, .. }: &Record| OwedValue {
+        let note = |Record { id, key, version, expires, .. }: &Record| OwedValue {
             key: key.clone(),
             origin: id.origin,
-            // As its origin gave it, and as the feeds have it.
-            version: self.board.floor(value),
+            version: *version,
             expires: *expires,
             part: None,
         };

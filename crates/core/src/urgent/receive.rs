@@ -203,7 +203,6 @@ impl Urgent {
     ) {
         let stamp = Stamp { version: record.version, is_ahead };
         let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
-        store.versions.hear_urgent(record.id.origin, record.version.into());
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.feeds[feed].note_version(&record, first);
         self.supersede_past(&record);

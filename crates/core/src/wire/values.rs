@@ -13,13 +13,11 @@ use crate::codec::{Put, Take};
 pub const FAN_OUT: usize = 8;
 /// The most entries in a list. It then fits beside the other items in the least room that a frame has for them.
 pub const LIST_ENTRIES: usize = 5;
-/// The most faults beside a standing. That then takes little more room than a list.
-pub const MOST_FAULTS: usize = 9;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
     /// `asks`: the listeners are to tell theirs.
-    Standing { standing: Standing, news: Box<FaultNews>, asks: bool },
+    Standing { standing: Standing, asks: bool },
     /// The sender is in a hold, and asks about this boot of its own.
     Question(Option<BootId>),
     /// Follows the sender's standing in its frame.
@@ -43,33 +41,6 @@ pub struct Standing {
     pub epoch: u64,
     /// The nodes that have been answered by a teammate, and so may have sent values.
     pub met: NodeSet,
-}
-
-/// A disk fault, real or suspected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fault {
-    /// The epoch that it began.
-    pub epoch: u64,
-    pub node: NodeId,
-    /// The latest time in the node's versions from before, as far as is known.
-    pub past_ms: u64,
-}
-
-impl Fault {
-    pub fn name(&self) -> (u64, NodeId) {
-        (self.epoch, self.node)
-    }
-}
-
-/// What goes with a standing once a disk has had a fault.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct FaultNews {
-    /// With their pasts in bulk types.
-    pub faults: Vec<Fault>,
-    /// The last one's past in time-sensitive types.
-    pub urgent_past_ms: u64,
-    /// The sender's wall clock, and the latest time in the bulk versions that it has heard.
-    pub clock: Option<(u64, u64)>,
 }
 
 /// What a neighbour says to a node in a hold.
@@ -135,20 +106,10 @@ pub struct Listed {
 impl ValueItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Standing { standing, news, asks } => {
+            Self::Standing { standing, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
-                out.put_varint(standing.epoch * 2 + u64::from(news.clock.is_some()));
+                out.put_varint(standing.epoch);
                 put_nodes(out, standing.met);
-                news.clock.into_iter().flat_map(<[u64; 2]>::from).for_each(|ms| out.put_varint(ms));
-                out.extend((standing.epoch > 0).then_some(news.faults.len() as u8));
-                for fault in &news.faults {
-                    out.put_varint(fault.epoch);
-                    out.push(fault.node.0);
-                    out.put_varint(fault.past_ms);
-                }
-                if !news.faults.is_empty() {
-                    out.put_varint(news.urgent_past_ms);
-                }
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -194,27 +155,10 @@ impl ValueItem {
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
-            ItemKind::Standing => {
-                let word = input.varint()?;
-                let standing = Standing { epoch: word / 2, met: take_nodes(input)? };
-                let clock =
-                    if word % 2 == 1 { Some((input.wide_varint()?, input.wide_varint()?)) } else { None };
-                let count = if standing.epoch > 0 { input.byte()? } else { 0 };
-                let fault = |_| {
-                    Some(Fault {
-                        epoch: input.varint()?,
-                        node: take_node(input)?,
-                        past_ms: input.wide_varint()?,
-                    })
-                };
-                let faults = (0..count).map(fault).collect::<Option<_>>()?;
-                let urgent_past_ms = if count > 0 { input.wide_varint()? } else { 0 };
-                Self::Standing {
-                    standing,
-                    news: Box::new(FaultNews { faults, urgent_past_ms, clock }),
-                    asks: flags[0],
-                }
-            }
+            ItemKind::Standing => Self::Standing {
+                standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
+                asks: flags[0],
+            },
             ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
@@ -368,9 +312,7 @@ mod tests {
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
             let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
-            let faults = vec![Fault { epoch: 511, node, past_ms: 1 << 42 }; MOST_FAULTS * usize::from(flag)];
-            let news = FaultNews { faults, urgent_past_ms: flag.into(), clock: flag.then_some((1 << 41, 7)) };
-            items.push(ValueItem::Standing { standing, news: news.into(), asks: flag });
+            items.push(ValueItem::Standing { standing, asks: flag });
             items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
             items.push(ValueItem::Answer { node, answer });
             items.push(ValueItem::Listing { node, kind, scope, bucket, contents });

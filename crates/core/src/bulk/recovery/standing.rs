@@ -1,8 +1,7 @@
 //! Spreads the team's epoch, and asks the question that ends a hold (`store/values/hold`).
 //!
 //! A node tells its [`Standing`] until each neighbour has told one that has as much. So an epoch floods the team, and a
-//! team that has had no fault exchanges one item with each new boot. A neighbour that may not know of a fault is told in every
-//! frame, since it must before it ranks a value of that epoch.
+//! team that has had no fault exchanges one item with each new boot.
 
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use rille_types::{BootId, NodeId, NodeSet, PerNode, Time};
 
 use super::gossip::Untold;
 use crate::bulk::Context;
-use crate::wire::{Draft, FaultNews, Item, Standing, ValueItem};
+use crate::wire::{Draft, Item, Standing, ValueItem};
 
 /// How long a neighbour gets to reply. It takes two fast beacons, if nothing is lost.
 const REPLY_TIME: Duration = Duration::from_millis(400);
@@ -23,11 +22,10 @@ pub struct Standings {
     askers: Untold,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 struct PeerStanding {
     /// The last that it told.
     standing: Option<Standing>,
-    news: FaultNews,
     /// The question of its hold, until that is answered.
     question: Option<Option<BootId>>,
     /// When it may be asked again.
@@ -40,21 +38,12 @@ impl Standings {
         self.askers.remove(NodeSet::of(node));
     }
 
-    pub fn take_standing(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        (standing, news): (Standing, &FaultNews),
-        asks: bool,
-    ) {
-        let peer = &mut self.peers[from];
-        (peer.standing, peer.news) = (Some(standing), news.clone());
+    pub fn take_standing(&mut self, cx: &mut Context, from: NodeId, standing: Standing, asks: bool) {
+        self.peers[from].standing = Some(standing);
         if asks {
             self.askers.add(NodeSet::of(from));
         }
         cx.store.versions.learn(standing);
-        cx.store.versions.learn_news(cx.now, news);
-        cx.store.retry_after_news();
     }
 
     pub fn take_question(&mut self, from: NodeId, boot: Option<BootId>) {
@@ -64,26 +53,14 @@ impl Standings {
     pub fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
         let (standing, question) = (cx.store.versions.standing(), cx.store.hold_question());
         let any = |test: &dyn Fn(&PeerStanding) -> bool| listeners.iter().any(|node| test(&self.peers[node]));
-        let misses_fault = |peer: &PeerStanding| cx.store.versions.has_news_for(&peer.news);
-        let lags = |peer: &PeerStanding| {
-            peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs) || misses_fault(peer)
-        };
+        let lags = |peer: &PeerStanding| peer.standing.is_none_or(|theirs| theirs.join(standing) != theirs);
         let asks = any(&|peer| peer.ask_at <= cx.now && lags(peer));
         let question = question.filter(|_| any(&|peer| peer.ask_at <= cx.now));
         let is_wanted = asks
             || question.is_some()
             || self.askers.is_due(listeners)
-            || any(&|peer| peer.question.is_some() || misses_fault(peer));
-        let item = || {
-            let tells_clock =
-                standing.epoch > 0 || cx.store.lacks_past() || any(&|peer| peer.news.clock.is_some());
-            Item::Value(ValueItem::Standing {
-                standing,
-                news: cx.store.versions.news(cx.now, tells_clock).into(),
-                asks,
-            })
-        };
-        if !is_wanted || !draft.push(&item()) {
+            || any(&|peer| peer.question.is_some());
+        if !is_wanted || !draft.push(&Item::Value(ValueItem::Standing { standing, asks })) {
             return;
         }
         self.askers.remove(listeners);

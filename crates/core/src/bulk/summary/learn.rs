@@ -85,8 +85,8 @@ impl Bulk {
 
     fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
         match *item {
-            ValueItem::Standing { standing, ref news, asks } => {
-                self.standings.take_standing(cx, from, (standing, news), asks);
+            ValueItem::Standing { standing, asks } => {
+                self.standings.take_standing(cx, from, standing, asks);
             }
             ValueItem::Question(boot) => {
                 self.standings.take_question(from, boot);

@@ -103,7 +103,6 @@ impl Ceiling {
 impl Store {
     /// Notes a teammate's time-sensitive value. Returns whether it may be shown at once. If not, it may after the next commit.
     pub fn hear_urgent(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> bool {
-        let stamp = Stamp { version: self.clock.in_own_epoch(stamp.version), ..stamp };
         self.clock.hear(kind, key, stamp);
         if self.has_floors(kind) {
             self.clock.note_floored(stamp.version);

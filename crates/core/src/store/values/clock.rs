@@ -9,7 +9,6 @@
 //! - A version is above all that its key has had here. The records of an `all` type count as one key.
 //! - That holds across restarts. A boot's versions start above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
-//! - A new epoch does not take the clock back in time, since values of the one before may be lifted into it.
 //! - No restart moves a clock. A boot's first versions count as ahead, until the ceiling's headroom has passed in real time.
 //!   A type with floors gets none of that lead, since a commit saves the clock before any of its values is shown.
 
@@ -21,18 +20,12 @@ use rille_types::{TypeId, VERSIONS_PER_MS, Version, epoch_of};
 use rustc_hash::FxHashMap;
 
 use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
+use super::coarse::refined;
 use super::digest::key_hash;
-use super::lift::refined;
 use super::versions::LAST_EPOCH;
 
 /// With more leads than this in one type, the clock passes them all.
 const MOST_LEADS: usize = 1 << 18;
-
-/// A version that is behind neither, in epoch or in time. The last epoch is that of made-up versions, which have no time.
-pub(super) fn later(one: u64, other: u64) -> u64 {
-    let is_plain = epoch_of(one) == epoch_of(other) || epoch_of(one.max(other)) >= LAST_EPOCH;
-    if is_plain { one.max(other) } else { Version::from(one).join(other.into()).number() }
-}
 
 type SavedClock = (u64, Option<u64>, Option<u64>);
 
@@ -47,7 +40,7 @@ pub struct VersionClock {
     common_lead: (u64, Duration),
     /// The part of that lead which the types with floors have too.
     floored_lead: u64,
-    /// The top of those types. Every commit saves it too.
+    /// The highest version given out, or heard in those types. Every commit saves it too.
     floored_top: u64,
     leads: BTreeMap<TypeId, Leads>,
     /// The reading when it last [ran on](Self::run_on).
@@ -92,9 +85,9 @@ impl VersionClock {
         (self.top, Some(self.near_top), Some(self.floored_top))
     }
 
-    /// Notes a version of a type with floors.
+    /// Has the next boot start the types with floors above `version`.
     pub(super) fn note_floored(&mut self, version: u64) {
-        self.floored_top = later(self.floored_top, version);
+        self.floored_top = self.floored_top.max(version);
     }
 
     /// The lowest version that a record may get.
@@ -102,9 +95,9 @@ impl VersionClock {
         self.lowest_of(true)
     }
 
-    pub(super) fn lowest_of(&self, has_floors: bool) -> u64 {
+    fn lowest_of(&self, has_floors: bool) -> u64 {
         let lead = if has_floors { self.floored_lead } else { self.common_lead.0 };
-        later(self.reading, lead.saturating_add(1))
+        self.reading.max(lead.saturating_add(1))
     }
 
     /// Whether the next boot's clock may start below a version that this one has given out or heard.
@@ -113,7 +106,7 @@ impl VersionClock {
     }
 
     fn note(&mut self, version: u64) {
-        self.top = later(self.top, version);
+        self.top = self.top.max(version);
         if version <= (self.reading + HEADROOM).max(self.near_top + LEAD_HEADROOM) {
             self.near_top = self.near_top.max(version);
         }
@@ -128,27 +121,15 @@ impl VersionClock {
         self.floored_lead = self.floored_lead.max(version);
         self.note_floored(version);
         if version >= self.lowest_of(false) {
-            self.reading =
-                self.reading.max(version.saturating_sub(HEADROOM.min(Version::from(version).time())));
+            self.reading = self.reading.max(version.saturating_sub(HEADROOM));
             self.common_lead = (version, HEADROOM_TIME);
         }
         self.note(version);
     }
 
-    /// The same time, in the clock's epoch if that is a later one.
-    pub(super) fn in_own_epoch(&self, version: u64) -> u64 {
-        match epoch_of(self.reading) {
-            epoch if epoch > epoch_of(version) && epoch < LAST_EPOCH => {
-                Version::from(version).in_epoch(epoch).number()
-            }
-            _ => version,
-        }
-    }
-
     /// Moves the clock past `version`.
     fn raise(&mut self, version: u64) {
-        let version = self.in_own_epoch(version);
-        self.reading = later(self.reading, version.saturating_add(1));
+        self.reading = self.reading.max(version.saturating_add(1));
         self.note(version);
     }
 
@@ -174,7 +155,7 @@ impl VersionClock {
         after: u64,
         wall: u64,
     ) -> Stamp {
-        self.reading = later(self.reading, wall);
+        self.reading = self.reading.max(wall);
         let lowest_of_all = self.lowest_of(has_floors);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);
@@ -188,9 +169,7 @@ impl VersionClock {
             self.common_lead.0 = self.common_lead.0.max(version);
             self.floored_lead = if has_floors { version } else { self.floored_lead };
         }
-        if has_floors {
-            self.note_floored(version);
-        }
+        self.note_floored(version);
         self.hear(kind, key, stamp);
         stamp
     }
@@ -251,13 +230,6 @@ mod tests {
             assert_eq!((version, is_ahead), (ceiling + second, second < 6));
             clock.sweep(Duration::from_secs(1));
         }
-    }
-
-    #[test]
-    fn a_clock_that_starts_in_1970_enters_a_new_epoch_at_its_beginning() {
-        let mut clock = VersionClock::start((0, None, None), rille_types::version_at(0, 3000));
-        let version = clock.stamp((TypeId(0), false), "key", 0, rille_types::version_at(1, 0)).version;
-        assert_eq!(version, rille_types::version_at(1, 3000) + 1);
     }
 
     #[test]

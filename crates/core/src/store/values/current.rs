@@ -84,15 +84,14 @@ impl Store {
         &self,
         kind: TypeId,
         key: &ShortKey,
-        (origin, version): (NodeId, Version),
-        is_tombstone: bool,
+        origin: Option<NodeId>,
+        version: Version,
     ) -> bool {
         let Some(key) = self.key_named(key) else { return false };
         self.entries_of_key(kind, key).any(|(other, value)| {
-            let version = self.counted_against(value, origin, version);
             let suffices = match deleted_key(other) {
-                Some(_) => value.version > version || value.version == version && is_tombstone,
-                None => value.version >= version && !is_tombstone && origin == self[value.run].name.origin,
+                Some(_) => value.version > version || value.version == version && origin.is_none(),
+                None => value.version >= version && origin == Some(self[value.run].name.origin),
             };
             suffices && self.is_intact(value)
         })

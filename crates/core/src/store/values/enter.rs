@@ -85,20 +85,14 @@ impl Store {
     fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         // One search of the table finds all three.
-        let (mut old, mut tombstone, mut is_misranked) = (None, None, false);
-        let mut awaits_news = false;
+        let (mut old, mut tombstone, mut has_coarse) = (None, None, new.version.is_coarse());
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
             tombstone = tombstone.or(deleted_key(other).map(|_| value));
-            is_misranked |= self.are_misranked(value, new);
-            awaits_news |= self.is_ahead_of_news(new, value);
+            has_coarse |= value.version.is_coarse();
         }
-        if awaits_news {
-            self.values.awaiting_news.insert(new.run);
-            return false;
-        }
-        is_misranked |= self.early.of_key(kind, plain_key(key)).any(|value| self.are_misranked(value, new));
-        let must_wait = is_misranked && self.schema.is_bulk(kind) && self.waits_for_lifting(key, new);
+        has_coarse |= self.early.of_key(kind, plain_key(key)).any(|value| value.version.is_coarse());
+        let must_wait = has_coarse && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
         if !must_wait {
             self.enter(content, new, (old, tombstone), again);
         }
@@ -117,7 +111,7 @@ impl Store {
         tracing::trace!(name = ?self[new.run].name, key, ?new, ?old, "value");
         if self.is_of_this_boot(new.run, new.end) {
             self.versions.entered(kind, key, content.version);
-        } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) {
+        } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
         if let Some(tombstone) = tombstone.filter(|tombstone| self.deletes(*tombstone, key, new)) {
@@ -183,7 +177,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[loser.run].name;
         if (origin, self[winner.run].name.origin) != (self.me, self.me)
             || !self.schema.is_bulk(kind)
-            || self.is_lifted_copy(winner, loser)
+            || loser.version.is_misranked(winner.version)
             || !self.has_overtaken(self.original(key, winner), (loser.run, loser.end))
             || self.versions.is_pending(kind, key)
         {
@@ -200,8 +194,7 @@ impl Store {
             );
             self.values.overtaken += 1;
         }
-        let version = Version::from(winner.version.refined() + 1).join(loser.version).number();
-        again.map(|content| Content { version, ..content })
+        again.map(|content| Content { version: winner.version.refined() + 1, ..content })
     }
 
     /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.

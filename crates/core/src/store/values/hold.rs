@@ -16,7 +16,7 @@ mod fresh;
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, NodeSet, Version};
+use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use self::copying::CopyLap;
@@ -227,7 +227,7 @@ impl Store {
         }
     }
 
-    pub fn lacks_past(&self) -> bool {
+    fn lacks_past(&self) -> bool {
         self.hold_stage().is_some_and(Stage::lacks_past) || self.retired.contains(self.me)
     }
 
@@ -283,7 +283,7 @@ impl Store {
         let writes = self.roles().readers().contains(self.me);
         let hold = self.hold.as_mut().expect("a hold");
         if writes && hold.epoch != Some(self.versions.standing().epoch) {
-            self.versions.start_epoch(hold.top.into());
+            self.versions.start_epoch(self.me);
             hold.epoch = Some(self.versions.standing().epoch);
             tracing::info!(epoch = hold.epoch, "starting a new epoch");
         }
@@ -292,9 +292,7 @@ impl Store {
 
     /// Takes a neighbour's answer, after its [`Standing`].
     pub fn take_answer(&mut self, from: NodeId, answer: Answer) {
-        self.suspect_past(
-            self.hold.as_ref().is_some_and(|hold| Version::from(answer.top).exceeds(hold.top.into())),
-        );
+        self.suspect_past(self.hold.as_ref().is_some_and(|hold| answer.top > hold.top));
         match self.hold_stage() {
             Some(Stage::Start | Stage::NewLog) => return self.set_stage(Stage::Ending),
             Some(Stage::Behind | Stage::Newcomer) => {}
@@ -317,7 +315,6 @@ impl Store {
             true => drop(self.release_hold()),
             false => self.save_hold(),
         }
-        self.versions.hear_of_own_past(answer.top.into());
     }
 
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.

@@ -6,14 +6,13 @@
 
 pub(super) mod ceiling;
 pub mod clock;
+pub(super) mod coarse;
 mod contested;
 pub(super) mod current;
 mod damage;
 pub mod digest;
 pub(super) mod enter;
-pub mod faults;
 pub(super) mod hold;
-pub(super) mod lift;
 pub(super) mod stale;
 mod steps;
 pub mod tombstone;
@@ -24,10 +23,10 @@ use std::collections::BTreeSet;
 
 use rille_log::RunNo;
 
+use self::coarse::RefinedCopies;
 use self::contested::Contested;
 use self::damage::Damage;
 use self::digest::Digests;
-use self::lift::LiftedCopies;
 pub use self::steps::EntryBudget;
 
 /// What is kept in memory about the table of current values. The entries themselves are in the log.
@@ -35,11 +34,9 @@ pub struct ValueTable {
     digests: Digests,
     /// The runs whose records wait for a later [step](steps).
     put_off: BTreeSet<RunNo>,
-    /// Those that wait for news of a fault.
-    awaiting_news: BTreeSet<RunNo>,
     contested: Contested,
     damage: Damage,
-    lifted: LiftedCopies,
+    refined: RefinedCopies,
     overtaken: u64,
 }
 
@@ -48,10 +45,9 @@ impl ValueTable {
         Self {
             digests: Digests::new(types),
             put_off: BTreeSet::new(),
-            awaiting_news: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
-            lifted: LiftedCopies::default(),
+            refined: RefinedCopies::default(),
             overtaken: 0,
         }
     }

@@ -1,23 +1,19 @@
 //! Gives `latest` writes their versions (P4).
 //!
 //! A version is an *epoch*, a time and a counter. The team stays in epoch 0 until a disk fails. The node that has lost its past
-//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold). Teammates' values keep
-//! the rank of their times: see [`lift`](super::lift).
+//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
 //!
 //! Invariants:
 //! - A bulk record's version never changes. A write that needs a higher one is written again.
-//! - A write's version is above every version of its key that is in the table or on its way there, in epoch and in time.
+//! - A write's version is above every version of its key that is in the table or on its way there.
 //! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
-
-mod news;
 
 use rille_log::Log;
 use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
 use rustc_hash::FxHashMap;
 
-use self::news::FaultLog;
-use super::clock::{Stamp, later};
-use super::lift::refined;
+use super::clock::Stamp;
+use super::coarse::refined;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::{Store, table};
 use crate::wire::Standing;
@@ -32,14 +28,11 @@ impl Standing {
 }
 
 pub struct Versions {
-    me: NodeId,
     standing: Standing,
-    pub faults: FaultLog,
-    /// The epoch and the faults in the last commit that was begun.
-    saved: (u64, FaultLog),
-    /// For each origin, the highest version heard from it, [refined]. This node's has the latest time too.
+    /// The epoch in the last commit that was begun.
+    saved_epoch: u64,
+    /// For each origin, the highest version heard from it, [refined].
     tops: Vec<u64>,
-    evidence: news::Evidence,
     /// The teammates whose tops have risen since the last commit began.
     risen: NodeSet,
     /// For each type and key, the highest version that this node has written and not yet entered in the table. A
@@ -53,19 +46,15 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let ((standing, own_top), faults): ((Standing, _), FaultLog) =
-            table::load_extended(log, &[table::STANDING]).unwrap_or_default();
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
         tops[me.index()] = own_top;
         Self {
-            me,
             standing,
-            saved: (standing.epoch, faults.clone()),
-            faults,
+            saved_epoch: standing.epoch,
             tops: tops.into_iter().map(refined).collect(),
-            evidence: Default::default(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
             shown: 0,
@@ -73,18 +62,17 @@ impl Versions {
         }
     }
 
-    pub fn save(&mut self, log: &mut Log) {
-        let me = self.me;
-        table::save(log, &[table::STANDING], &(self.standing, self.top(me), &self.faults));
-        self.saved = (self.standing.epoch, self.faults.clone());
+    pub fn save(&mut self, log: &mut Log, me: NodeId) {
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.saved_epoch = self.standing.epoch;
         for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
             table::save(log, &[table::STANDING, node.0], &self.top(node));
         }
     }
 
-    /// Whether a sleep would forget an epoch or a fault.
+    /// Whether a sleep would forget an epoch.
     pub(in crate::store) fn is_unsaved(&self) -> bool {
-        self.saved.0 != self.standing.epoch || self.saved.1 != self.faults
+        self.saved_epoch != self.standing.epoch
     }
 
     pub fn standing(&self) -> Standing {
@@ -113,31 +101,20 @@ impl Versions {
         self.last_local = self.last_local.max(version);
     }
 
-    /// Notes a bulk version. Returns whether it is this node's, and shows a write that the disk did not know.
+    /// Returns whether the version is above the origin's top.
     pub(in crate::store) fn hear(&mut self, origin: NodeId, version: Version) -> bool {
-        let top = Version::from(self.top(origin));
-        if origin != self.me {
-            self.faults.bulk.hear(origin, version);
-            self.raise_top(origin, version);
-        } else if version > top || !self.faults.bulk.has_had_fault(origin, version) {
-            // A teammate may lift any of these, and its copy must not pass for a write.
-            self.raise_top(origin, top.join(version));
-        }
-        origin == self.me && version.exceeds(top)
-    }
-
-    fn raise_top(&mut self, origin: NodeId, version: Version) {
-        if self.top(origin) < version.refined() {
-            self.tops[origin.index()] = version.refined();
+        let (top, version) = (&mut self.tops[origin.index()], version.refined());
+        let has_risen = std::mem::replace(top, version.max(*top)) < version;
+        if has_risen {
             self.risen.insert(origin);
         }
+        has_risen
     }
 
-    /// Starts an epoch above all that have been heard of. `past` is the own top from before the fault, as far as the disk has it.
-    pub(super) fn start_epoch(&mut self, past: Version) {
+    /// Starts an epoch above all that have been heard of.
+    pub(super) fn start_epoch(&mut self, me: NodeId) {
         self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
-        self.add_own_fault(past);
-        self.raise_top(self.me, self.at(0).into());
+        self.hear(me, self.at(0).into());
     }
 
     /// Whether a write or a deletion of the key is on its way to the table.
@@ -180,7 +157,7 @@ pub fn epoch_of(version: impl Into<Version>) -> u64 {
 
 /// The same time of the epoch that begins at `start`.
 pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
-    version.in_epoch(epoch_of(start)).number()
+    start + version.time()
 }
 
 /// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
@@ -194,31 +171,18 @@ impl Store {
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
-        let known = self.all_of_key(kind, key).map(|value| value.version).chain(pending.map(Version::from));
-        let seen = known.fold(floor_of(after).into(), Version::join);
-        let version = Version::from(seen.number() + 1).join(self.versions.at(wall_ms).into()).number();
+        let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
+        let seen = known.fold(floor_of(after), u64::max);
+        let version = self.versions.at(wall_ms).max(seen + 1);
         self.begin_write(kind, key, version);
         version
     }
 
-    /// The version of a new write of a shared time-sensitive type. `shown` joins those that the node has of its key.
-    pub fn stamp_urgent(
-        &mut self,
-        kind: TypeId,
-        key: &str,
-        after: u64,
-        wall_ms: u64,
-        shown: impl Fn() -> Version,
-    ) -> Stamp {
+    /// The version of a new write of a shared time-sensitive type.
+    pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
         self.follow_wall_clock(wall_ms);
-        let (wall, mut after) = (self.versions.at(wall_ms), floor_of(after));
-        if epoch_of(wall.max(after).max(self.clock.top())) > 0 {
-            // The key's versions and the clock may be in different epochs.
-            let clock = later(self.clock.lowest_of(self.has_floors(kind)), wall);
-            after = later(later(after, shown().number()) + 1, clock) - 1;
-        }
-        self.stamp_on_clock(kind, key, after, wall)
+        self.stamp_on_clock(kind, key, after, self.versions.at(wall_ms))
     }
 
     pub(super) fn has_floors(&self, kind: TypeId) -> bool {
@@ -233,17 +197,9 @@ impl Store {
         stamp
     }
 
-    /// The version under which a held time-sensitive value is written again: its `first` one's time in the present epoch, or above
-    /// the clock. One that `may_have_replies` only passes the clock.
-    pub fn restamp_urgent(
-        &mut self,
-        kind: TypeId,
-        key: &str,
-        first: Version,
-        may_have_replies: bool,
-    ) -> Stamp {
-        let after = if may_have_replies { 0 } else { moved_to_epoch(first, self.versions.at(0)) - 1 };
-        self.stamp_on_clock(kind, key, after, 0)
+    /// The version under which a held time-sensitive value is written again. One that `may_have_replies` only passes the clock.
+    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, may_have_replies: bool) -> Stamp {
+        self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { self.versions.at(self.wall_ms) })
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
@@ -255,12 +211,10 @@ impl Store {
 
     /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
     pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
+        let given =
+            if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
         let (version, is_shared) = (refined(version), self.schema[kind].policy != Policy::None);
-        let is_unknown = match self.schema.is_bulk_latest(kind) {
-            true => Version::from(version).exceeds(self.versions.top(self.me).into()),
-            false => version > self.clock.top(),
-        };
-        if is_shared && origin == self.me && is_unknown && version > self.versions.shown {
+        if is_shared && origin == self.me && version > given.max(self.versions.shown) {
             self.versions.shown = version;
             self.note_lost_past();
         }

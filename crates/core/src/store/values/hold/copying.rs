@@ -5,7 +5,7 @@
 use rille_types::TypeId;
 
 use super::Stage;
-use crate::store::values::lift::refined;
+use crate::store::values::coarse::refined;
 use crate::store::values::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::store::values::versions::moved_to_epoch;
 use crate::store::{Current, Store};

@@ -106,7 +106,7 @@ impl Store {
     pub(in crate::store) fn defers_lost_past(&mut self, no: RunNo, version: Version) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
         let shows_past =
-            origin == self.me && version.exceeds(self.versions.top(origin).into()) && !self.is_current(no);
+            origin == self.me && version.refined() > self.versions.top(origin) && !self.is_current(no);
         if shows_past && self.first_fresh_byte(kind).is_some() {
             self.versions.hear(origin, version);
             self.fall_behind();
