@@ -4,6 +4,8 @@
 //!
 //! Frames that were held up together, by a radio that had stalled or by a frozen node's socket, seem slow too. But they
 //! come closer together than so slow a channel could bring them.
+//!
+//! Once a fade has ended there may be no large frames. Small ones of different lengths then show it, by taking the same time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +27,11 @@ const BASELINE_TIME: Duration = Duration::from_secs(2);
 const BOUNDS: [f64; 2] = [1.15, 32.0];
 /// Jitter moves frames closer together too, but not most of them by this factor.
 const SPACING_SLACK: f64 = 1.5;
+/// Two frames of one sender refute an estimate if both waited less than this share of what it puts between them. So many pairs end it.
+const REFUTING_SHARE: f64 = 0.25;
+const REFUTATIONS: u32 = 16;
+/// The seconds by which a wait may be too low, since the lag that it is measured against creeps up between frames.
+const RESOLUTION: f64 = 0.0002;
 
 /// The grid stays slow for this long after it was last seen to need to.
 const STEP_MEMORY: Duration = Duration::from_secs(10);
@@ -42,6 +49,9 @@ pub struct Slowdown {
     /// For the last of the large ones, the most slowdown that the time since the frame before allows.
     spacings: VecDeque<f64>,
     factor: f64,
+    /// For each node, the bytes' time and the wait of its last frame. And how many pairs of frames have refuted the estimate.
+    last: PerNode<(f64, f64)>,
+    refutations: u32,
     /// A coarser measure, for a radio on which all frames are heard.
     spacing: Option<Spacing>,
     /// When that was estimated, and when a frame was last heard.
@@ -62,6 +72,8 @@ impl Slowdown {
             prompt: 0,
             spacings: VecDeque::new(),
             factor: 1.0,
+            last: PerNode::filled((0.0, f64::MAX)),
+            refutations: 0,
             spacing: broadcast.then(Spacing::default),
             estimated_at: Time::ZERO,
             heard_at: Time::ZERO,
@@ -72,6 +84,7 @@ impl Slowdown {
     /// Notes a frame that took `wait` longer than its sender's quickest, beside `bytes_time` and at most `jitter`.
     pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
         let gap = now - std::mem::replace(&mut self.heard_at, now);
+        self.check_estimate(from, bytes_time, wait);
         if bytes_time < self.small {
             self.small_at[from] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
@@ -90,7 +103,17 @@ impl Slowdown {
             self.factor = if least < BOUNDS[0] { 1.0 } else { least.min(BOUNDS[1]) };
             self.estimated_at = now;
             self.hear_step(now, self.own_step());
-            (self.samples, self.least, self.prompt) = (0, f64::MAX, 0);
+            (self.samples, self.least, self.prompt, self.refutations) = (0, f64::MAX, 0, 0);
+        }
+    }
+
+    /// Drops the estimate once frames keep coming sooner than it allows.
+    fn check_estimate(&mut self, from: NodeId, bytes_time: f64, wait: f64) {
+        let (last_time, last_wait) = std::mem::replace(&mut self.last[from], (bytes_time, wait));
+        let expected = (bytes_time - last_time).abs() * (self.factor - 1.0);
+        self.refutations += u32::from(wait.max(last_wait) + RESOLUTION < expected * REFUTING_SHARE);
+        if self.refutations >= REFUTATIONS {
+            self.factor = 1.0;
         }
     }
 

@@ -1,6 +1,9 @@
 //! A channel that has faded to a third of its declared rate does not stay jammed.
 
 use rille_scenario::Scenario;
+use rille_types::NodeId;
+
+use crate::common::{scenario, seconds, start};
 
 /// Some are still late.
 #[test]
@@ -30,7 +33,7 @@ fn most_are_in_time_if_it_loses_frames_too() {
 
 #[test]
 fn warnings_are_in_time_again_within_ten_seconds_of_a_fall_to_a_twentieth() {
-    let scenario = crate::common::scenario(
+    let scenario = scenario(
         "ab",
         r#"
         duration = "60s"
@@ -44,4 +47,26 @@ fn warnings_are_in_time_again_within_ten_seconds_of_a_fall_to_a_twentieth() {
     );
     let report = rille_sim::simulate(&scenario).unwrap().report;
     assert!(report.urgent.count > 500 && report.urgent.late < 100, "{report}");
+}
+
+#[test]
+fn the_rate_of_a_fade_is_forgotten_soon_though_only_small_frames_follow() {
+    let body = r#"
+        duration = "30s"
+        radio = { loss = 0.05 }
+        topology = [{ at = "5s", rate_bps = 60_000 }, { at = "23s", rate_bps = 1_000_000 }]
+        load = [
+          { type = "pose", nodes = ["c", "d", "e", "f", "g", "h"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "warning", nodes = ["c", "d", "e", "f", "g", "h"], every = "500ms", bytes = 56 },
+        ]"#;
+    for seed in 1..=8 {
+        let mut simulation = start(&scenario("abcdefgh", &format!("seed = {seed}\n{body}")));
+        let mut slowed_at = |time| {
+            simulation.run_until(seconds(time));
+            let problems = (0..8).flat_map(|node| simulation.status(NodeId(node)).unwrap().problems);
+            problems.filter(|problem| problem.contains("The channel carries about")).count()
+        };
+        assert!(slowed_at(22) > 0, "seed {seed}");
+        assert_eq!(slowed_at(28), 0, "seed {seed}");
+    }
 }
