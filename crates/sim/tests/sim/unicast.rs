@@ -1,5 +1,7 @@
 //! Without broadcast, bulk uses the channel well and makes no time-sensitive record late.
 
+use rille_scenario::Scenario;
+
 use crate::common::*;
 
 #[test]
@@ -73,4 +75,43 @@ fn idle_nodes_on_a_slow_radio_meet_within_six_seconds() {
         let peers = simulation.status(pair[0]).unwrap().peers;
         assert!(peers.iter().any(|peer| peer.node == pair[1] && peer.last_heard.is_some()), "{pair:?}");
     }
+}
+
+/// A team of 124 in which only the last five nodes run. They write warnings.
+fn mostly_absent_team(role_of: fn(usize) -> &'static str) -> Scenario {
+    let nodes: String =
+        (0..124).map(|place| format!(r#"{{ name = "n{place}", role = "{}" }},"#, role_of(place))).collect();
+    let kills: String = (0..119)
+        .map(|place| format!(r#"{{ at = "0s", node = "n{place}", kind = "kill", for = "30s" }},"#))
+        .collect();
+    let text = format!(
+        r#"name = "absent"
+        duration = "30s"
+        radio = {{ broadcast = false, rate_bps = 4_000_000, loss = 0 }}
+        node = [{nodes}]
+        fault = [{kills}]
+        type = [{{ name = "warning", policy = "all", urgency = "time-sensitive", expiry = "2s" }}]
+        [[load]]
+        type = "warning"
+        nodes = ["n119", "n120", "n121", "n122", "n123"]
+        from = "2s"
+        every = "500ms"
+        arrivals = "periodic"
+        bytes = 8"#
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+#[test]
+fn voters_meet_at_once_though_absent_relays_are_listed_before_them() {
+    let report = play(&mostly_absent_team(|place| if place < 119 { "relay" } else { "voter" }));
+    assert!(report.urgent.count > 1000, "{report}");
+}
+
+/// Those of the first seconds are still late.
+#[test]
+fn members_at_the_end_of_a_long_list_meet_before_they_have_gone_through_it() {
+    let scenario = mostly_absent_team(|place| if place < 3 { "voter" } else { "member" });
+    let report = rille_sim::simulate(&scenario).unwrap().report;
+    assert!(report.urgent.count > 1000 && report.urgent.late * 3 < report.urgent.count, "{report}");
 }

@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Time};
+use rille_types::{DEADLINE, NodeId, Role, Time};
 
 use super::peer::Addressee;
 use super::tries::AddressedTries;
 use super::{Awaited, FAST_FRAME, Unicast, VAIN_TRIES};
+use crate::intervals::USUAL_TEAM;
 use crate::link::Links;
 use crate::scheduler::outlet::Outlet;
 use crate::scheduler::{Asked, Demand, EARLY, Grant, Medium, Reason, Reports, Timer, Traffic, soonest};
@@ -215,7 +216,9 @@ impl AskingPeer<'_> {
         let last_sent = self.outlet.after(Duration::ZERO);
         let last_turn = match reason {
             // Each rises for as long as it waits, so none starves. A present teammate has more credit, but no earlier turn.
-            Reason::Probe => Time::NEVER - (at - last_sent).mul_f64(self.weight().min(NEAR_WEIGHT)),
+            Reason::Probe => {
+                Time::NEVER - (at - last_sent).mul_f64(self.weight().min(NEAR_WEIGHT)) - self.head_start()
+            }
             // A check costs two frames, so the teammates that need none go first for a while.
             Reason::Bulk if !self.is_fresh() => self.outlet.last_bulk + self.slowness() + DEADLINE,
             Reason::Bulk => self.outlet.last_bulk + self.slowness(),
@@ -224,6 +227,19 @@ impl AskingPeer<'_> {
             _ => last_sent,
         };
         Timer { at, reason, last_turn, outlet: self.index, is_home: false }
+    }
+
+    /// Breaks the tie among teammates that have never been tried. A large team takes long to go through, so all nodes begin
+    /// with those that are the likeliest to be running, and meet there: voters, then members, observers and relays. Within
+    /// a role they go down the list and outwards from their own place, since nodes that are all late in it are near each other.
+    fn head_start(&self) -> Duration {
+        if self.outlet.last_sent.is_some() {
+            return Duration::ZERO;
+        }
+        let (place, size) = (self.node.index(), self.unicast.peers.len());
+        let turn = place.min(USUAL_TEAM as usize + place.abs_diff(self.medium.me.index()));
+        let rank = Role::Relay as usize - self.links.schema.team.roles.of(self.node) as usize;
+        Duration::from_micros((rank * size + size - turn) as u64)
     }
 
     /// When a link that is below the top rate needs a short frame. Its listener measures the long ones against that.
