@@ -2,7 +2,7 @@
 //!
 //! Both make frames take longer than the quickest did. But a queue does not stand still: it drains when bulk pauses for it, and
 //! otherwise grows or swings. So a wait whose low points stay level is the way's own delay. The more they scatter, as with
-//! jitter, the longer that takes to show.
+//! jitter, the longer that takes to show. Records are late meanwhile, so a wait that jumps to a sharp floor is believed sooner.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,24 +21,42 @@ const SCATTER: Duration = ms(3);
 /// No more are kept than this, and they never differ by more than this part of the plateau's height.
 const MOST: usize = 32;
 const SCATTER_DIVISOR: u32 = 4;
+/// A floor is sharp once so many frames have touched it, to within this. They are so far apart that they did not wait together.
+const TOUCHES: u32 = 3;
+const TOUCH_SCATTER: Duration = ms(1);
+const TOUCH_GAP: Duration = ms(50);
 
 #[derive(Clone, Debug, Default)]
 pub struct Plateau {
     /// The low points since the last short wait, the newest first.
     lows: VecDeque<Duration>,
     window_end: Time,
+    /// The last short wait, and the least since.
+    short: Duration,
+    floor: Option<Floor>,
+}
+
+/// A least wait, how many frames have had it, and when the last did.
+#[derive(Clone, Debug)]
+struct Floor {
+    wait: Duration,
+    touches: u32,
+    touched_at: Time,
 }
 
 impl Plateau {
     /// Notes the `wait` of a frame, whose own bytes may have taken `own_time`. Returns by how much the way has turned out to be longer.
     pub fn rise(&mut self, now: Time, wait: Duration, own_time: Duration) -> Duration {
         if wait < LEAST_STEP {
-            self.lows.clear();
+            *self = Self { short: wait, ..Self::default() };
+        } else if wait > own_time && self.is_sharp_floor(now, wait) {
+            *self = Self::default();
+            return wait;
         } else if let Some(low) = self.lows.front_mut().filter(|_| now < self.window_end || wait <= own_time)
         {
             *low = wait.min(*low);
         } else if let Some(height) = self.height() {
-            self.lows.clear();
+            *self = Self::default();
             return height.min(wait);
         } else if wait > own_time {
             self.lows.truncate(MOST - 1);
@@ -46,6 +64,17 @@ impl Plateau {
             self.window_end = now + WINDOW;
         }
         Duration::ZERO
+    }
+
+    /// Notes a long wait. Returns whether waits have just jumped to it, and keep returning to it.
+    fn is_sharp_floor(&mut self, now: Time, wait: Duration) -> bool {
+        self.floor.take_if(|floor| wait + TOUCH_SCATTER < floor.wait);
+        let floor = self.floor.get_or_insert(Floor { wait, touches: 1, touched_at: now });
+        if wait > floor.wait + TOUCH_SCATTER || now < floor.touched_at + TOUCH_GAP {
+            return false;
+        }
+        (floor.touches, floor.touched_at) = (floor.touches + 1, now);
+        floor.touches >= TOUCHES && self.lows.len() <= FEWEST as usize && wait > self.short + LEAST_STEP / 2
     }
 
     fn height(&self) -> Option<Duration> {
@@ -73,7 +102,8 @@ mod tests {
 
     #[test]
     fn a_level_wait_is_soon_the_ways_own_and_one_with_jitter_later() {
-        assert_eq!(first_rise(10, |frame| 400 + frame % 2 * 30), Some((15, 400)));
+        assert_eq!(first_rise(10, |frame| 400 + frame % 2 * 30), Some((4, 400)));
+        assert_eq!(first_rise(10, |frame| 400 + frame.min(1) * 2 + frame % 2 * 30), Some((15, 400)));
         let jittery = first_rise(10, |frame| 400 + frame * frame * 37 % 101);
         assert!(matches!(jittery, Some((16..100, 400..420))), "{jittery:?}");
     }
