@@ -14,6 +14,8 @@ use rille_types::{NodeId, PerNode, Time};
 
 use super::slotted::grid::Grid;
 use super::spacing::Spacing;
+use crate::link::clock::DRIFT_DIVISOR;
+use crate::wire::TICK_MICROS;
 
 /// An estimate rests on this many large frames at least. It is believed once this many small ones among them have
 /// found the channel free, since a large one then will have too.
@@ -30,8 +32,6 @@ const SPACING_SLACK: f64 = 1.5;
 /// Two frames of one sender refute an estimate if both waited less than this share of what it puts between them. So many pairs end it.
 const REFUTING_SHARE: f64 = 0.25;
 const REFUTATIONS: u32 = 16;
-/// The seconds by which a wait may be too low, since the lag that it is measured against creeps up between frames.
-const RESOLUTION: f64 = 0.0002;
 
 /// The grid stays slow for this long after it was last seen to need to.
 const STEP_MEMORY: Duration = Duration::from_secs(10);
@@ -49,8 +49,8 @@ pub struct Slowdown {
     /// For the last of the large ones, the most slowdown that the time since the frame before allows.
     spacings: VecDeque<f64>,
     factor: f64,
-    /// For each node, the bytes' time and the wait of its last frame. And how many pairs of frames have refuted the estimate.
-    last: PerNode<(f64, f64)>,
+    /// For each node, the arrival, the bytes' time and the wait of its last frame. And how many pairs of frames have refuted the estimate.
+    last: PerNode<(Time, f64, f64)>,
     refutations: u32,
     /// A coarser measure, for a radio on which all frames are heard.
     spacing: Option<Spacing>,
@@ -72,7 +72,7 @@ impl Slowdown {
             prompt: 0,
             spacings: VecDeque::new(),
             factor: 1.0,
-            last: PerNode::filled((0.0, f64::MAX)),
+            last: PerNode::filled((Time::ZERO, 0.0, f64::MAX)),
             refutations: 0,
             spacing: broadcast.then(Spacing::default),
             estimated_at: Time::ZERO,
@@ -84,7 +84,7 @@ impl Slowdown {
     /// Notes a frame that took `wait` longer than its sender's quickest, beside `bytes_time` and at most `jitter`.
     pub fn hear(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64, jitter: f64) {
         let gap = now - std::mem::replace(&mut self.heard_at, now);
-        self.check_estimate(from, bytes_time, wait);
+        self.check_estimate(now, from, bytes_time, wait);
         if bytes_time < self.small {
             self.small_at[from] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
@@ -108,10 +108,13 @@ impl Slowdown {
     }
 
     /// Drops the estimate once frames keep coming sooner than it allows.
-    fn check_estimate(&mut self, from: NodeId, bytes_time: f64, wait: f64) {
-        let (last_time, last_wait) = std::mem::replace(&mut self.last[from], (bytes_time, wait));
-        let expected = (bytes_time - last_time).abs() * (self.factor - 1.0);
-        self.refutations += u32::from(wait.max(last_wait) + RESOLUTION < expected * REFUTING_SHARE);
+    fn check_estimate(&mut self, now: Time, from: NodeId, bytes_time: f64, wait: f64) {
+        let (last_at, last_time, last_wait) =
+            std::mem::replace(&mut self.last[from], (now, bytes_time, wait));
+        // Stamps are rounded, and the lag that waits are measured against creeps up.
+        let error = TICK_MICROS as f64 / 1e6 + (now - last_at).as_secs_f64() / DRIFT_DIVISOR as f64;
+        let expected = (bytes_time - last_time).abs() * (self.factor - 1.0) - error;
+        self.refutations += u32::from(wait.max(last_wait) < expected * REFUTING_SHARE);
         if self.refutations >= REFUTATIONS {
             self.factor = 1.0;
         }

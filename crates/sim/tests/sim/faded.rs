@@ -64,9 +64,9 @@ fn the_rate_of_a_fade_is_forgotten_soon_though_only_small_frames_follow() {
         let mut slowed_at = |time| {
             simulation.run_until(seconds(time));
             let problems = (0..8).flat_map(|node| simulation.status(NodeId(node)).unwrap().problems);
-            problems.filter(|problem| problem.contains("The channel carries about")).count()
+            problems.filter(|problem| problem.contains("The channel carries about")).collect::<Vec<_>>()
         };
-        assert!(slowed_at(22) > 0, "seed {seed}");
-        assert_eq!(slowed_at(28), 0, "seed {seed}");
+        assert!(!slowed_at(22).is_empty(), "seed {seed}");
+        assert_eq!(slowed_at(28), [""; 0], "seed {seed}");
     }
 }
