@@ -2,23 +2,31 @@
 
 --control: the same relays come last in the team file, and not first.
 """
-import threading, time
-import record_lab as lab
+
+import threading
+import time
+
 import rille
+
+import record_lab as lab
 import shim
 
 lab.Channel = lambda *_, **__: shim.Radio()  # It has no limit on places, and all its links are up.
 size = 124
 running = range(5) if lab.CONTROL else range(size - 5, size)
 types = [lab.kind("warn", "all", "time-sensitive", expiry="2s")]
-radio, nodes = lab.team(size, types, broadcast=False, rate=4_000_000, roles={i: "relay" for i in range(size) if i not in running})
+radio, nodes = lab.team(
+    size, types, broadcast=False, rate=4_000_000, roles={i: "relay" for i in range(size) if i not in running}
+)
 nodes = [nodes[i] for i in running]
 clients, sent, got = [rille.Client(n.start().dir) for n in nodes], {}, {}
+
 
 def follow(place, events):
     for event in events:
         if isinstance(event, rille.Record):
             got[place, event.id] = time.monotonic()
+
 
 for place, client in enumerate(clients):
     threading.Thread(target=follow, args=(place, client.subscribe("warn")), daemon=True).start()
@@ -29,6 +37,14 @@ for _ in range(15):
         sent[client.write("warn", "k", b"rock").id] = called
     time.sleep(0.5)
 time.sleep(1)
-delays = [got.get((place, record), 1e9) - called for record, called in sent.items() for place in range(5) if record.origin != nodes[place].name]
+delays = [
+    got.get((place, record), 1e9) - called
+    for record, called in sent.items()
+    for place in range(5)
+    if record.origin != nodes[place].name
+]
 late = sum(delay > 0.5 for delay in delays)
-lab.verdict(late < 6, f"from 2 s after the start, {late} of {len(delays)} deliveries were late, and {sum(d > 1e6 for d in delays)} never came")
+lab.verdict(
+    late < 6,
+    f"from 2 s after the start, {late} of {len(delays)} deliveries were late, and {sum(d > 1e6 for d in delays)} never came",
+)
