@@ -26,4 +26,5 @@ Shorter windows would also apply in a long jam, where a real queue may stand sti
 **Cost.** None found: four scenarios of fades and one of a flood had the same numbers of deliveries and of late ones, on eight seeds each.
 
 **Test.** `plateau::tests::a_level_wait_is_soon_the_ways_own_and_one_with_jitter_later`, whose first case took 15 frames and now takes 4.
+`deadline::a_step_of_100_ms_in_every_links_delay_makes_few_records_late` plays the scenario of the table.
 `step-in-delay-makes-warnings-late` allows 2 late warnings, and held in 2 runs of 5 at a load of 64. Two of the others had 3 and 5, of about 1,000.

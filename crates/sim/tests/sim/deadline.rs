@@ -193,3 +193,30 @@ fn teammates_that_leave_together_do_not_slow_the_retries_on_a_lossy_link() {
     let mean = (1..=6).map(p99).sum::<f64>() / 6.0;
     assert!(mean < 117.0, "{mean} ms");
 }
+
+/// A few are still late. Over 30 of each seed are, if the step passes for a queue.
+#[test]
+fn a_step_of_100_ms_in_every_links_delay_makes_few_records_late() {
+    let detours = [9, 23, 37, 51].into_iter().flat_map(|at| {
+        ('a'..='h').map(move |node| {
+            format!(r#"{{ at = "{at}s", node = "{node}", kind = "detour", for = "5s", latency = "50ms" }},"#)
+        })
+    });
+    let (detours, rovers) = (detours.collect::<String>(), r#"["c", "d", "e", "f", "g", "h"]"#);
+    let late = [1, 2, 3, 4].map(|seed| {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "58s"
+            fault = [{detours}]
+            load = [
+              {{ type = "tile", nodes = {rovers}, bytes = 10_000, backlog = 150 }},
+              {{ type = "pose", nodes = {rovers}, every = "100ms", arrivals = "periodic", bytes = 56 }},
+              {{ type = "warning", nodes = {rovers}, every = "500ms", bytes = 56 }},
+            ]"#
+        );
+        let urgent = rille_sim::simulate(&scenario("abcdefgh", &body)).unwrap().report.urgent;
+        assert!(urgent.count > 28_000, "{}", urgent.count);
+        urgent.late
+    });
+    assert!(late.iter().sum::<u64>() < 50, "{late:?}");
+}
