@@ -115,3 +115,24 @@ fn members_at_the_end_of_a_long_list_meet_before_they_have_gone_through_it() {
     let report = rille_sim::simulate(&scenario).unwrap().report;
     assert!(report.urgent.count > 1000 && report.urgent.late * 3 < report.urgent.count, "{report}");
 }
+
+#[test]
+fn relays_early_in_the_list_meet_before_they_have_sought_all_absent_members() {
+    let kills: String = (1..=120)
+        .map(|number| format!(r#"{{ at = "0s", node = "m-{number}", kind = "kill", for = "30s" }},"#))
+        .collect();
+    let text = format!(
+        r#"name = "absent"
+        duration = "30s"
+        radio = {{ broadcast = false, rate_bps = 4_000_000, loss = 0 }}
+        node = [
+          {{ name = "a" }}, {{ name = "b", role = "relay" }}, {{ name = "c", role = "relay" }}, {{ name = "d" }},
+          {{ name = "m", count = 120, role = "member" }},
+        ]
+        topology = [{{ lines = [["a", "b", "c", "d"]] }}]
+        fault = [{kills}]
+        type = [{{ name = "finding", policy = "all", urgency = "mission-critical", to = ["d"] }}]
+        load = [{{ type = "finding", nodes = ["a"], every = "1s", arrivals = "periodic", until = "20s", bytes = 1000 }}]"#
+    );
+    assert!(longest_delay(&play(&Scenario::parse(&text).unwrap()), "finding") < 10.0);
+}

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Role, Time};
+use rille_types::{DEADLINE, NodeId, NodeSet, Time};
 
 use super::peer::Addressee;
 use super::tries::AddressedTries;
@@ -229,17 +229,21 @@ impl AskingPeer<'_> {
         Timer { at, reason, last_turn, outlet: self.index, is_home: false }
     }
 
-    /// Breaks the tie among teammates that have never been tried. A large team takes long to go through, so all nodes begin
-    /// with those that are the likeliest to be running, and meet there: voters, then members, observers and relays. Within
-    /// a role they go down the list and outwards from their own place, since nodes that are all late in it are near each other.
+    /// Breaks the tie among teammates that have never been tried, since a large team takes long to go through. A node goes down
+    /// the list, and outwards from its own place: nodes that are all late in it are near each other. Voters are few and the
+    /// likeliest to be running, so they seek each other sooner, and by a list of their own.
     fn head_start(&self) -> Duration {
         if self.outlet.last_sent.is_some() {
             return Duration::ZERO;
         }
-        let (place, size) = (self.node.index(), self.unicast.peers.len());
-        let turn = place.min(USUAL_TEAM as usize + place.abs_diff(self.medium.me.index()));
-        let rank = Role::Relay as usize - self.links.schema.team.roles.of(self.node) as usize;
-        Duration::from_micros((rank * size + size - turn) as u64)
+        let (me, voters, lead) = (self.medium.me, self.links.schema.team.roles.voters(), USUAL_TEAM as usize);
+        let place = self.node.index();
+        let outwards = lead + place.abs_diff(me.index());
+        let turn = match voters.contains(me) && voters.contains(self.node) {
+            true => (voters & NodeSet::all(place)).len().min(outwards),
+            false => lead + place.min(outwards),
+        };
+        Duration::from_micros((lead + self.unicast.peers.len() - turn) as u64)
     }
 
     /// When a link that is below the top rate needs a short frame. Its listener measures the long ones against that.
