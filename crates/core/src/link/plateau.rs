@@ -33,12 +33,12 @@ pub struct Plateau {
     window_end: Time,
     /// The last short wait, and the least since.
     short: Duration,
-    floor: Option<Floor>,
+    floor: Option<WaitFloor>,
 }
 
 /// A least wait, how many frames have had it, and when the last did.
 #[derive(Clone, Debug)]
-struct Floor {
+struct WaitFloor {
     wait: Duration,
     touches: u32,
     touched_at: Time,
@@ -69,7 +69,7 @@ impl Plateau {
     /// Notes a long wait. Returns whether waits have just jumped to it, and keep returning to it.
     fn is_sharp_floor(&mut self, now: Time, wait: Duration) -> bool {
         self.floor.take_if(|floor| wait + TOUCH_SCATTER < floor.wait);
-        let floor = self.floor.get_or_insert(Floor { wait, touches: 1, touched_at: now });
+        let floor = self.floor.get_or_insert(WaitFloor { wait, touches: 1, touched_at: now });
         if wait > floor.wait + TOUCH_SCATTER || now < floor.touched_at + TOUCH_GAP {
             return false;
         }
