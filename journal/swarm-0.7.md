@@ -46,10 +46,41 @@ Two faults were new: a held value that repeated `chown` loses (`living` 507), an
 - The checker first took a `chown` for no event, and objected when held values were written again. The node cannot know that it was no restore. So it may now copy them, and still may lose none.
 - `keys` 95902064 was the checker's fault. It timed a newcomer's call from before any teammate had heard of the addition. Such a call now counts from then.
 
+## Excuses that went
+
+| before | now |
+| --- | --- |
+| Stalls, slow claims and needless refusals counted only in calm scenarios. | They count in all. The limits stretch with the scenario's worst case and its loss. A full disk excuses only its own time, and a retired node is no longer waited for. |
+| Any lost disk switched off the rule against standstills. | It holds while the team is together. |
+| Loss above 15% switched off witnesses and `in_step`. | Their times stretch. |
+| A slow fsync switched off a case's deadline, and a detour a node's. | Each excuses only the records that meet it. A detour under 150 ms excuses nothing. |
+| A lowered expiry excused a type on all nodes, from time zero. | It counts from its time, for a writer and reader that disagree, and a record is owed for its shortened life. |
+| A flipped bit excused a whole disk. | It may cost a bulk `all` stream 4 KiB. |
+| The audit allowed a new disk a gap after 30 s. | Every intact teammate must have been free to prune the record. |
+
+Three of the first hundred seeds failed the new rules: 33 and 40 are late, and in 30 headers and feedback take 80% of the air. Each is an open case.
+
+Two first drafts were too strict, and were changed after they had objected:
+
+- Limits first stretched only with the worst case of a record. But a timer's repeats grow with the loss too. That draft objected to 169 s without a record at 90% loss, and to a wiped node
+  that waited 31 s for its tasks beside a link with 70%. The second is a real wait for a timer of 30 s, and the present rule misses it.
+- A record was first owed for all of a lowered expiry. But the restart may cost it 1/64 of the old one, as the manual says.
+
+`roles` 108002636 was the simulator's fault: an application on a part-time relay never woke to repeat a refused read.
+
+## The audit
+
+The four objections of a `--mixed --upgrade-from` run were the audit's own, as its record shows. Three revokes named fence 1 of a task that nobody had yet claimed. They rightly ended in "done",
+and the first grant came later. The fourth was cut off by its node's death, and that node was retired before it ran again, so "unknown" is true. 739d3c61 had since corrected both rules.
+
+`--upkeep` adds roll calls, a change of the key and a clone. Every run now judges `in_step` beside a neighbour's deletion.
+
 ## Not done
 
 - Not shown: a wiped writer that prunes for a promoted node, a cursor on a node that becomes a relay, absent observers, `--from-now`, an added or left-out type, upgrades, and dead or crossed radios.
 - The checker now objects to a time-sensitive winner that falls, but no seed has shown that.
 - A mirror that objects to a repeated value failed in 30 of 300 `contacts` seeds. That rule waits for the fix of tokens.
 - The new foci's seed ranges join CI once their open bugs are fixed. Until then only their saved cases do.
-- Stalls and slow claims still count only in calm scenarios. A slow fsync or one long backlog still switches off a case's deadline. Damage still excuses as much as a lost disk.
+- One long backlog still switches off a case's deadline. One faint link, or one spell of slow fsyncs, stretches the limits of a whole case.
+- Damage is bounded only for bulk `all` types with random payloads, where nothing is pruned. No broken build has been played against the new rules, only written histories.
+- The audit still passes any refusal for room during faults, and any token's gap behind the cursor. `--mixed` checks no P6.

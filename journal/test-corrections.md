@@ -424,6 +424,31 @@ The tests were changed after that failure, and one limit was eased. That was aga
 | 2280f144 | An idle slow radio no longer excuses `OverRate`. | Stricter. It ends the laxness of a12edd82. |
 | 2f5343fb | A test of a wiped node was split, and a new variant is expected to fail. | As strict. The variant is a listed bug. |
 
+## The eased tests of 0.6.0, read again
+
+A model that wrote none of these changes read their diffs (model-labelled). It did not replay the bridge's scripts.
+
+| change | verdict |
+| --- | --- |
+| 51d3cc97 doubled a delay limit, and 64159354 moved the burst. | **Restored** word for word, beside its successor. Over 16 seeds the longest delay is 6.7 s, against 10 s. |
+| a90963c9 raised an expiry from 2 to 10 s. | **Restored, and it fails:** most of 50 waits end in "unknown". `a_brief_pose_is_replicated_through_three_guests` is an open bug. |
+| `tests/bugs/assumed` demanded its faults. | **Turned round.** `known-11` and `known-21` demand the fence, the refusal and the same version, and would pass a better node. `known-9` and `known-33` demand the withholding that P5 and P4 require. Each held in ten runs of ten, at a load of 41 to 45. |
+| f88679f7: `slot < 8` became `< 9`. | As strict. Each node must now also be in its phase, which leaves it three slots where it had eight. |
+| f517dee2: a new directory needs an operator. | Stricter for P7: the old case is now among those that must not vote. It costs an operator's word. |
+| 48e4675d dropped the subscribers' case. The commands' random test had twelve seeds. The deep model checks did not run. | Others have mended all three. |
+| a2312a97 starts writers 2 s later. | Not read again. The verdict above stands, and `limits.md` has the first history. |
+| 65a9a585 adds `rille restored`. | **Not as strict,** and not restored: it passes for any restore. The old test demanded the fault, and such a restore is among the assumptions. |
+| cc57c281 and 183d16d7 judge medians. | **Not as strict** for a single seed, and not restored: 0.5.0 broke those limits on up to a quarter of its seeds. The medians keep the old limits, and the worst seeds are bounded. |
+| 82b72baa and the scripts that freeze programs on UDP. | **Not as strict.** One `--once` verdict is back as an open variant. The rest stays, and Cyclone DDS is not in CI. |
+| b5d32f20: an open bug passes whether or not it shows. | Kept, since the opposite demands a bug. On edb95cb7, six open cases showed nothing. |
+
+Three excuses of 0.7.0, which the next table calls too broad or unchecked, [have been narrowed](swarm-0.7.md#excuses-that-went). The same model read these too:
+
+| rule | verdict |
+| --- | --- |
+| `FalseAlarm` | It excused no loss and no wrong order. But it let a node raise any of its bulk values, for good. Now only one that no teammate has got may be raised. The node may still say "catching up" at any later time, if that ends. |
+| `is_lifted`: after any fault, any node may copy a value to the same time of a later epoch. | **Laxer,** as lifting needs. Times keep their order only once every origin has lifted, and the checker compares origins' values only at the end. The audit has no such excuse, and saw a lifted value pass a write that had seen it, on 57420c5c. |
+
 ## The changes of 0.7.0
 
 From 685c452a to 99c35193. Models that wrote none of these changes read the diffs, and every verdict is model-labelled. Only `bridge-takes-reused-id-for-repeat` was run for this.

@@ -523,7 +523,18 @@ fn a_wait_behind_guests_outlasts_loss_an_absent_voter_and_a_restart() {
 
 #[test]
 fn each_version_of_a_busy_key_is_replicated_through_guests_that_pass_on_only_some() {
-    let (mut team, kind) = cave(Policy::Latest, 10, true);
+    assert_each_version_is_replicated(10);
+}
+
+/// An open bug, which `docs/known-issues.md` lists.
+#[test]
+#[should_panic(expected = "Unconfirmed")]
+fn a_brief_pose_is_replicated_through_three_guests() {
+    assert_each_version_is_replicated(2);
+}
+
+fn assert_each_version_is_replicated(expiry: u64) {
+    let (mut team, kind) = cave(Policy::Latest, expiry, true);
     let write = |_| {
         let receipt = team.write(0, kind, "pose", b"here");
         let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
