@@ -447,7 +447,7 @@ Three excuses of 0.7.0, which the next table calls too broad or unchecked, [have
 | rule | verdict |
 | --- | --- |
 | `FalseAlarm` | It excused no loss and no wrong order. But it let a node raise any of its bulk values, for good. Now only one that no teammate has got may be raised. The node may still say "catching up" at any later time, if that ends. |
-| `is_lifted`: after any fault, any node may copy a value to the same time of a later epoch. | **Laxer,** as lifting needs. Times keep their order only once every origin has lifted, and the checker compares origins' values only at the end. The audit has no such excuse, and saw a lifted value pass a write that had seen it, on 57420c5c. |
+| `is_lifted`: after any fault, any node may copy a value to the same time of a later epoch. | **Laxer,** as lifting needs. Times keep their order only once every origin has lifted, and the checker compares origins' values only at the end. The audit has no such excuse, and failed in two runs of two: a lifted value passed a write that had seen it, and its own successor. 2fc7b559 took lifting out, with this rule. |
 
 ## The changes of 0.7.0
 
