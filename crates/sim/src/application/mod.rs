@@ -244,7 +244,9 @@ impl Application {
         self.joiner = Joiner::default();
         self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
         self.waits.wipe();
-        self.tasks.wiped();
+        if !self.only_subscribes {
+            self.tasks.wiped();
+        }
     }
 
     /// The node's disk has lost some of what it had saved.
