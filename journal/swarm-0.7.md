@@ -66,7 +66,7 @@ Two first drafts were too strict, and were changed after they had objected:
   that waited 31 s for its tasks beside a link with 70%. The second is a real wait for a timer of 30 s, and the present rule misses it.
 - A record was first owed for all of a lowered expiry. But the restart may cost it 1/64 of the old one, as the manual says.
 
-`roles` 108002636 was the simulator's fault: an application on a part-time relay never woke to repeat a refused read.
+`roles` 108002636 was the simulator's fault: an application on a part-time relay never woke to repeat a refused read. So was `guests` 108004553: after a wipe, it asked the relay for its tasks.
 
 ## The audit
 
