@@ -16,7 +16,7 @@ use crate::routes::Route;
 use crate::state::{State, StateFile};
 
 /// How long it waits for them. It is the longest default lease, Fast DDS's, after which a running bridge gives them up too.
-const LEASE: Duration = Duration::from_secs(20);
+pub const LEASE: Duration = Duration::from_secs(20);
 
 /// How many subscribers each [`program`] has.
 type Programs = BTreeMap<String, usize>;

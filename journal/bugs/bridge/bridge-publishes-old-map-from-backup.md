@@ -11,7 +11,7 @@ So the bridge also stores each value's version before it publishes it. The clien
 These bar only values of boots that they have seen.
 
 **Cost.** One fsync for each teammate's value. After a disk fault, values wait for a teammate or for `rille resume`. If the newest is lost on all nodes, the topic has none until
-the next is written, or its `.delivered` files are deleted. An older value of a boot that the bridge has never seen still passes.
+the next is written, or [its subscribers restart](bridge-withholds-map-after-team-restore.md). An older value of a boot that the bridge has never seen still passes.
 
 **Test.** `bridge-publishes-old-map-from-backup`, which fails without the fix. It held in ten runs of ten on Jazzy, and in one on Kilted.
 So did `bridge-publishes-old-map-from-teammate`, which fails without the floors.
