@@ -385,7 +385,9 @@ impl node_server::Node for Calls {
     }
 
     async fn take_command(&self, request: Request<proto::TakeCommandRequest>) -> Reply<proto::TakenCommand> {
-        Ok(self.commands.take(request.into_inner()).await?.into())
+        let closed =
+            request.extensions().get().cloned().expect("the server passes on each connection's token");
+        Ok(self.commands.take(request.into_inner(), closed).await?.into())
     }
 
     async fn send_file(&self, request: Request<proto::FilePiece>) -> Reply<proto::Transfer> {

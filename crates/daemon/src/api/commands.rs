@@ -11,6 +11,7 @@ use rille_types::{BootId, Time, TypeId};
 use tokio::sync::{Mutex, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Result, Status};
 
@@ -115,7 +116,12 @@ impl Commands {
         Ok(proto::CommandReply { payload: timeout(left, reply).await.ok().transpose()? })
     }
 
-    pub async fn take(&self, request: proto::TakeCommandRequest) -> Result<proto::TakenCommand> {
+    /// `closed` tells of the end of the program's connection.
+    pub async fn take(
+        &self,
+        request: proto::TakeCommandRequest,
+        closed: CancellationToken,
+    ) -> Result<proto::TakenCommand> {
         let team = self.shared.team();
         let kind = requests::kind(team, &request.kind)?;
         let wait = Duration::from_micros(request.wait_us);
@@ -131,7 +137,7 @@ impl Commands {
         };
         let (command, is_ready) = timeout(wait, next).await.unwrap_or(Ok::<_, Status>((None, false)))?;
         if command.is_none() && !request.peek && !wait.is_zero() && wait < POLL {
-            let look = tokio::spawn(look(self.shared.clone(), self.served[&kind].clone(), kind));
+            let look = tokio::spawn(look(self.shared.clone(), self.served[&kind].clone(), kind, closed));
             self.looks.lock().await.insert(kind, AbortOnDropHandle::new(look));
         }
         let command = command.map(|Command { id, payload, deadline, .. }| proto::Command {
@@ -164,10 +170,10 @@ async fn release(shared: &Shared, kind: TypeId) -> Result<()> {
 }
 
 /// Asks for a command that comes between two polls, so that the second can take it at once.
-async fn look(shared: Arc<Shared>, turns: Arc<Turns>, kind: TypeId) {
+async fn look(shared: Arc<Shared>, turns: Arc<Turns>, kind: TypeId, closed: CancellationToken) {
     let peek = async { Served::current(&mut *turns.lock().await, &shared, kind)?.next(&shared, true).await };
     // The next poll meets any refusal itself.
-    let _ = timeout(BETWEEN_POLLS, peek).await;
+    closed.run_until_cancelled(timeout(BETWEEN_POLLS, peek)).await;
 }
 
 impl Served {

@@ -116,7 +116,11 @@ impl Server {
 
     async fn serve(self: Arc<Self>, socket: Socket, is_admitted: bool) {
         let server = self.clone();
-        let service = service_fn(move |request| {
+        // It tells a call's leftover work of the connection's end.
+        let closed = CancellationToken::new();
+        let _closing = closed.clone().drop_guard();
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(closed.clone());
             let server = server.clone();
             async move {
                 let response = server.call(request, is_admitted).await.unwrap_or_else(Status::into_http);
