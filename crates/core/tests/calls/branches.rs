@@ -130,7 +130,56 @@ fn a_carrier_brings_a_restored_origin_its_own_records() {
             team.run(3);
             replay(&mut team, 0) == [0, 1, 2, 3]
         };
-        failed.extend((!(0..20).any(is_whole)).then(|| (seed, replay(&mut team, 0))));
+        failed.extend((!(0..4).any(is_whole)).then(|| (seed, replay(&mut team, 0))));
+    }
+    assert_eq!(failed, []);
+}
+
+#[test]
+fn after_any_noticed_faults_replays_are_in_order_and_a_token_gets_each_record_once() {
+    let mut failed = Vec::new();
+    for seed in 0..8 {
+        let (mut team, mut rng) = (Script::new(4, None), rand_pcg::Pcg64::seed_from_u64(seed));
+        if seed % 2 == 0 {
+            team.line_up();
+        }
+        let (mut backups, mut token, mut read) = (vec![Vec::new(); 4], Token::default(), Vec::new());
+        let reader = seed as usize / 2 % 4;
+        let mut resume = |team: &mut Script, seconds| {
+            let subscription;
+            (subscription, token) = team.subscribe(reader, ALL, Start::Token(token.clone()));
+            team.run(seconds);
+            for event in team.drain(reader, subscription) {
+                token.advance(&event);
+                read.extend(event.record.map(|record| number(&record.payload)));
+            }
+            team.nodes[reader].unsubscribe(subscription);
+        };
+        for first in (0..24).step_by(2) {
+            let node = if rng.random() { 0 } else { rng.random_range(0..4) };
+            team.in_range[node] = rng.random();
+            match rng.random_range(0..4) {
+                0 => team.replace_disk(node, SimDisk::new(first.into())),
+                1 | 2 if first > 0 => {
+                    let disk = SimDisk::snapshot(&backups[node][rng.random_range(0..usize::from(first / 2))]);
+                    rille_log::void_witnesses(&disk).unwrap();
+                    team.replace_disk(node, disk);
+                }
+                _ => team.restart(node),
+            }
+            for number in first..first + 2 {
+                write(&mut team, number..number + 1, 2);
+                resume(&mut team, rng.random_range(0..2));
+                (0..4).filter(|_| rng.random_bool(0.3)).for_each(|node| team.restart(node));
+            }
+            team.in_range.fill(true);
+            resume(&mut team, 8);
+            (0..4).for_each(|node| backups[node].push(team.disks[node].snapshot()));
+        }
+        resume(&mut team, 20);
+        read.sort_unstable();
+        let all = (0..4).map(|node| replay(&mut team, node)).chain([read]).enumerate();
+        failed.extend(all.filter(|(_, it)| !it.iter().copied().eq(0..24)).map(|it| (seed, it)).take(1));
     }
     assert_eq!(failed, []);
 }
