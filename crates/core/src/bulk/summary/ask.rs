@@ -113,7 +113,9 @@ impl Bulk {
                 let (acked, told_at) = (run.ack(*node).to, nodes[node.index()].told_at);
                 let is_left = told_at + LONGEST_SILENCE < cx.now;
                 let is_unsent = || is_left || acked < run.pruned || spread.at(acked).done.contains(*node);
-                acked < run.end && told_at + PATIENCE < cx.now && is_unsent()
+                // An origin had all of the run when it last spoke. The bytes that have turned up since are of a disk that it has lost.
+                let is_outgrown = acked == u64::MAX && nodes[node.index()].prefix < run.end;
+                told_at + PATIENCE < cx.now && (is_outgrown || acked < run.end && is_unsent())
             };
             *known -= (*known & quiet).iter().filter(is_unconfirmed).collect();
             // A run that is known only by name still stands for its ancestors.
