@@ -232,11 +232,19 @@ impl Bulk {
         if is_first {
             self.follow_ups.note_introduction(cx.now, from);
         }
+        // A carrier is sent no delivered bytes, so only a summary shows it a lost branch that the origin needs back.
+        let may_miss_branch = is_first
+            && summary.extent.is_some_and(|extent| extent.end < cx.store[no].end)
+            && cx.store.has_carriers(no)
+            && !cx.store.is_current(no);
         (node.prefix, node.rooted, node.told_at) =
             (prefix, summary.ack.is_rooted, cx.radio.answered_until(from));
         node.limit = summary.limit;
         view.known.insert(from);
         self.wake(no);
+        if may_miss_branch {
+            self.remind(no);
+        }
         self.find_present(cx, no, from);
         self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
         if summary.ack.is_rooted {
