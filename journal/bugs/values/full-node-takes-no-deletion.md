@@ -7,6 +7,7 @@
 **Cause.** A deletion is a record, and nothing is sent to a node that has no room for those.
 
 **Fix.** The walk of a neighbour's tombstones shows the full node what it lacks. It asks for a copy, is told the tombstone's id and version, and makes the record itself from the key of the value that this deletes.
+At first that took a node which had said that it is full. A model tester showed that values stop coming before that (`full-node-keeps-deleted-values.py`), so it now takes any that has no room for writes of the type.
 
 **Cost.** A new item on the wire.
 

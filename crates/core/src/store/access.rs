@@ -44,7 +44,7 @@ pub enum Section {
 }
 
 impl Store {
-    /// The wall clock at the last commit or time-sensitive write, in Unix milliseconds.
+    /// The wall clock at the last commit, in Unix milliseconds.
     pub fn wall_ms(&self) -> u64 {
         self.wall_ms
     }
@@ -140,8 +140,8 @@ impl Store {
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         table::drop_undecodable(&mut self.log);
-        self.follow_wall_clock(wall_ms);
-        self.save_clock();
+        self.wall_ms = wall_ms;
+        table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
         self.begin_hold_commit();

@@ -29,8 +29,6 @@ pub const MISSED: u8 = b'l';
 pub const WITNESS: u8 = b'b';
 /// Of shared time-sensitive types: the highest version given out or seen, and the one above which the next boot's clock starts.
 pub const CLOCK: u8 = b'V';
-/// The wall clock at the last commit, if that was far behind.
-pub const LAST_WALL_CLOCK: [u8; 2] = [CLOCK, 0];
 /// The [ceiling](super::values::ceiling) of the time-sensitive versions that have been shown.
 pub const CEILING: u8 = b'c';
 /// Type number and a key's hash: the ceiling of a time-sensitive key that is far ahead of the clock.

@@ -31,7 +31,7 @@ pub enum ValueItem {
     Listing { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, contents: Contents },
     /// The sender lacks a version that `node` has listed. It would decline a record of more than `most_bytes`.
     AskCopy { node: NodeId, kind: TypeId, id: u64, version: Version, most_bytes: Option<NonZeroU64> },
-    /// Answers that for a tombstone, to a `node` that has no room for records. It makes the copy itself.
+    /// Answers that for a tombstone. A `node` that has no room for records makes the copy itself.
     Deleted { node: NodeId, kind: TypeId, id: u64, version: Version },
 }
 

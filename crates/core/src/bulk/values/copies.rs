@@ -9,6 +9,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
 
 use crate::bulk::{Bulk, Context};
+use crate::intervals::Class;
 use crate::store::values::tree::is_tombstone;
 use crate::store::{Current, Place};
 use crate::wire::{Scope, ValueItem};
@@ -57,19 +58,24 @@ impl Bulk {
         if !is_needed || is_declined || cx.store.hold_stage().is_some() {
             return;
         }
-        if !cx.links.sharing(kind).contains(node) {
-            if is_tombstone(id) {
-                self.matching.push(node, ValueItem::Deleted { node, kind, id, version: value.version });
-                self.teller.hasten(cx.now, NodeSet::of(node));
-            }
-        } else if !is_under_way && let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node)) {
+        // A node can lack room for the copy without having said that it is full.
+        if is_tombstone(id) {
+            self.matching.push(node, ValueItem::Deleted { node, kind, id, version: value.version });
+            self.teller.hasten(cx.now, NodeSet::of(node));
+        }
+        if !is_under_way
+            && cx.links.sharing(kind).contains(node)
+            && let Some(copy) = self.send_copy_within_tick(cx, value, NodeSet::of(node))
+        {
             self.copies.under_way.insert((kind, id), copy);
         }
     }
 
-    /// Takes a deletion that this node had no room to receive as a record.
+    /// Takes a deletion if this node may have no room to receive it as a record.
     pub(super) fn take_deletion(&mut self, cx: &mut Context, kind: TypeId, id: u64, version: Version) {
-        if let Some(copy) = cx.store.copy_tombstone(kind, id, version) {
+        if !cx.store.has_room(Class::of(&cx.store.schema, kind))
+            && let Some(copy) = cx.store.copy_tombstone(kind, id, version)
+        {
             self.add_views(cx);
             self.introduce(cx, copy.run);
         }

@@ -360,7 +360,7 @@ impl Bulk {
         walk.open.extend(ours.next_buckets(bucket, theirs).into_iter().map(|next| (next, cx.now)));
         walk.moved_at = cx.now;
         let (mut rivals, most_bytes) = (Vec::new(), cx.store.largest_kept());
-        let is_full = cx.store.is_full(Class::of(&cx.store.schema, kind));
+        let is_full = !cx.store.has_room(Class::of(&cx.store.schema, kind));
         for entry @ &Listed { id, version, is_passed, .. } in theirs.entries() {
             // Behind a backlog, a deletion is not to wait its turn, and a skipped value's successor is probably coming.
             let (is_sought, needs_copy) = match scope {

@@ -144,26 +144,6 @@ impl Store {
         }
     }
 
-    /// Takes the wall clock's time. A boot's first says how long the node has been off.
-    pub(in crate::store) fn follow_wall_clock(&mut self, wall_ms: u64) {
-        if std::mem::replace(&mut self.wall_ms, wall_ms) == 0
-            && let Some(last_ms) = table::load(&self.log, &table::LAST_WALL_CLOCK)
-        {
-            self.clock
-                .run_on(Duration::from_millis(wall_ms.saturating_sub(last_ms)), self.versions.at(wall_ms));
-        }
-    }
-
-    /// Stages the clock, and the wall clock's time while that is far behind it.
-    pub(in crate::store) fn save_clock(&mut self) {
-        table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
-        if self.clock.is_far_ahead(self.versions.at(self.wall_ms)) {
-            table::save(&mut self.log, &table::LAST_WALL_CLOCK, &self.wall_ms);
-        } else if self.log.get(&table::LAST_WALL_CLOCK).is_some() {
-            self.log.delete(&table::LAST_WALL_CLOCK);
-        }
-    }
-
     /// No time-sensitive value with a higher version has been shown.
     pub fn highest_shown(&self) -> u64 {
         self.ceiling.keys.values().map(|ceiling| ceiling.durable).fold(self.clock.top(), u64::max)

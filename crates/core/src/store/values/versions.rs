@@ -181,7 +181,6 @@ impl Store {
     /// The version of a new write of a shared time-sensitive type.
     pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
         let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
-        self.follow_wall_clock(wall_ms);
         self.stamp_on_clock(kind, key, after, self.versions.at(wall_ms))
     }
 
