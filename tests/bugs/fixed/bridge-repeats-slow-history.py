@@ -5,8 +5,10 @@ A transient-local publisher keeps its last 300 of 310 scans of 100 kB, which the
 history takes over 15 s. The bridge restarts once. Expected: the node has each scan once.
 --brief: the link has 100 Mbps, and the bridge restarts again 2 s later. --control: it has 100 Mbps, and the bridge restarts once.
 --frozen: the publisher is frozen for 20 s while its history is on the way.
+--crowded: another publisher has since sent 17,000 messages, which is more than the bridge keeps marks of.
 """
 # Variants: --brief, --frozen
+# Open variants: --frozen --crowded
 
 import signal
 import subprocess
@@ -20,7 +22,7 @@ BRIEF = "--brief" in sys.argv and not CONTROL
 lander, rover = robots(2, [{"name": "/scans", "type": "finding", "qos": "transient-local"}])
 lander.node.stop()
 rover.start_bridge()
-stored = lambda: [int(text) for text in rover.stored("finding", "/scans")]
+stored = lambda: [int(text) for text in rover.stored("finding", "/scans") if text != "other"]
 scans = rover.program(udp=True).publisher("/scans", latched=True, depth=300)
 scans.write(0)
 need(stored, "the bridge hears the publisher")
@@ -28,6 +30,16 @@ for number in range(1, 310):
     scans.write(number, 100_000)
     time.sleep(0.01)
 need(lambda: time.sleep(1) or stored() == list(range(310)), "the node has all")
+if "--crowded" in sys.argv:
+    other = rover.program().publisher("/scans", latched=True, depth=1000)
+    for total in range(1000, 17_001, 1000):
+        for _ in range(1000):
+            other.write("other")
+        need(
+            lambda: time.sleep(0.5) or rover.stored("finding", "/scans").count("other") == total,
+            "they are saved",
+        )
+    other.program.quit()
 rate = "100mbit" if BRIEF or CONTROL else "16mbit"
 subprocess.run(f"tc qdisc add dev lo root tbf rate {rate} burst 200k limit 64m".split(), check=True)
 rover.stop_bridge(), rover.start_bridge()
