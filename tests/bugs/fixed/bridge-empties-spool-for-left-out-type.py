@@ -30,7 +30,7 @@ file.write_text(text)
 rover.node.start()
 rover.start_bridge()
 stored = lambda: list(map(int, lander.stored("finding", "/notes")))
-holds = until(lambda: stored() == list(range(20)), 30)
+holds = until(lambda: stored() == list(range(20)), 10)
 verdict(
     holds, f"of notes 0-19 the lander has {spans(stored())}; the log ends with {rover.warnings()[-400:]!r}"
 )
