@@ -63,6 +63,11 @@ impl Lives {
         self.recent.range(..std::mem::take(&mut self.new)).rev().copied().collect()
     }
 
+    /// Makes the last `count` marks that were taken new again.
+    pub fn put_back(&mut self, count: usize) {
+        self.new = self.recent.len().min(self.new + count);
+    }
+
     /// Gives the messages whose publishers are now known, each with that one's [`Life`].
     pub fn identify(&mut self, message: Message, is_hand_over: bool) -> Vec<Message> {
         if !message.is_counted {

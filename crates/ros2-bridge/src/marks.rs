@@ -1,12 +1,13 @@
 //! The marks of a transient-local topic's last messages, by which the next run [knows](crate::lives) a history from its first message.
 //!
-//! A mark stays true whether or not its message is saved, and a missing one only means a wait. So the file is not fsynced.
+//! A mark stays true whether or not its message is saved. The file is not fsynced, as a power cut also ends this host's publishers.
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::Result;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::lives::RECENT;
 use crate::positions::{Life, Mark};
@@ -30,12 +31,18 @@ pub fn read(path: &Path) -> Vec<Life> {
 pub fn append(path: &Path, mut marks: Vec<Life>) -> Result<()> {
     let file = OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
     let mut count = file.metadata()?.len() as usize / ENTRY_BYTES;
-    if count >= 2 * RECENT {
+    let is_full = count >= 2 * RECENT;
+    if is_full {
         (marks, count) = ([read(path), marks].concat(), 0);
     }
     let words = marks.iter().flat_map(|it| [it.first.number, it.first.stamp, it.last.number, it.last.stamp]);
     file.write_all_at(&words.flat_map(i64::to_le_bytes).collect::<Vec<_>>(), (count * ENTRY_BYTES) as u64)?;
-    Ok(file.set_len(((count + marks.len()) * ENTRY_BYTES) as u64)?)
+    if is_full {
+        file.set_len((marks.len() * ENTRY_BYTES) as u64)?;
+    }
+    // On a full disk, the room that it has must do.
+    let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, (2 * RECENT * ENTRY_BYTES) as u64);
+    Ok(())
 }
 
 #[cfg(test)]
