@@ -2,18 +2,27 @@
 
 ## Cost
 
-0bb80623 against 0.6.0 (685c452a): release builds, `rille sim NAME --seed N` for seeds 701 to 705, all fifteen at once on an idle 32-core AMD EPYC.
+634ae63a against 0.6.0 (685c452a): release builds, `rille sim NAME --seed N` for seeds 801 to 805, all fifteen at once on an idle 32-core AMD EPYC.
 The two ran alternately, three times each. No run had a late record or another violation.
 
 | scenario | `picture_share`, 0.6.0 | now | mean `delivered_share` | claims' median delay in ms, 0.6.0 | now |
 | --- | --- | --- | --- | --- | --- |
-| `kestrel-short` | .780 .780 .782 .773 .799 | .778 .778 .781 .772 .800 | .675 to .672 | 1290 5480 2960 2470 5070 | 2160 5720 2920 2330 4950 |
-| `patchy-short` | .882 .881 .893 .898 .876 | .882 .882 .895 .898 .878 | .832 to .835 | 497 610 532 561 553 | 433 570 616 529 556 |
-| `tube-short` | .677 .690 .679 .695 .700 | .676 .688 .679 .697 .700 | .440 to .437 | 2560 6220 3670 3850 4980 | 2110 6610 3520 5150 4990 |
+| `kestrel-short` | .812 .726 .788 .802 .775 | .813 .723 .789 .803 .774 | .651 to .647 | 3900 3090 5830 3130 4630 | 3500 3090 5610 3090 4530 |
+| `patchy-short` | .885 .860 .866 .877 .861 | .887 .863 .865 .877 .861 | .807 to .802 | 513 544 484 645 533 | 523 480 547 607 589 |
+| `tube-short` | .721 .644 .706 .733 .664 | .719 .645 .704 .732 .666 | .413 to .413 | 5620 5430 6580 3520 6360 | 5660 4200 6600 3620 6700 |
 
-The mean `picture_share` is .7856 for both. The simulator took 109, 137 and 129 s of processor time with 0.6.0, and 136, 128 and 133 s now. Real nodes' processor time was not measured.
+The mean `picture_share` is .7813 with 0.6.0, and .7814 now. The simulator took 194, 196 and 201 s of processor time with 0.6.0, and 213, 205 and 206 s now, which is 5% more. Real nodes' processor time was not measured.
+On the earlier 0bb80623, seeds 701 to 705 gave .7856 for both.
 
-A whole `kestrel` shift, seed 11, gave .9211 for both, and a `delivered_share` of .815 and .816. None of its 3.1 million time-sensitive deliveries was late, and no promise was broken.
+Releasing commands costs time. A model tester measured these on 57420c5c, at 1 Mbps and a host load of 64 to 108, before questions were for ranges:
+
+| link | median call in ms, 0.6.0 and now | calls a second in a burst of 50 |
+| --- | --- | --- |
+| Direct | 42, 54 | 98, 24 |
+| 50 ms of delay | 114, 220 | 98, 7 |
+| Two relays, 10% loss | 522, 1,246 | 41, 2 |
+
+On 0bb80623, a whole `kestrel` shift, seed 11, gave .9211 for both, and a `delivered_share` of .815 and .816. None of its 3.1 million time-sensitive deliveries was late, and no promise was broken.
 
 ## The swarm
 
