@@ -434,7 +434,9 @@ rille_code rille_serve(const rille_client *client,
 // Gives the next command. `RILLE_TIMED_OUT` loses nothing, and a limit of 0 never waits for a command to come. One that has
 // come takes a call to the node, which gets up to 200 ms beyond the limit. Free the request with `rille_free`.
 // One thread at a time.
-rille_code rille_requests_next(rille_requests *requests, int32_t timeout_ms, const rille_request **request);
+rille_code rille_requests_next(rille_requests *requests,
+                               int32_t timeout_ms,
+                               const rille_request **request);
 
 // Saves the reply to a command, as `rille_write` does. Any thread.
 rille_code rille_reply(const rille_client *client,
