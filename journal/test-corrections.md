@@ -493,3 +493,58 @@ From 685c452a to 99c35193. Models that wrote none of these changes read the diff
 `sigterm_stops_a_node_that_has_open_calls` demanded `NodeDown` for a claim that may be granted. It now demands `OutcomeUnknown`. A model tester found that as strict.
 
 Three deep model checks were made one or two moves shallower, so that CI runs them. A model tester rightly found that less strict. `RILLE_DEEPER=1` gives their former depths, but for one search that never ended at its.
+
+## A second reading of the later changes for 0.7.0
+
+From 9d95e042 to 642f564f. A model that wrote none of these changes read the diffs, and every verdict is model-labelled.
+It ran only the cases `everything-30`, `-33` and `-40`, and `living-181` with its old seed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| CI's seed 30 | It may show any `service` violation. | **Weaker.** The old test was right. A write refused without cause, or bulk still owed, now passes. The case shows only "has had no answer". |
+| CI's seeds 33 and 40 | They have a deadline now, and may break it. | As strict: they had none. The case of 40 was no longer late when it was run. |
+| `living-181` | It is a regression case, with seed 45. | Right. By its author, only the new seed failed before the fix. The old seed passes too. |
+| `messages-95503753` | This open case has seed 4. | As strict. An open case fails nothing. |
+| Checker: stalls, claims, room, witnesses, `in_step` | They count in every scenario, with stretched limits. | Stricter. Calm scenarios keep their limits. A draft was **eased after it objected,** so the rule misses a real wait of 31 s. |
+| Checker: P6 | Slow fsyncs, detours and changed expiries excuse only the records that meet them. | Stricter. |
+| Checker: gaps and "expired" | Both are excused wherever the deadline is not owed. | **Weaker** during a detour of 150 ms or more, which excused neither before. A gap may then cover a record of any age, unless it counts as living. Otherwise stricter. |
+| Checker: flipped bits, `chown`, lowered expiries | Their excuses are narrower. | Stricter. |
+| The audit's wiped node | No gap is excused after 30 s. | Stricter. The old rule allowed a bug. |
+| The audit's `in_step` | Reads beside a deletion are judged. Half of the reads of notes now pick older keys. | Stricter. But a new rule for last scans **failed once, and now only counts.** |
+| The four scripts of `assumed` | They demand what must hold. | As strict or stricter. The old ones passed on any wrong result. |
+| `known-16-expired-then-delivered` | It judges `confirm`, and counts as fixed. Its old form still fails. | Right. `False` never meant "lost" in `api.md`. A record that is called lost must still not arrive. |
+| `a_grown_team_gives_up_…`, `no_place_that_a_client_makes_up_…` | An unheard record's wait ends as unknown. | As exact. "Lost" was a guess. The first still demands it for a record that was heard of. |
+| `one_dead_teammate_holds_up_no_token_…` | Its token has no links. | As strict. A new test demands more of tokens with links. |
+| `a_new_record_does_not_wait_for_undated_ones_…` | The origin restarts, to forget a record that it now gets back. | As strict: the assertions are the same. The history without that restart was not kept. |
+| `a_write_on_a_silent_backup_that_loses_…` | The clock advances by two hours. | As strict. The old history no longer loses the write, and a new test demands that. |
+| `a_level_wait_is_soon_…`; the lanes of files | They follow new behaviour. | As exact. |
+| `bridge-large-messages-miss-best-effort` | It really waits for its first message. | The old wait was wrong. The size, count and threshold are the same. It no longer plays a viewer's first seconds, in which large messages are lost. |
+| `bridge-empties-spool-for-left-out-type` | On import, the notes got 30 s for 10. | **Weaker in time,** and as strict on loss. |
+| `bridge-publishes-old-map-from-backup`, `bridge-saves-twice-after-two-node-crashes` | On import, the first demands the map afterwards, and the second allows for a renamed file. | Stricter, and as strict. |
+| `clean-restarts-lose-asked-command` | It was imported without `--callers`. | **Weaker than the finding.** By reading, the fix covers that variant. |
+| `third-clock-keeps-later-write-unlifted`; most tests of `missed_faults` | They went with lifting (2fc7b559). | Right for those of its mechanism. But the script, the random histories and the time-sensitive case test the open bug, and were **not kept as expected failures.** Four other tests show it. |
+
+The promises, against 685c452a:
+
+| line of `promises.md` | change | verdict |
+| --- | --- | --- |
+| The later write wins, except after a teammate's disk fault. | "Real or suspected" is added. | **Weaker.** A crash and `chown -R` now excuse a wrong winner. |
+| P5's assumption on suspend | Each suspend takes a second from records' lives. | Stronger for P5, but **weaker for P2 and P3:** records may expire early. A known issue still breaks P5 within this assumption. |
+| Order across a disk fault | Earlier records come first, if neighbours are sending them. | Stronger, but **not true on a full node,** by [its design](branches.md). |
+| A newcomer's gap | It waits for every voter and member. | Stronger on loss, **weaker on progress.** |
+| Quick restarts, a full disk's new keys, subscribers' winners, `called_us` | The exceptions are narrower, or gone. | Stronger. |
+
+The arguments for what stays open:
+
+| bug | argument | verdict |
+| --- | --- | --- |
+| A saved hold in an image, or between two restores | Two histories look alike. | Sound only for today's greetings. **No proof:** a fix is designed and untried. Both are outside P4's conditions. |
+| `known-14` | Holding the stream contradicts `known-34`. | Sound: a dead teammate looks like an absent one, and subscriptions must go on. No node can pass its script, which wants the first record before its holder is back. |
+| `known-13` | One lone disk must give both a gap and the record. | Sound for the script, and for an image. A noticed backup could withhold, but only by breaking "subscriptions go on". |
+| A demoted node that dies before its handover | It may have a replicated record's only copy. | Sound. |
+| An absent relay's only copy | The relay may be dead. | **A choice, and no proof.** The earlier fix waited until it was retired. The record is now given up for availability, which the promises allow. |
+| The fix of `known-15` | It skips records only if a restore of all disks is announced late. | Right by reading: the ends that are noted then include records from after the restore. **That is a loss without a gap,** where the promises allow only repeats. It has no test or known issue. |
+| Links of 20 bits | One mark in a million matches a wrong parent, and records repeat. | **Incomplete.** That chance is for each pair of marks. A wrong match of a chain's first boot would skip records. |
+| A tester's replay without a gap | Its only other recipient was out of reach. | Not checked. The run cannot be replayed. |
+
+`clean-restarts-lose-asked-command` has since got `--callers`.
