@@ -103,7 +103,7 @@ impl Inbox {
             let answer = event.record.as_ref().and_then(|record| Handshake::parse(self.name(), &record.key));
             let caller = self.callers.entry(event.place.origin).or_default();
             if let Some(answer) = answer {
-                caller.hear(answer, node.boot());
+                caller.hear(answer, node);
             }
             caller.push(event, command);
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_core::{Event, Node, Question, RecordId, Token};
-use rille_types::{BootId, Time};
+use rille_types::Time;
 
 use crate::Command;
 use crate::handshake::{Handshake, Step};
@@ -43,16 +43,16 @@ impl CallerQueue {
         self.events.push_back((event, command));
     }
 
-    /// Takes an answer, which may be to an earlier boot than `mine`, and drops the commands that it rules out.
-    pub fn hear(&mut self, answer: Handshake, mine: BootId) {
+    /// Takes an answer, which may be to an earlier boot, and drops the commands that it rules out.
+    pub fn hear(&mut self, answer: Handshake, node: &Node) {
+        let mine = node.boot();
         let released = self.asked.as_ref().filter(|asked| asked.is_released).map(|it| it.question.clone());
         let is_mine = |id| released.as_ref().is_some_and(|question| question.covers(id));
         match answer.step {
             Step::Ask(_) => {}
             Step::Refuse => self.rule_out(|id| id.boot == answer.boot && !is_mine(id)),
             Step::Release { taker, first } => {
-                let is_lost =
-                    taker != mine && self.asked.as_ref().is_some_and(|it| !it.question.returns(taker));
+                let is_lost = taker != mine && !node.has_stopped_cleanly(taker);
                 self.rule_out(|id| answer.covers(id) && (id.seq < first || is_lost) && !is_mine(id));
                 if taker != mine {
                     self.elsewhere = Some(answer);
@@ -122,7 +122,7 @@ impl CallerQueue {
         // The caller may have forgotten that with its disk.
         let is_lost = |answer: &mut Handshake| {
             answer.covers(next)
-                && matches!(answer.step, Step::Release { taker, .. } if !question.returns(taker))
+                && matches!(answer.step, Step::Release { taker, .. } if !node.has_stopped_cleanly(taker))
         };
         if let Some(answer) = self.elsewhere.take_if(is_lost) {
             self.rule_out(|id| answer.covers(id));

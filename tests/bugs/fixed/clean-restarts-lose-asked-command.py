@@ -3,18 +3,25 @@
 
 A program's poll times out, after its node has asked for a command. The node stops cleanly twice, and serves only another type
 in between. The command never comes.
---control: no command of the other type comes.
+--callers: it serves another caller of the same type. --control: no other command comes.
 """
+
+# Variants: --callers
 
 import contextlib
 import subprocess
+import sys
 import time
 
 import rille
 
 from files_lab import CONTROL, Team, verdict
 
-rover, lander = Team("rover", "lander").start()
+CALLERS = "--callers" in sys.argv
+team = Team("rover", "lander", "base")
+rover, lander, base = team.nodes
+team.groups([rover, lander])
+team.start()
 
 
 def call(kind: str, order: str) -> None:
@@ -40,12 +47,17 @@ with (
 ):
     assert not requests.next(0), "the first poll was quick enough"
 rover.stop()
+team.groups([rover, base if CALLERS else lander])
 rover.start()
 time.sleep(3)
-if not CONTROL:
+if CALLERS and not CONTROL:
+    base.spawn("call", "command", "rover", "beep", stdout=subprocess.DEVNULL)
+    assert take("command") == b"beep"
+elif not CONTROL:
     call("warning", "beep")
     assert take("warning") == b"beep"
 rover.stop()
 rover.start()
+team.groups(team.nodes)
 command = take("command")
 verdict(command == b"drill", f"after two clean restarts, the program got {command}")
