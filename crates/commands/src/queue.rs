@@ -16,6 +16,8 @@ const MOST_RETURNS: usize = 4;
 /// A crash loses what has been asked for, so a question is for one command. Once questions have held a queue up for this long,
 /// they are for all of it, or it would grow until every command expires.
 const MOST_HELD_UP: Duration = Duration::from_millis(500);
+/// A wait for an answer holds nothing up if the program then works for this many times as long.
+const WORK_PER_WAIT: u32 = 20;
 
 #[derive(Default)]
 pub struct CallerQueue {
@@ -24,7 +26,7 @@ pub struct CallerQueue {
     asked: Option<Asked>,
     /// The last release to another boot of this node.
     elsewhere: Option<Handshake>,
-    /// By how much the waits for answers have exceeded the program's work, since no command was queued.
+    /// By how much the waits for answers have exceeded their share of the program's work, since no command was queued.
     held_up: Duration,
 }
 
@@ -72,8 +74,9 @@ impl CallerQueue {
         let next = self.next().map(|command| command.id);
         if let Some(ended) = self.asked.take_if(|asked| !next.is_some_and(|id| asked.question.covers(id))) {
             let taken_at = ended.taken_at.unwrap_or(now);
-            self.held_up =
-                (self.held_up + (taken_at - ended.since)).saturating_sub(now - taken_at).min(MOST_HELD_UP);
+            self.held_up = (self.held_up + (taken_at - ended.since))
+                .saturating_sub((now - taken_at) / WORK_PER_WAIT)
+                .min(MOST_HELD_UP);
         }
         if next.is_none() {
             self.held_up = Duration::ZERO;
