@@ -1,6 +1,6 @@
 # Links: what a token says of boots that no disk knows
 
-**The problem.** A token drops marks that a later one implies. If that one's boot is unknown, the node cannot tell whether it implies anything. So a subscriber waited for a dead teammate (known 34), or got records again (known 15).
+**The problem.** A token drops marks that a later one implies. If that one's boot is unknown, the node cannot tell whether it implies anything. So a subscriber waited for a dead teammate (known 34). Using links against known 15 too was [taken out again](bugs/subscriptions/known-15.md).
 
 **Options.** Only the last was built.
 
@@ -11,9 +11,9 @@
 | A mark at offset 0 for the node's present boot, which could carry a note. | Every boot that writes nothing would leave one, and pass for a lost past. |
 | Hashes in the marks' versions. | Chosen. |
 
-**The design.** Bulk `all` records have version 0, and clients only raise a mark's version. So the start token can put 20 bits each of the boot, its parent and its chain's first boot there, and no client changes.
+**The design.** Bulk `all` records have version 0, and clients only raise a mark's version. So the start token can put 30 bits each of the boot and its parent there, and no client changes.
 The stamp has the same for the node's present boot. A mark whose parent has a mark too implies nothing more, and is not waited for.
 
-**Costs.** Up to ten bytes for each mark and stamp of such a type. One in a million marks matches a wrong parent. If its boot is then unknown too, after a disk fault, records can repeat.
+**Costs.** Up to ten bytes for each mark and stamp of such a type. One in a billion marks matches a wrong parent. If its boot is then unknown too, after a disk fault, records can repeat.
 
 **What is left.** A teammate's boot that a subscription has read gets its link only at the next one. Tokens of 0.6.0 get theirs at their first use. Until then, and for `latest` types, the node waits as before.

@@ -15,9 +15,9 @@ Keeping every mark tells the two apart. But a token is stored with each result, 
 Keeping the last 16 would only move the bound to backups of one day, for tokens of 16 times the size. Keeping the first boot's mark tells nothing: the origin may have gone on from an earlier backup.
 [`none` types](../restores/token-repeats-local-records-after-restore.md) get by with a note on the disk, because their only origin is the node that was restored.
 
-**Fix, in part.** A mark's [link](../../links.md) names its chain's first boot, which tells the two histories above apart. A disk that is put back notes where each stream ends. A token that was made on that disk, and has
-dropped marks of the same chain, has read as far as that. The node relies on this only once no teammate knows the token's boots.
+**Tried, and taken out.** A mark's [link](../../links.md) also named its chain's first boot, and a disk that was put back noted where each stream ended. A token of that disk and chain then passed that place, once no teammate knew its boots.
+The script held in ten runs of ten. But disks that are put back unannounced, write, and get `rille restored` only then look the same, and their new records would be skipped with no gap. That is worse than a repeat. It was reasoned, not played.
 
-**What is left.** Records still repeat if the restore is unannounced, the token is of another node, the stream had branches, or a teammate's backup is later than this node's.
+**Left to try.** Refuse a token whose implying mark nobody knows, if its chain is known.
 
-**Tests.** `a_token_repeats_nothing_and_skips_nothing_when_every_disk_goes_back` failed without the fix. `known-15-token-repeats-after-all-disks-go-back` held in ten runs of ten, and `token-repeats-after-backups-of-two-days` shows what is left.
+**Tests.** `known-15-token-repeats-after-all-disks-go-back`, `token-repeats-after-backups-of-two-days` and `token-repeats-after-second-team-restore` show it. It is open.

@@ -117,7 +117,7 @@ pub const RIVALS: u8 = b'/';
 /// Type number, a refined version and a key: the place of the own [coarse](super::values::coarse) value that has been copied.
 pub const ORIGINAL: u8 = b':';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
-/// incarnation: where that `none` stream ended in the backup, or with an origin too that `all` stream.
+/// incarnation: where that `none` stream ended in the backup.
 pub const INCARNATION: u8 = b'i';
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';

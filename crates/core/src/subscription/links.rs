@@ -1,12 +1,12 @@
 //! Lets a token say where each of its boots lies on its chain, in case no disk knows that any more.
 //!
-//! The records of bulk `all` types have no versions, so a mark's version is free for a *link*: hashes of its boot, of that one's
-//! parent and of the chain's first boot. Marks get theirs when a subscription begins. The stamp then has the one for the node's
+//! The records of bulk `all` types have no versions, so a mark's version is free for a *link*: hashes of its boot and of that one's
+//! parent. Marks get theirs when a subscription begins. The stamp then has the one for the node's
 //! own boot, which may write later. A mark without a link may imply anything.
 //!
 //! Invariant: a link states only facts about boots, which never change.
 
-use rille_types::{BootId, NodeId, TypeId};
+use rille_types::{BootId, TypeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::meaning::{STAMP, offsets};
@@ -14,7 +14,7 @@ use crate::store::Store;
 use crate::wire::{Ancestry, RunName};
 use crate::{Mark, RecordId, Token};
 
-const HASH_BITS: u32 = 20;
+const HASH_BITS: u32 = 30;
 /// Set in each link. The lowest bit is the stamp's own.
 const PRESENT: u64 = 1 << 61;
 
@@ -23,7 +23,6 @@ struct BootLink {
     boot: u64,
     /// A chain's first boot is its own.
     parent: u64,
-    root: u64,
 }
 
 fn hash(boot: BootId) -> u64 {
@@ -32,32 +31,21 @@ fn hash(boot: BootId) -> u64 {
 
 impl BootLink {
     fn decode(version: u64) -> Option<Self> {
-        let [boot, parent, root] =
-            [0, 1, 2].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS));
-        (version & PRESENT != 0).then_some(Self { boot, parent, root })
+        let [boot, parent] = [0, 1].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS));
+        (version & PRESENT != 0).then_some(Self { boot, parent })
     }
 
     fn encode(self) -> u64 {
-        PRESENT | (self.boot | self.parent << HASH_BITS | self.root << (2 * HASH_BITS)) << 1
+        PRESENT | (self.boot | self.parent << HASH_BITS) << 1
     }
 
-    /// That of a boot which follows `ancestry`, if this disk knows its whole chain.
-    fn new(store: &Store, name: RunName, ancestry: Ancestry) -> Option<Self> {
-        let boot = hash(name.boot);
-        let Some((parent, _)) = ancestry.parent() else {
-            return (ancestry == Ancestry::First).then_some(Self { boot, parent: boot, root: boot });
-        };
-        let no = store.find(&RunName { boot: parent, ..name })?;
-        let root = &store[store.ancestors(no).last().map_or(no, |(root, _)| root)];
-        (root.ancestry == Ancestry::First).then(|| Self {
-            boot,
-            parent: hash(parent),
-            root: hash(root.name.boot),
-        })
+    fn new(boot: BootId, ancestry: Ancestry) -> Option<Self> {
+        let parent = if ancestry == Ancestry::First { boot } else { ancestry.parent()?.0 };
+        Some(Self { boot: hash(boot), parent: hash(parent) })
     }
 
     fn of_known(store: &Store, name: RunName) -> Option<Self> {
-        Self::new(store, name, store.ancestries(name).next()?)
+        Self::new(name.boot, store.ancestries(name).next()?)
     }
 
     fn of_mark(token: &Token, place: RecordId) -> Option<Self> {
@@ -71,8 +59,7 @@ impl BootLink {
 
 /// What the stamp of a type says of this boot.
 pub(super) fn of_this_boot(store: &Store, kind: TypeId) -> u64 {
-    let name = RunName { kind, origin: store.me, boot: store.boot };
-    BootLink::new(store, name, store.own_ancestry(kind))
+    BootLink::new(store.boot, store.own_ancestry(kind))
         .filter(|_| store.is_of_records(kind))
         .map_or(0, BootLink::encode)
 }
@@ -99,28 +86,4 @@ pub(super) fn stands_alone(store: &Store, token: &Token, place: RecordId) -> boo
         |link: BootLink| token.others(place.boot_key()).any(|(boot, _)| hash(boot) == link.parent);
     store.is_of_records(place.kind)
         && BootLink::of_mark(token, place).is_some_and(|link| link.parent == link.boot || has_parent(link))
-}
-
-/// The streams of a type in which this disk knows no boot of a token that has dropped marks, each with its chain's first boot.
-fn beyond(store: &Store, token: &Token, kind: TypeId) -> Vec<(NodeId, u64)> {
-    let (known, unknown): (Vec<_>, _) =
-        places(store, token, kind).into_iter().partition(|place| store.find(&(*place).into()).is_some());
-    let implying = unknown.into_iter().filter(|place| {
-        known.iter().all(|other| other.origin != place.origin) && !stands_alone(store, token, *place)
-    });
-    implying.filter_map(|place| Some((place.origin, BootLink::of_mark(token, place)?.root))).collect()
-}
-
-pub(super) fn is_beyond(store: &Store, token: &Token, kind: TypeId) -> bool {
-    !beyond(store, token, kind).is_empty()
-}
-
-/// Where those chains ended in the backup of an incarnation.
-pub(super) fn backup_ends(store: &Store, token: &Token, kind: TypeId, incarnation: u64) -> Vec<RecordId> {
-    let end = |(origin, root)| {
-        let (boot, seq) = store.local_end(kind, origin, incarnation)?;
-        let end = RecordId { kind, origin, boot, seq };
-        (BootLink::of_known(store, end.into())?.root == root).then_some(end)
-    };
-    beyond(store, token, kind).into_iter().filter_map(end).collect()
 }

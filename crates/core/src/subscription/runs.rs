@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::early::EarlyMarks;
 use super::marks::{Marks, widely_known};
-use super::{Floors, links, meaning, repeats, stamps};
+use super::{Floors, links, meaning, repeats};
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
@@ -44,9 +44,6 @@ pub struct RunCursor {
     pending: BTreeMap<Stream, Vec<RecordId>>,
     /// The token's boots whose marks are known to imply no more than it says.
     alone: BTreeSet<RunName>,
-    /// Where chains ended in this disk's backup, if the token has since read on along them here. It has passed those places.
-    /// That is relied on only if no teammate can show it.
-    backup_ends: BTreeMap<Stream, RecordId>,
     /// The streams in which a pending mark may imply more, each with a boot that teammates are being asked about, if any.
     unsure: BTreeMap<Stream, Option<RunName>>,
     /// The runs that may have something to read.
@@ -73,12 +70,6 @@ impl RunCursor {
             cursor.alone.extend(links::stands_alone(store, token, place).then_some(RunName::from(place)));
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
-        }
-        for &kind in &cursor.kinds {
-            let (node, incarnation) = stamps::disk_of(store, token, kind);
-            let ends =
-                links::backup_ends(store, token, kind, incarnation).into_iter().filter(|_| node == store.me);
-            cursor.backup_ends.extend(ends.map(|end| ((kind, end.origin), end)));
         }
         for stream in cursor.pending.keys().copied().collect::<Vec<_>>() {
             cursor.place_marks(store, stream);
@@ -151,11 +142,7 @@ impl RunCursor {
     /// Moves to the pending marks of a stream, as far as they are known by now.
     fn place_marks(&mut self, store: &Store, stream: Stream) {
         self.dry.retain(|no| (store[*no].name.kind, store[*no].name.origin) != stream);
-        let Some(mut marks) = self.pending.remove(&stream) else { return };
-        if marks.iter().all(|&mark| store.find(&mark.into()).is_none() && !store.may_imply_more(mark.into()))
-        {
-            marks.extend(self.backup_ends.remove(&stream));
-        }
+        let Some(marks) = self.pending.remove(&stream) else { return };
         let (mut traced, mut is_rootless) = (FxHashSet::default(), false);
         for mark in &marks {
             let Some((mut no, span)) = store.nearest((*mark).into(), mark.seq) else { continue };

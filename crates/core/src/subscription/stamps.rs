@@ -70,7 +70,7 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
         pass_backup(store, token, kind);
         links::add(store, token, kind);
         // Those marks were not made in this incarnation, and must not pass for that later.
-        if strange_boots(store, token, kind) > 0 || links::is_beyond(store, token, kind) {
+        if strange_boots(store, token, kind) > 0 {
             continue;
         }
         let is_unsafe =
@@ -96,7 +96,7 @@ fn strange_boots(store: &Store, token: &Token, kind: TypeId) -> usize {
 /// came after a backup, has read all that the backup holds.
 fn pass_backup(store: &Store, token: &mut Token, kind: TypeId) {
     let (node, incarnation) = disk_of(store, token, kind);
-    let Some((boot, seq)) = store.local_end(kind, node, incarnation).filter(|_| node == store.me) else {
+    let Some((boot, seq)) = store.local_end(kind, incarnation).filter(|_| node == store.me) else {
         return;
     };
     if strange_boots(store, token, kind) >= LOCAL_MARKS {

@@ -333,31 +333,6 @@ fn no_number_of_dead_teammates_holds_up_a_token_whose_own_last_boots_were_lost()
     }
 }
 
-#[test]
-fn a_token_repeats_nothing_and_skips_nothing_when_every_disk_goes_back() {
-    for (reader, last_saved) in [(0, 0), (0, 1), (1, 1)] {
-        let (mut team, mut token, mut backups) = (Script::new(2, None), Token::default(), Vec::new());
-        for boot in 0..6 {
-            team.write(0, ALL, "", &[boot]);
-            assert_eq!(resume(&mut team, reader, &mut token, 3), [Some(boot)]);
-            if boot == last_saved {
-                backups = team.disks.iter().map(SimDisk::snapshot).collect();
-            }
-            (0..2).for_each(|node| team.restart(node));
-        }
-        assert_eq!(resume(&mut team, reader, &mut token, 3), []);
-        backups.into_iter().enumerate().for_each(|(node, disk)| restore(&mut team, node, disk));
-        for payload in [b'n', b'm'] {
-            team.write(0, ALL, "", &[payload]);
-            team.run(3);
-            // A false alarm makes no record pass for read.
-            let disk = team.disks[reader].snapshot();
-            restore(&mut team, reader, disk);
-            assert_eq!(resume(&mut team, reader, &mut token, 20), [Some(payload)], "on n{reader}");
-        }
-    }
-}
-
 /// Puts a backup in place, and tells the node so.
 fn restore(team: &mut Script, node: usize, disk: SimDisk) {
     rille_log::void_witnesses(&disk).unwrap();

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use rille_log::RunNo;
-use rille_types::{BootId, NodeId, NodeSet, Policy, TypeId};
+use rille_types::{BootId, NodeSet, Policy, TypeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -56,29 +56,26 @@ impl Store {
         table::save(&mut self.log, &[table::INCARNATION], &next);
     }
 
-    /// Notes how far each `none` stream, and each `all` stream without branches, reaches on a disk that may have been restored, before this boot adds to it.
+    /// Notes how far each `none` stream reaches on a disk that may have been restored, before this boot adds to it.
     pub fn note_local_ends(&mut self) {
         if self.hold_stage() != Some(Stage::Behind) || self.opened_damaged() {
             return;
         }
         let is_local = |kind: &TypeId| self.schema.is_tabled(*kind) && !self.schema.is_bulk(*kind);
-        let local = self.schema.ids().filter(is_local).filter_map(|kind| self.head(kind));
-        let is_whole_stream = |no: &RunNo| self.has_records(*no) && self.other_branches(*no).next().is_none();
-        for no in Vec::from_iter(self.runs().map(|(no, _)| no).filter(is_whole_stream).chain(local)) {
-            let RecordId { kind, origin, boot, seq } = self[no].id_at(self[no].end);
-            let key = self.local_end_key(kind, origin, self.incarnation());
+        for no in self.schema.ids().filter(is_local).filter_map(|kind| self.head(kind)).collect::<Vec<_>>() {
+            let RecordId { kind, boot, seq, .. } = self[no].id_at(self[no].end);
+            let key = self.local_end_key(kind, self.incarnation());
             table::save(&mut self.log, &key, &(boot, seq));
         }
     }
 
-    /// Where such a stream ended when this disk was put back, and so left an incarnation.
-    pub fn local_end(&self, kind: TypeId, origin: NodeId, incarnation: u64) -> Option<(BootId, u64)> {
-        table::load(&self.log, &self.local_end_key(kind, origin, incarnation))
+    /// Where a `none` stream ended when this disk was put back, and so left an incarnation.
+    pub fn local_end(&self, kind: TypeId, incarnation: u64) -> Option<(BootId, u64)> {
+        table::load(&self.log, &self.local_end_key(kind, incarnation))
     }
 
-    fn local_end_key(&self, kind: TypeId, origin: NodeId, incarnation: u64) -> Vec<u8> {
-        let origin = self.schema.is_bulk(kind).then_some(origin.0);
-        [&self.type_key(table::INCARNATION, kind)[..], &incarnation.to_be_bytes(), origin.as_slice()].concat()
+    fn local_end_key(&self, kind: TypeId, incarnation: u64) -> Vec<u8> {
+        [&self.type_key(table::INCARNATION, kind)[..], &incarnation.to_be_bytes()].concat()
     }
 
     /// Looks for a place in a stream that teammates share, and has them asked if it is not known here.
