@@ -316,7 +316,7 @@ impl RunCursor {
     /// The run to read in the turn of `no`: that one, or an earlier branch that has more. `None` if one must be waited for.
     fn first_branch(&self, store: &Store, no: RunNo) -> Option<RunNo> {
         let place = |no: RunNo| self.passed.get(&no).copied().unwrap_or(0);
-        let order = |no: RunNo| (store.rank_at(no, place(no)), no);
+        let order = |no: RunNo| (store.reading_rank(no, place(no)), no);
         // A run that follows unread bytes has its turn after those.
         let is_read = |(parent, len)| len <= place(parent) || self.dry.contains(&parent);
         let is_next = |no: &RunNo| {

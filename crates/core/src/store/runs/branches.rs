@@ -60,6 +60,17 @@ impl Store {
         earlier.map(|(_, rank)| *rank).max().unwrap_or(0)
     }
 
+    /// The same for readers. A branch that has the rank of one known before it is a new disk's, whose node has yet to rank it.
+    /// It comes after all that were known before it.
+    pub fn reading_rank(&self, no: RunNo, offset: u64) -> u8 {
+        let rank = self.rank_at(no, offset);
+        let is_apart = |other: &RunNo| !self.precedes((*other, self[*other].end), (no, offset));
+        let known =
+            self.other_branches(no).filter(|other| *other < no && self[*other].end > 0).filter(is_apart);
+        let ranks = Vec::from_iter(known.map(|other| self.rank_at(other, self[other].end - 1)));
+        if ranks.contains(&rank) { ranks.into_iter().fold(rank, u8::max) } else { rank }
+    }
+
     /// The ranks that still order any record here.
     pub fn ranks(&self) -> impl Iterator<Item = (RunName, u8)> {
         let is_unpruned = |no: &RunNo| self[*no].pruned < self[*no].end;
