@@ -58,7 +58,7 @@ Two faults were new: a held value that repeated `chown` loses (`living` 507), an
 | A flipped bit excused a whole disk. | It may cost a bulk `all` stream 4 KiB. |
 | The audit allowed a new disk a gap after 30 s. | Every intact teammate must have been free to prune the record. |
 
-Three of the first hundred seeds failed the new rules: 33 and 40 are late, and in 30 headers and feedback take 80% of the air. Each is an open case.
+Three of the first hundred seeds failed the new rules: 33 and 40 are late, and in 30 headers and feedback take 80% of the air. Two are open cases, and 40 is no longer late.
 
 Two first drafts were too strict, and were changed after they had objected:
 

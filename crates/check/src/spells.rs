@@ -19,7 +19,9 @@ const NOTICING_ROOM: Duration = Duration::from_secs(5);
 /// Each lasts until its node has had the time to get over it.
 #[derive(Clone, Debug, Default)]
 pub struct Spells {
-    /// Its fsyncs, or its frames' way, leave no room for the deadline.
+    /// Its frames' way makes it no neighbour for the deadline. That excuses only lateness.
+    pub distant: Vec<(NodeId, Range<Time>)>,
+    /// Its fsyncs leave no room for the deadline.
     pub slow: Vec<(NodeId, Range<Time>)>,
     /// Other files have filled its disk.
     pub full: Vec<(NodeId, Range<Time>)>,
@@ -37,19 +39,13 @@ impl Spells {
                     spells.slow.push(spell(fault, sync + WAKING));
                 }
                 Trouble::Detour(by) if scenario.radio().latency + by >= NEIGHBOUR_LATENCY => {
-                    spells.slow.push(spell(fault, by + WAKING));
+                    spells.distant.push(spell(fault, by + WAKING));
                 }
                 Trouble::FullDisk(_) => spells.full.push(spell(fault, NOTICING_ROOM)),
                 _ => {}
             }
         }
         spells
-    }
-
-    /// The nodes that are slow at some time from `from` to `until`.
-    pub(crate) fn slow_nodes(&self, from: Time, until: Time) -> NodeSet {
-        let met = self.slow.iter().filter(|(_, times)| times.start <= until && from < times.end);
-        met.map(|(node, _)| *node).collect()
     }
 
     /// The parts of `spans` in which none of `nodes` has a full disk.
@@ -65,4 +61,10 @@ impl Spells {
     pub(crate) fn have_room(&self, nodes: NodeSet, from: Time, until: Time) -> bool {
         self.with_room(nodes, vec![(from, until)]) == [(from, until)]
     }
+}
+
+/// The nodes that have one of `spells` at some time from `from` to `until`.
+pub(crate) fn nodes_in(spells: &[(NodeId, Range<Time>)], from: Time, until: Time) -> NodeSet {
+    let met = spells.iter().filter(|(_, times)| times.start <= until && from < times.end);
+    met.map(|(node, _)| *node).collect()
 }

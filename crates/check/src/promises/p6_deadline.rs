@@ -14,6 +14,7 @@ use crate::Promise;
 use crate::facts::Facts;
 use crate::figures::UrgentTally;
 use crate::history::{Call, Entry, Rank, Write};
+use crate::spells::nodes_in;
 use crate::violation::Violations;
 use crate::world::Moment;
 
@@ -131,12 +132,12 @@ impl Deadline {
     }
 }
 
-/// Whether the assumptions of P6 hold from `from` to `until`, for a writer and a reader.
+/// Whether the assumptions of P6 hold from `from` to `until`, for a writer and a reader, but for that of their link's delay.
 pub fn is_promised(facts: &Facts, kind: TypeId, ends: NodeSet, from: Time, until: Time) -> bool {
     facts.setup.deadline_is_possible
         && facts.life(kind, ends, from, until) >= Some(DEADLINE)
         && facts.agree(kind, ends, from, until)
-        && (facts.setup.spells.slow_nodes(from, until) & ends).is_empty()
+        && (nodes_in(&facts.setup.spells.slow, from, until) & ends).is_empty()
 }
 
 fn judge(
@@ -190,13 +191,9 @@ fn judge(
         tally.received += u64::from(watch.received.contains(node));
         if arrival > watch.called + DEADLINE {
             tally.late += 1;
-            if is_promised(
-                facts,
-                kind,
-                NodeSet::of(origin) | NodeSet::of(node),
-                watch.called,
-                watch.called + DEADLINE,
-            ) {
+            let (ends, due) = (NodeSet::of(origin) | NodeSet::of(node), watch.called + DEADLINE);
+            let distant = nodes_in(&facts.setup.spells.distant, watch.called, due);
+            if (ends & distant).is_empty() && is_promised(facts, kind, ends, watch.called, due) {
                 violations.add(Promise::P6, watch.called + DEADLINE, node, || {
                     let record = facts.describe_call(origin, kind, watch.called);
                     match arrival {

@@ -57,7 +57,7 @@ fn expect_files_to_fail(part: usize) {
     for path in files("open").into_iter().skip(part).step_by(PARTS) {
         let (name, text) = (path.file_stem().unwrap().display(), std::fs::read_to_string(&path).unwrap());
         assert!(known.contains(&format!("`{name}`")), "the known issues do not list {name}");
-        let words = shown(&text);
+        let words = shown(&text).next().unwrap();
         let is_shown = match rille_sim::play_case(&Scenario::parse(&text).unwrap()) {
             Ok(outcome) => outcome.report.violations.iter().any(|it| it.to_string().contains(words)),
             Err(error) => error.contains(words),
@@ -72,8 +72,8 @@ fn expect_files_to_fail(part: usize) {
     }
 }
 
-fn shown(case: &str) -> &str {
-    case.lines().next().and_then(|line| line.strip_prefix("# Shows: ")).unwrap()
+fn shown(case: &str) -> impl Iterator<Item = &str> {
+    case.lines().map_while(|line| line.strip_prefix("# Shows: "))
 }
 
 fn files(folder: &str) -> Vec<PathBuf> {
@@ -83,14 +83,14 @@ fn files(folder: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// A seed that has a case in `open` may show that one fault.
+/// A seed that has a case in `open` may show the faults that its `# Shows: ` lines name.
 fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_late: bool) {
     assert_none_fails(part, seeds, |seed| {
         let open = files("open").into_iter().find(|path| path.ends_with(format!("{focus}-{seed}.toml")));
         let open = open.map(|path| std::fs::read_to_string(path).unwrap());
         let is_wrong = |evidence: &String| {
             !(may_be_late && evidence.starts_with("P6")
-                || open.iter().any(|case| evidence.contains(shown(case))))
+                || open.iter().any(|case| shown(case).any(|words| evidence.contains(words))))
         };
         let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
         {
