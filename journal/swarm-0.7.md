@@ -68,12 +68,55 @@ Two first drafts were too strict, and were changed after they had objected:
 
 `roles` 108002636 was the simulator's fault: an application on a part-time relay never woke to repeat a refused read. So was `guests` 108004553: after a wipe, it asked the relay for its tasks.
 
+## New seeds from 108000001
+
+The host was too busy for more. All but 1,092 seeds on 9d95e042 had the stricter checker or a draft of it. Batches that were cut off are not counted.
+
+| focus | 9d95e042 | edb95cb7 | 57420c5c | e91f6ee9 | b814f31c | in all | only late | other violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `contacts` | 500 | 300 | 0 | 100 | 1,000 | 1,900 | 0 | 1 |
+| `detours` | 40 | 30 | 0 | 20 | 90 | 180 | 1 | 21 |
+| `disks` | 500 | 300 | 0 | 100 | 1,000 | 1,900 | 6 | 0 |
+| `docks` | 30 | 12 | 6 | 6 | 60 | 114 | 0 | 0 |
+| `everything` | 100 | 60 | 0 | 20 | 180 | 360 | 5 | 0 |
+| `full` | 80 | 60 | 0 | 40 | 180 | 360 | 0 | 9 |
+| `guests` | 120 | 90 | 0 | 60 | 270 | 540 | 0 | 8 |
+| `hops` | 150 | 60 | 30 | 30 | 300 | 570 | 5 | 0 |
+| `keys` | 100 | 40 | 20 | 20 | 180 | 360 | 2 | 2 |
+| `large` | 50 | 20 | 10 | 10 | 90 | 180 | 0 | 2 |
+| `living` | 240 | 180 | 0 | 120 | 540 | 1,080 | 29 | 7 |
+| `messages` | 150 | 60 | 30 | 30 | 300 | 570 | 1 | 0 |
+| `radios` | 100 | 40 | 20 | 20 | 180 | 360 | 5 | 0 |
+| `restarts` | 300 | 120 | 60 | 60 | 600 | 1,140 | 3 | 0 |
+| `roles` | 200 | 80 | 40 | 40 | 400 | 760 | 3 | 1 |
+| `room` | 100 | 60 | 0 | 20 | 200 | 380 | 0 | 1 |
+| all | 2,760 | 1,512 | 216 | 696 | 5,570 | 10,754 | 60 | 52 |
+
+The 52 are sorted by their violations. The named seeds were shrunk, but for those of `large`. Only the faults of the checks, and those that others fixed, were traced.
+
+| kind | seeds | case | state |
+| --- | --- | --- | --- |
+| A burst is slow beside a detour | 21 | `detours-5` | open |
+| `OverRate` with air to spare | 10 | `full-107000024`, `living-108009150` | open |
+| A small relay or a full team passes little, or a relay keeps a wanted value | 6 | `guests-108002274`, `guests-108000544`, `guests-108002245` | the last is fixed |
+| Living records never arrive, or arrive only from their origin | 3 | `living-108002214`, `living-108002762`, `living-108003946` | fixed |
+| The same, after the only witness has had write errors | 1 | `living-108009706` | open. It fails with 7 of 30 seeds on b814f31c, and with none on 9d95e042. |
+| A wait says "received" too soon | 1 | `contacts-108003635` | fixed |
+| An image's value beats its successor | 1 | `keys-108002760` | open |
+| An intact disk is "catching up" | 1 | `room-108004261` | open, and hidden |
+| A large team stalls after disk faults | 2 | `large-108005594`, `large-108004445` | open, the second hidden |
+| The checks' own faults, above | 5 | `guests-108004553` | fixed |
+| 25 nodes stand still on 64 kbps (`keys` 108002169) | 1 | `everything-30` | open |
+
+Half of the late seeds are of `living`. Of the first 25, 17 were late within 3 s of the start, a new topology, or a fault of the writer or reader.
+
 ## The audit
 
 The four objections of a `--mixed --upgrade-from` run were the audit's own, as its record shows. Three revokes named fence 1 of a task that nobody had yet claimed. They rightly ended in "done",
 and the first grant came later. The fourth was cut off by its node's death, and that node was retired before it ran again, so "unknown" is true. 739d3c61 had since corrected both rules.
 
 `--upkeep` adds roll calls, a change of the key and a clone. Every run now judges `in_step` beside a neighbour's deletion.
+On 9d95e042 the old audit passed one `--mixed --upgrade-from` run, and the new one two of `--upkeep --upgrade-from`. Two runs with lifted values failed. Neither option has had ten runs, so CI has neither.
 
 ## Not done
 
