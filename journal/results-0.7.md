@@ -41,3 +41,18 @@ So a fix was far likelier to break something than its own tests suggested. One w
 A record check on the fixed code played 69 teams, with 971 stops, 166 power cuts and 59 disk faults. It saw no double grant, repeated command, regression or expired delivery.
 16 teams drew objections, of which three were the rig's own. The known issues have the others, mostly untraced. It did not judge deadlines, files, keys, radios, upgrades or the bridge.
 Most scripts were played one to four times after their fix, and not ten.
+
+### The second wave
+
+Three model testers had an hour each on 9d95e042, and made 36 finds: 4 in the core, 13 in the clients and the bridge, and 19 in the operator's tools. Earlier fixes had caused about 9.
+Four more tried the next fixes for half an hour each, and made 31 finds, of which those fixes had caused about 23. Two fixes were taken out again: [lifting](lifting.md), and that of tokens after a whole team's restore.
+The repairs of the last two testers' finds have had no tester.
+
+| record check | teams | stops, disk faults | result |
+| --- | --- | --- | --- |
+| 9d95e042 | 68 | 583 and 35, in 53 of them | 4 finds. No double grant or repeated command. |
+| 5eea991b to 634ae63a | 31 | 303 and 35 | 5 finds, a wrong `in_step` and a wait that stayed open. The tester loosened two of its rules after they had objected. |
+
+Neither judged deadlines, since the host's load was 27 to 157.
+
+Repeating CI's lanes on a busy host found three tests that failed now and then. Two were bugs (`bugs/files/retired-node-accepts-file-before-next-roster.md`, `bugs/other/node-keeps-memory-of-largest-record.md`), and one was a wrong test.
