@@ -23,6 +23,9 @@ use crate::wire::Envelope;
 const RENEWAL_GAP: Duration = Duration::from_secs(60);
 /// A commit that is made anyway saves the reading when it is this old. A loose date loses all of that age.
 const READING_GAP: Duration = Duration::from_secs(2);
+/// A boot whose writes fail is not on its own disk, so nobody can date it later. A sighting that has stood for this long
+/// therefore stays beside that of a new boot.
+const LEAST_STANDING: Duration = Duration::from_secs(2);
 /// A date is replaced by one that is later by this many microseconds. Each time its records are read again.
 const LEAST_GAIN: i64 = 1_000_000;
 /// The clocks that are kept without living records, at 35 bytes for each teammate. They are four days of a rover that sleeps every 90 minutes.
@@ -53,9 +56,9 @@ struct OwnClock {
     boots: Vec<(BootId, i64)>,
     /// Its date on a later clock, by that one's name. It outlasts the teammate that gave it.
     saved: Option<(u64, Date)>,
-    /// Its date on the stamps of each teammate's last boot. Each has an entry of its own.
+    /// Its date on the stamps of each teammate's last boot, and with `true` of one before that. Each has an entry of its own.
     #[serde(skip)]
-    sightings: BTreeMap<NodeId, (BootId, Date)>,
+    sightings: BTreeMap<(NodeId, bool), (BootId, Date)>,
 }
 
 #[derive(Default)]
@@ -102,6 +105,12 @@ impl OwnClock {
         store.save(Section::UrgentClocks, &self.name.to_be_bytes(), &(number, self));
     }
 
+    fn set_sighting(&mut self, store: &mut Store, slot: (NodeId, bool), sighting: (BootId, Date)) {
+        let key = [&self.name.to_be_bytes()[..], &[slot.0.0], if slot.1 { &[0] } else { &[] }].concat();
+        store.save(Section::UrgentClocks, &key, &sighting);
+        self.sightings.insert(slot, sighting);
+    }
+
     /// Its dates on the stamps of its own boots and of those that it has sighted.
     fn ties(&self) -> impl Iterator<Item = (BootId, Date)> {
         let own =
@@ -121,8 +130,9 @@ impl Dating {
         dating.clocks = clocks.filter_map(|(key, _)| store.load(Section::UrgentClocks, key)).collect();
         for (key, (name, node)) in entries() {
             let clock = dating.clocks.values_mut().find(|clock| clock.name.to_be_bytes() == *name);
-            if let (&[node], Some(clock)) = (node, clock) {
-                clock.sightings.extend(store.load(Section::UrgentClocks, key).map(|it| (NodeId(node), it)));
+            if let ([node, former @ ..], Some(clock)) = (node, clock) {
+                let slot = (NodeId(*node), !former.is_empty());
+                clock.sightings.extend(store.load(Section::UrgentClocks, key).map(|it| (slot, it)));
             }
         }
         store.load_births(now, name, |name| dating.clocks.values().any(|clock| clock.name == name));
@@ -167,14 +177,16 @@ impl Dating {
         let Some((_, clock)) = self.present_clock() else { return };
         let is_recent =
             |(old, date): &(BootId, Date)| *old == boot && now < Time(date.theirs as u64) + RENEWAL_GAP;
-        if !clock.sightings.get(&sender).is_some_and(is_recent) {
+        let last = clock.sightings.get(&(sender, false)).copied();
+        if !last.as_ref().is_some_and(is_recent) {
+            let stays = |(old, date): &(BootId, Date)| {
+                *old != boot && now >= Time(date.theirs as u64) + LEAST_STANDING
+            };
+            if let Some(former) = last.filter(stays) {
+                clock.set_sighting(store, (sender, true), former);
+            }
             let sighting = (boot, Date { theirs: now.0 as i64, ours: stamp.0 as i64, is_tight: true });
-            store.save(
-                Section::UrgentClocks,
-                &[&clock.name.to_be_bytes()[..], &[sender.0]].concat(),
-                &sighting,
-            );
-            clock.sightings.insert(sender, sighting);
+            clock.set_sighting(store, (sender, false), sighting);
         }
     }
 
