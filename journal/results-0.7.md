@@ -55,4 +55,4 @@ The repairs of the last two testers' finds have had no tester.
 
 Neither judged deadlines, since the host's load was 27 to 157.
 
-Repeating CI's lanes on a busy host found three tests that failed now and then. Two were bugs (`bugs/files/retired-node-accepts-file-before-next-roster.md`, `bugs/other/node-keeps-memory-of-largest-record.md`), and one was a wrong test.
+Repeating CI's lanes on a busy host found four tests that failed now and then. Two were bugs (`bugs/files/retired-node-accepts-file-before-next-roster.md`, `bugs/other/node-keeps-memory-of-largest-record.md`), one was a wrong test, and in one Fast DDS hung a plain ROS program.

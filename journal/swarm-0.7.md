@@ -100,7 +100,7 @@ The 52 are sorted by their violations. The named seeds were shrunk, but for thos
 | `OverRate` with air to spare | 10 | `full-107000024`, `living-108009150` | open |
 | A small relay or a full team passes little, or a relay keeps a wanted value | 6 | `guests-108002274`, `guests-108000544`, `guests-108002245` | the last is fixed |
 | Living records never arrive, or arrive only from their origin | 3 | `living-108002214`, `living-108002762`, `living-108003946` | fixed |
-| The same, after the only witness has had write errors | 1 | `living-108009706` | open. It fails with 7 of 30 seeds on b814f31c, and with none on 9d95e042. |
+| The same, after the only witness has had write errors | 1 | `living-108009706` | fixed. It failed with 7 of 30 seeds on b814f31c, and with none on 9d95e042. |
 | A wait says "received" too soon | 1 | `contacts-108003635` | fixed |
 | An image's value beats its successor | 1 | `keys-108002760` | open |
 | An intact disk is "catching up" | 1 | `room-108004261` | open, and hidden |

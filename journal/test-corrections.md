@@ -548,3 +548,6 @@ The arguments for what stays open:
 | A tester's replay without a gap | Its only other recipient was out of reach. | Not checked. The run cannot be replayed. |
 
 `clean-restarts-lose-asked-command` has since got `--callers`.
+
+`bridge-best-effort-misses-backlog` hung once. Its plain ROS subscriber spun for six minutes in Fast DDS's `DomainParticipant::set_listener`, called from `rmw_destroy_node`, as a debugger showed.
+The tests' ROS programs now end by an alarm if leaving takes 15 s. No verdict, workload or limit on the bridge has changed. The bridge makes the same call when it joins ROS anew, which nobody has seen hang.

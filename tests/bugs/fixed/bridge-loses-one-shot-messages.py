@@ -7,6 +7,7 @@ place of the bridge. With --linger the programs stay for 0.5 s.
 """
 # Variants: --kilted --linger
 
+import signal
 import subprocess
 import sys
 import time
@@ -25,6 +26,8 @@ while not publisher.get_subscription_count():
     time.sleep(0.1)
 publisher.publish(String(data=sys.argv[1]))
 time.sleep({LINGER})
+import signal
+signal.alarm(15)  # As in ros_program.py.
 node.destroy_node()
 rclpy.shutdown()
 """
@@ -39,7 +42,7 @@ else:
     robot.start_bridge()
 time.sleep(4)
 for number in range(COUNT):
-    assert robot.python("-c", ONCE, str(number)).wait(60) == 0
+    assert robot.python("-c", ONCE, str(number)).wait(60) in (0, -signal.SIGALRM)
 lost = lambda: sorted(
     set(range(COUNT)) - set(map(int, got if PLAIN else robot.stored("finding", "/command")))
 )

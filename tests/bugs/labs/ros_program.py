@@ -6,6 +6,7 @@ Events: got ID MONOTONIC_SECONDS LENGTH TEXT, matched ID COUNT, wrote ID TEXT, f
 
 import contextlib
 import os
+import signal
 import sys
 import threading
 import time
@@ -119,5 +120,7 @@ for line in sys.stdin:
             break
 quitting.set()
 listener.join()
+# Fast DDS now and then spins for ever as it destroys its participant, after the endpoints have gone.
+signal.alarm(15)
 node.destroy_node()
 rclpy.shutdown()
