@@ -550,4 +550,4 @@ The arguments for what stays open:
 `clean-restarts-lose-asked-command` has since got `--callers`.
 
 `bridge-best-effort-misses-backlog` hung once. Its plain ROS subscriber spun for six minutes in Fast DDS's `DomainParticipant::set_listener`, called from `rmw_destroy_node`, as a debugger showed.
-The tests' ROS programs now end by an alarm if leaving takes 15 s. No verdict, workload or limit on the bridge has changed. The bridge makes the same call when it joins ROS anew, which nobody has seen hang.
+The tests' ROS programs now destroy their endpoints, and then end by an alarm if destroying the participant takes 15 s. The script says so when that happens. No verdict, workload or limit on the bridge has changed. The bridge makes the same call when it joins ROS anew, which nobody has seen hang.

@@ -17,7 +17,7 @@ from connectors_lab import CONTROL, robots, until, verdict
 PLAIN = "--plain" in sys.argv
 COUNT, LINGER = (20, 4) if CONTROL else (60, 0.5 if "--linger" in sys.argv else 0.1)
 ONCE = f"""
-import rclpy, sys, time
+import rclpy, signal, sys, time
 from std_msgs.msg import String
 rclpy.init()
 node = rclpy.create_node("once")
@@ -26,7 +26,7 @@ while not publisher.get_subscription_count():
     time.sleep(0.1)
 publisher.publish(String(data=sys.argv[1]))
 time.sleep({LINGER})
-import signal
+node.destroy_publisher(publisher)
 signal.alarm(15)  # As in ros_program.py.
 node.destroy_node()
 rclpy.shutdown()
@@ -42,7 +42,9 @@ else:
     robot.start_bridge()
 time.sleep(4)
 for number in range(COUNT):
-    assert robot.python("-c", ONCE, str(number)).wait(60) in (0, -signal.SIGALRM)
+    if status := robot.python("-c", ONCE, str(number)).wait(60):
+        assert status == -signal.SIGALRM
+        print(f"Fast DDS hung as program {number} left", file=sys.stderr)
 lost = lambda: sorted(
     set(range(COUNT)) - set(map(int, got if PLAIN else robot.stored("finding", "/command")))
 )

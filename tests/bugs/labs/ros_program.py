@@ -94,6 +94,11 @@ def open_end(role: str, topic: str, message: str, reliable: str, latched: str, d
     return node.create_subscription(kind, topic, print, qos)
 
 
+def close(name: str) -> None:
+    end = ends.pop(name)
+    (node.destroy_subscription if isinstance(end, Subscription) else node.destroy_publisher)(end)
+
+
 def write(publisher: Publisher, text: str) -> None:
     while True:
         # A full KEEP_ALL history refuses after 100 ms.
@@ -114,12 +119,13 @@ for line in sys.stdin:
             if ends[name].wait_for_all_acked(Duration(seconds=10)):
                 say("flushed", name)
         case ["close", name]:
-            end = ends.pop(name)
-            (node.destroy_subscription if isinstance(end, Subscription) else node.destroy_publisher)(end)
+            close(name)
         case _:
             break
 quitting.set()
 listener.join()
+for name in list(ends):
+    close(name)
 # Fast DDS now and then spins for ever as it destroys its participant, after the endpoints have gone.
 signal.alarm(15)
 node.destroy_node()
