@@ -93,6 +93,25 @@ def test_silence_is_unknown_and_the_command_is_not_handed_over_afterwards(
         requests.next(0.5)
 
 
+def test_a_caller_learns_that_a_command_has_not_run_only_if_nobody_took_it(
+    team: list[Node], later: Later
+) -> None:
+    lander, rover, _ = team
+
+    def failure(robot: str, timeout: float) -> type[Exception]:
+        with pytest.raises(rille.OutcomeUnknown) as raised:
+            lander.client.call("command", robot, b"drill", timeout=timeout)
+        return raised.type
+
+    # A node that is slow to answer leaves the outcome unknown.
+    eventually(lambda: failure("rover-2", 0.3) is rille.NotRun)
+    taken = later(take, rover.client.serve("command"))
+    failures = set()
+    while not taken.done():
+        failures.add(failure("rover-1", 2))
+    assert taken.result().payload == b"drill" and rille.OutcomeUnknown in failures
+
+
 @pytest.mark.parametrize("fault", ["kill", "wipe", "restore"])
 def test_a_command_does_not_come_again_after_a_fault(team: list[Node], later: Later, fault: str) -> None:
     lander, rover, _ = team

@@ -54,6 +54,7 @@ impl Printable for Answer {
                 || records::preview(payload),
                 |reply| reply.trim_end_matches(['\r', '\n']).to_owned(),
             ),
+            Self::Unknown(cause) if cause.is_not_run() => text::safe(format_args!("{cause}")),
             Self::Unknown(cause) => text::safe(format_args!("unknown: {cause}")),
         }
     }
@@ -65,7 +66,9 @@ impl Printable for Answer {
                 records::add_payload(&mut object, payload);
                 object
             }
-            Self::Unknown(cause) => json!({"state": "unknown", "cause": cause.to_string()}),
+            Self::Unknown(cause) => {
+                json!({"state": "unknown", "cause": cause.to_string(), "not_run": cause.is_not_run()})
+            }
         }
     }
 }

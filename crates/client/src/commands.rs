@@ -11,7 +11,7 @@ use crate::connection::{Repeat, check_size};
 use crate::proto::{NewCommand, TakeCommandRequest, TakenCommand};
 use crate::{Client, Error, Receipt, Result, clock};
 
-/// How long the node keeps one request for a command open. Each costs a call, and lets the node note its uptime.
+/// How long the node keeps one request for a command open.
 const WAIT: Duration = Duration::from_secs(10);
 /// The same for the request that takes a command which is there. Another program may have been quicker.
 const TAKING: Duration = Duration::from_millis(5);
@@ -19,12 +19,23 @@ const TAKING: Duration = Duration::from_millis(5);
 const LOOKING: Duration = Duration::from_millis(50);
 /// How long beyond the client's patience a frozen node is given to save a command that has no timeout.
 const SAVING: Duration = Duration::from_secs(10);
+/// How long after a command's deadline the node is given to say that it has not run.
+const VERDICT: Duration = Duration::from_millis(200);
+/// How the error of such a command begins.
+const NOT_RUN: &str = "the command has not run";
+
+impl Error {
+    /// Whether this [`OutcomeUnknown`](Self::OutcomeUnknown) is of a command that has certainly not been handed over, and never will be.
+    pub fn is_not_run(&self) -> bool {
+        matches!(self, Self::OutcomeUnknown(cause) if cause.starts_with(NOT_RUN))
+    }
+}
 
 impl Client {
     /// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and returns the reply.
     ///
     /// It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout, the expiry is
-    /// one. Silence is [`Error::OutcomeUnknown`]: the command may have been carried out.
+    /// one. Silence is [`Error::OutcomeUnknown`]: the command may have been carried out, unless [`Error::is_not_run`].
     pub async fn call(
         &self,
         kind: &str,
@@ -54,7 +65,10 @@ impl Client {
         let reply =
             connection.call(Repeat::Safe, |mut node| async move { node.await_reply(sent.clone()).await });
         let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
-        match tokio::time::timeout(left, reply).await.map_err(|_| silence())? {
+        match tokio::time::timeout(left.saturating_add(VERDICT), reply).await.map_err(|_| silence())? {
+            Ok(reply) if reply.was_not_run => Err(Error::OutcomeUnknown(format!(
+                "{NOT_RUN}: {to} has not replied in time, and has not taken it"
+            ))),
             Ok(reply) => reply.payload.ok_or_else(silence),
             // A refusal would pass for a command that was never sent.
             Err(error) => Err(Error::OutcomeUnknown(error.to_string())),

@@ -39,7 +39,7 @@ pub enum Error {
     },
     /// The node went away during a call that is not safe to repeat, or a command has had no reply. It may or may not have
     /// taken effect.
-    #[error("the call may or may not have taken effect: {0}")]
+    #[error("{}{}", if self.is_not_run() { "" } else { "the call may or may not have taken effect: " }, .0)]
     OutcomeUnknown(String),
     /// A file or a folder on the program's side cannot be used, or a file has changed while it was read.
     #[error("{0}")]

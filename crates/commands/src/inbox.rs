@@ -7,12 +7,13 @@ use bytes::Bytes;
 use rille_core::{DRIFT_DIVISOR, Event, Node, RecordId, Refusal, Start, Subscribe, SubscriptionId, Token};
 use rille_types::{NodeId, Team, Time, TypeId};
 
-use crate::EVENTS_AT_ONCE;
-use crate::handshake::Handshake;
-use crate::queue::CallerQueue;
+use crate::queue::{CallerQueue, QueuedCommand};
+use crate::{Appetite, EVENTS_AT_ONCE};
 
 /// The cursor that has passed each command that was handed over, of any type.
 pub const CURSOR: &str = "rille.commands";
+/// How soon the inbox looks again while its node has yet to learn whether its disk is behind.
+const UNDECIDED_PAUSE: Duration = Duration::from_millis(20);
 
 /// A command for this node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,67 +67,74 @@ impl Inbox {
         self.subscription
     }
 
-    /// Takes a command that has been released, or else asks each caller for its next.
-    pub fn next(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
-        self.advance(node, now, wall_ms, true)
+    /// Takes a command that has been released, or else asks for the next.
+    pub fn next(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
+        if let Some(at) = self.update(node, now)? {
+            return Ok(Next::Wait(at));
+        }
+        let ready = self.callers.values_mut().filter_map(|caller| Some((caller.ready_since()?, caller)));
+        let Some((_, caller)) = ready.min_by_key(|(since, _)| *since) else {
+            return Ok(Next::Wait(self.ask(node, now, Appetite::Next)));
+        };
+        let command = caller.take(node, now, &mut self.token);
+        node.set_cursor(now, CURSOR, Some(&self.token))?;
+        self.ask(node, now, Appetite::Busy);
+        Ok(Next::Taken(command))
     }
 
     /// Like [`next`](Self::next), but leaves a released command for whoever takes it.
-    pub fn peek(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Next, Refusal> {
-        self.advance(node, now, wall_ms, false)
+    pub fn peek(&mut self, node: &mut Node, now: Time) -> Result<Next, Refusal> {
+        let at = self.prepare(node, now, Appetite::Next)?;
+        let is_ready = self.callers.values().any(|caller| caller.ready_since().is_some());
+        Ok(if is_ready && !node.is_stopping() { Next::Ready } else { Next::Wait(at) })
     }
 
-    fn advance(&mut self, node: &mut Node, now: Time, wall_ms: u64, takes: bool) -> Result<Next, Refusal> {
+    /// Gets as many commands ready as programs will soon take, and gives back the rest. Call it while none of them waits.
+    ///
+    /// Returns when to call it again, unless the subscription is readable sooner.
+    pub fn prepare(&mut self, node: &mut Node, now: Time, appetite: Appetite) -> Result<Time, Refusal> {
+        Ok(self.update(node, now)?.unwrap_or_else(|| self.ask(node, now, appetite)))
+    }
+
+    /// How long the slowest caller takes to release a command.
+    pub fn round_trip(&self) -> Duration {
+        self.callers.values().filter_map(CallerQueue::round_trip).max().unwrap_or_default()
+    }
+
+    /// Takes new events and answers. Returns a time if nothing may be asked for or handed over until then.
+    fn update(&mut self, node: &mut Node, now: Time) -> Result<Option<Time>, Refusal> {
         check_server(node, self.me, self.name())?;
         if node.is_stopping() {
-            return Ok(Next::Wait(Time::NEVER));
+            return Ok(Some(Time::NEVER));
         } else if !self.read(node, now) {
-            return Ok(Next::Wait(now));
+            return Ok(Some(now));
         }
-        self.callers.values_mut().for_each(|caller| caller.skip_to_command(now, &mut self.token));
-        if !takes && self.callers.values().any(CallerQueue::is_ready) {
-            return Ok(Next::Ready);
+        for (origin, caller) in &mut self.callers {
+            if let Some((serial, released)) = node.take_release(self.kind, *origin) {
+                caller.hear(now, serial, released);
+            }
+            caller.skip_to_command(node, now, &mut self.token);
         }
-        if let Some(command) = self.callers.values_mut().find_map(|caller| caller.take(now, &mut self.token))
-        {
-            node.set_cursor(now, CURSOR, Some(&self.token))?;
-            return Ok(Next::Taken(command));
-        }
-        self.ask(node, now, wall_ms).map(Next::Wait)
+        Ok(None)
     }
 
     /// Sorts new events by their callers. Returns whether those were all.
     fn read(&mut self, node: &mut Node, now: Time) -> bool {
         for _ in 0..EVENTS_AT_ONCE {
             let Some(event) = node.next_event(now, self.subscription) else { return true };
-            let command = self.command_in(&event);
-            let answer = event.record.as_ref().and_then(|record| Handshake::parse(self.name(), &record.key));
-            let caller = self.callers.entry(event.place.origin).or_default();
-            if let Some(answer) = answer {
-                caller.hear(answer, node);
-            }
-            caller.push(event, command);
+            let command = self.command_in(&event, now);
+            self.callers.entry(event.place.origin).or_default().push(event, command);
         }
         false
     }
 
-    /// Asks each caller that is due, and returns when the next is.
-    fn ask(&mut self, node: &mut Node, now: Time, wall_ms: u64) -> Result<Time, Refusal> {
-        let mut next_at = Time::NEVER;
-        for (origin, caller) in &mut self.callers {
-            if caller.needs_question() {
-                // These are durable before the question leaves, and so before the hand-over.
-                node.set_cursor(now, CURSOR, Some(&self.token))?;
-                if !caller.begin_question(node, now) {
-                    return Ok(now);
-                }
-            }
-            if let Some(question) = caller.due_question(now) {
-                question.send(node, now, wall_ms, self.kind, &self.team.nodes[origin.index()]);
-            }
-            next_at = next_at.min(caller.next_time());
-        }
-        Ok(next_at)
+    fn ask(&mut self, node: &mut Node, now: Time, appetite: Appetite) -> Time {
+        let times = self.callers.iter_mut().map(|(origin, caller)| match caller.age(now) {
+            // The neighbour that has brought it is about to answer. An own command might wait for one in vain.
+            Some(age) if *origin != self.me && node.awaits_word_on_past(now, age) => now + UNDECIDED_PAUSE,
+            _ => caller.ask(node, now, appetite, self.subscription),
+        });
+        times.fold(Time::NEVER, Time::min)
     }
 
     fn name(&self) -> &str {
@@ -134,13 +142,14 @@ impl Inbox {
     }
 
     /// The command in an event, if it is for this node.
-    fn command_in(&self, event: &Event) -> Option<Command> {
+    fn command_in(&self, event: &Event, now: Time) -> Option<QueuedCommand> {
         let record = event.record.as_ref()?;
         let (timeout, expires) = (crate::timeout_for(self.name(), &record.key)?, record.expires?);
         // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
         let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
         let deadline = expires - life.saturating_sub(timeout);
-        Some(Command { id: record.id, payload: record.payload.clone(), deadline })
+        let command = Command { id: record.id, payload: record.payload.clone(), deadline };
+        Some(QueuedCommand { command, age: (now, life.saturating_sub(expires - now)), is_released: false })
     }
 }
 

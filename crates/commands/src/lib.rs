@@ -5,22 +5,18 @@
 //!
 //! Invariants:
 //! - A command is handed over only by its addressee, and only before its deadline.
-//! - Its caller has released it to that very boot. A caller releases a command to one boot only, until that has stopped without
-//!   handing it over, and none after a later one. It saves that first, and releases nothing from before a disk fault that it knows of.
-//! - The addressee has durably noted its question by then, and asks again only after a clean stop.
-//!   So either node's disk alone keeps it from coming twice.
+//! - Its caller has released it to that very boot, which has not given it back. The core keeps and carries that handshake.
 
-mod handshake;
 mod inbox;
-mod outbox;
 mod queue;
+mod window;
 
 use std::time::Duration;
 
 pub use inbox::{CURSOR, Command, Inbox, Next};
-pub use outbox::Outbox;
 use rille_core::{Event, Node, RecordId, Refusal};
 use rille_types::{NodeId, Policy, Team, TypeId};
+pub use window::Appetite;
 
 /// The events that one call looks at. So many take well under a millisecond of the node's thread.
 const EVENTS_AT_ONCE: usize = 256;

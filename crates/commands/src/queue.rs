@@ -3,161 +3,202 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_core::{Event, Node, Question, RecordId, Token};
-use rille_types::Time;
+use rille_core::{CommandRange, Event, Node, Question, SubscriptionId, Token};
+use rille_types::{BootId, Time};
 
 use crate::Command;
-use crate::handshake::{Handshake, Step};
+use crate::window::{Appetite, CommandWindow};
 
-/// How soon a question is repeated, in case either node had no air or room for its record. Each further pause is twice as long.
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-/// How many restarts in a row a command outlasts between the question and the hand-over.
-const MOST_RETURNS: usize = 4;
-/// A crash loses what has been asked for, so a question is for one command. Once questions have held a queue up for this long,
-/// they are for all of it, or it would grow until every command expires.
-const MOST_HELD_UP: Duration = Duration::from_millis(500);
-/// A wait for an answer holds nothing up if the program then works for this many times as long.
-const WORK_PER_WAIT: u32 = 20;
+/// A question is repeated in case its way has broken, or a node that held it has restarted. The pause doubles from the first to the second.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(400);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// After a repeat, questions go by every way for as long as the known one may be out of date.
+const FLOOD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct CallerQueue {
     /// The caller's events from the next command on.
-    events: VecDeque<(Event, Option<Command>)>,
+    events: VecDeque<(Event, Option<QueuedCommand>)>,
     asked: Option<Asked>,
-    /// The last release to another boot of this node.
-    elsewhere: Option<Handshake>,
-    /// By how much the waits for answers have exceeded their share of the program's work, since no command was queued.
-    held_up: Duration,
+    /// Answers to earlier questions than this are void, as it has given commands back.
+    least_serial: u64,
+    /// A question whose answer will show the round trip, and when it was asked.
+    timed: Option<(u64, Time)>,
+    /// While an answer is due: since when the caller has been silent or was last asked again, and how often that has been.
+    silence: Option<(Time, u32)>,
+    flood_until: Time,
+    window: CommandWindow,
 }
 
+pub struct QueuedCommand {
+    pub command: Command,
+    /// When it was read, and the most that its age can have been then.
+    pub age: (Time, Duration),
+    pub is_released: bool,
+}
+
+impl QueuedCommand {
+    fn age_at(&self, now: Time) -> Duration {
+        self.age.1 + (now - self.age.0)
+    }
+}
+
+/// The last question.
 struct Asked {
-    question: Handshake,
-    is_released: bool,
-    since: Time,
-    /// When the program took the first of its commands.
-    taken_at: Option<Time>,
-    repeat_at: Time,
-    pause: Duration,
+    /// The last command that it is for.
+    boot: BootId,
+    last: u64,
+    /// Its number when it was first asked.
+    serial: u64,
+    /// When it is cut down to the window. [`Time::NEVER`] while it fits.
+    shrink_at: Time,
 }
 
 impl CallerQueue {
-    pub fn push(&mut self, event: Event, command: Option<Command>) {
+    pub fn push(&mut self, event: Event, command: Option<QueuedCommand>) {
         self.events.push_back((event, command));
     }
 
-    /// Takes an answer, which may be to an earlier boot, and drops the commands that it rules out.
-    pub fn hear(&mut self, answer: Handshake, node: &Node) {
-        let mine = node.boot();
-        let released = self.asked.as_ref().filter(|asked| asked.is_released).map(|it| it.question.clone());
-        let is_mine = |id| released.as_ref().is_some_and(|question| question.covers(id));
-        match answer.step {
-            Step::Ask(_) => {}
-            Step::Refuse => self.rule_out(|id| id.boot == answer.boot && !is_mine(id)),
-            Step::Release { taker, first } => {
-                let is_lost = taker != mine && !node.has_stopped_cleanly(taker);
-                self.rule_out(|id| answer.covers(id) && (id.seq < first || is_lost) && !is_mine(id));
-                if taker != mine {
-                    self.elsewhere = Some(answer);
-                } else if let Some(Asked { question, is_released, .. }) = &mut self.asked {
-                    *is_released |= question.boot == answer.boot && question.seq <= answer.seq;
-                }
+    /// Takes an answer, and drops the commands that it rules out.
+    pub fn hear(&mut self, now: Time, serial: u64, released: CommandRange) {
+        if serial < self.least_serial {
+            return;
+        }
+        if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= serial) {
+            self.window.note_answer(now - since);
+        }
+        self.silence = self.asked.as_ref().filter(|it| serial < it.serial).map(|_| (now, 0));
+        for (_, slot) in &mut self.events {
+            let Some(queued) = slot.as_mut().filter(|it| it.command.id.boot == released.boot) else {
+                continue;
+            };
+            match queued.command.id.seq {
+                seq if seq < released.first => drop(slot.take_if(|it| !it.is_released)),
+                seq if seq <= released.last => queued.is_released = true,
+                _ => break,
             }
         }
     }
 
-    /// Passes all that comes before the first command whose deadline lies ahead, and ends a question that is not for that.
-    pub fn skip_to_command(&mut self, now: Time, token: &mut Token) {
-        let lives =
-            |(_, command): &(_, Option<Command>)| command.as_ref().is_some_and(|it| now < it.deadline);
-        let first = self.events.iter().position(lives).unwrap_or(self.events.len());
-        self.events.drain(..first).for_each(|(event, _)| token.advance(&event));
-        let next = self.next().map(|command| command.id);
-        if let Some(ended) = self.asked.take_if(|asked| !next.is_some_and(|id| asked.question.covers(id))) {
-            let taken_at = ended.taken_at.unwrap_or(now);
-            self.held_up = (self.held_up + (taken_at - ended.since))
-                .saturating_sub((now - taken_at) / WORK_PER_WAIT)
-                .min(MOST_HELD_UP);
-        }
-        if next.is_none() {
-            self.held_up = Duration::ZERO;
-        }
+    /// Passes all that comes before the first command that may still be handed over.
+    pub fn skip_to_command(&mut self, node: &Node, now: Time, token: &mut Token) {
+        let is_open = |Command { id, deadline, .. }: &Command| {
+            now < *deadline && node.last_hand_over(id.kind, id.origin, id.boot) < id.seq
+        };
+        let first = self.events.iter().position(|(_, it)| it.as_ref().is_some_and(|it| is_open(&it.command)));
+        self.events.drain(..first.unwrap_or(self.events.len())).for_each(|(event, _)| token.advance(&event));
     }
 
-    /// Whether a program could take a command. This and the calls below follow [`skip_to_command`](Self::skip_to_command).
-    pub fn is_ready(&self) -> bool {
-        self.asked.as_ref().is_some_and(|asked| asked.is_released)
+    /// When the next command was read, if a program can take it. This and the calls below follow [`skip_to_command`](Self::skip_to_command).
+    pub fn ready_since(&self) -> Option<Time> {
+        self.commands().next().filter(|it| it.is_released).map(|it| it.age.0)
     }
 
-    pub fn take(&mut self, now: Time, token: &mut Token) -> Option<Command> {
-        self.asked.as_mut().filter(|asked| asked.is_released)?.taken_at.get_or_insert(now);
-        let (event, command) = self.events.pop_front()?;
-        token.advance(&event);
+    /// The most that the next command's age can be.
+    pub fn age(&self, now: Time) -> Option<Duration> {
+        self.commands().next().map(|it| it.age_at(now))
+    }
+
+    /// How long a release takes, if a command waits.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.events.front().map(|_| self.window.round_trip)
+    }
+
+    pub fn take(&mut self, node: &mut Node, now: Time, token: &mut Token) -> Command {
+        let next = self.commands().next().filter(|it| it.is_released).expect("a command is ready");
+        let command = next.command.clone();
+        node.note_hand_over(command.id);
+        self.window.note_take(now);
+        self.skip_to_command(node, now, token);
         command
     }
 
-    pub fn needs_question(&self) -> bool {
-        self.asked.is_none() && !self.events.is_empty()
-    }
-
-    /// Stages the next question. Or it drops the commands that an earlier boot may have handed over, and returns false.
-    pub fn begin_question(&mut self, node: &mut Node, now: Time) -> bool {
-        let Some(next) = self.next().map(|command| command.id) else { return false };
-        let (mut seq, mut earlier) = (next.seq, Vec::new());
-        if self.held_up >= MOST_HELD_UP {
-            let ids = self.events.iter().filter_map(|(_, command)| Some(command.as_ref()?.id));
-            seq = ids.take_while(|id| id.boot == next.boot).fold(seq, |seq, id| seq.max(id.seq));
-        }
-        let covers_next = |last: &Question| last.command.0 == next.boot && next.seq <= last.command.1;
-        let last = node.last_question(next.kind, next.origin).filter(covers_next);
-        let top = last.as_ref().map_or(seq, |last| seq.max(last.command.1));
-        match last {
-            None => {}
-            Some(last) if last.asker == node.boot() => earlier = last.earlier,
-            Some(last) if node.has_stopped_cleanly(last.asker) => {
-                earlier.extend([last.asker].into_iter().chain(last.earlier).take(MOST_RETURNS))
-            }
-            Some(last) => {
-                self.rule_out(|id| id.boot == next.boot && id.seq <= last.command.1);
-                return false;
-            }
-        }
-        let question = Handshake { step: Step::Ask(earlier.clone()), boot: next.boot, seq };
-        // The caller may have forgotten that with its disk.
-        let is_lost = |answer: &mut Handshake| {
-            answer.covers(next)
-                && matches!(answer.step, Step::Release { taker, .. } if !node.has_stopped_cleanly(taker))
+    /// Asks for the commands in the window, again if need be, and gives back the others. Returns when to call this again.
+    pub fn ask(&mut self, node: &mut Node, now: Time, appetite: Appetite, reader: SubscriptionId) -> Time {
+        self.follow_window(node, now, appetite, reader);
+        let (Some(asked), Some(next)) = (&self.asked, self.commands().next()) else {
+            (self.timed, self.silence) = (None, None);
+            return Time::NEVER;
         };
-        if let Some(answer) = self.elsewhere.take_if(is_lost) {
-            self.rule_out(|id| answer.covers(id));
-            return false;
+        let due = next.command.deadline.min(asked.shrink_at);
+        if self.repeat_at() <= now {
+            self.flood_until = now + FLOOD_TIME;
+            self.send(node, now, asked.last, reader);
+            self.silence = self.silence.map(|(_, repeats)| (now, repeats + 1));
         }
-        let noted = Question { command: (next.boot, top), asker: node.boot(), earlier };
-        node.set_last_question(next.kind, next.origin, &noted);
-        let (since, repeat_at, pause) = (now, now, FIRST_PAUSE);
-        self.asked = Some(Asked { question, is_released: false, since, taken_at: None, repeat_at, pause });
-        true
+        // A busy program's window shrinks with time alone.
+        let review_at = if appetite == Appetite::Busy { now + self.window.round_trip } else { Time::NEVER };
+        due.min(self.repeat_at()).min(review_at)
     }
 
-    /// The question, if it is to be sent now.
-    pub fn due_question(&mut self, now: Time) -> Option<Handshake> {
-        let asked = self.asked.as_mut().filter(|asked| asked.repeat_at <= now)?;
-        (asked.repeat_at, asked.pause) = (now + asked.pause, asked.pause * 2);
-        Some(asked.question.clone())
+    fn follow_window(&mut self, node: &mut Node, now: Time, appetite: Appetite, reader: SubscriptionId) {
+        let standing = self.asked.take();
+        let Some(next) = self.commands().next().map(|it| it.command.id) else { return };
+        let standing = standing.filter(|it| it.boot == next.boot && next.seq <= it.last);
+        let last = self.last_wanted(now, appetite).unwrap_or(next.seq - 1);
+        self.asked = match standing {
+            None if last < next.seq => None,
+            Some(asked) if last == asked.last => Some(Asked { shrink_at: Time::NEVER, ..asked }),
+            Some(asked) if last < asked.last && now < asked.shrink_at => {
+                Some(Asked { shrink_at: asked.shrink_at.min(now + self.window.long_work()), ..asked })
+            }
+            _ => {
+                let serial = self.send(node, now, last, reader);
+                if standing.is_some_and(|asked| last < asked.last) {
+                    self.give_back_after(last, serial);
+                }
+                self.timed.get_or_insert((serial, now));
+                self.silence.get_or_insert((now, 0));
+                (next.seq <= last).then_some(Asked { boot: next.boot, last, serial, shrink_at: Time::NEVER })
+            }
+        };
     }
 
-    /// When that is due again, or the next command expires.
-    pub fn next_time(&self) -> Time {
-        self.asked
-            .as_ref()
-            .zip(self.next())
-            .map_or(Time::NEVER, |(asked, next)| asked.repeat_at.min(next.deadline))
+    /// The last command in the window. Those that may expire before their answer do not count, or a full queue would never move.
+    fn last_wanted(&self, now: Time, appetite: Appetite) -> Option<u64> {
+        let (mut room, answered_at) = (self.window.size(now, appetite), now + self.window.round_trip * 2);
+        let wanted = self.commands().take_while(|it| {
+            let fits = room > 0;
+            room = room.saturating_sub(usize::from(it.is_released || answered_at < it.command.deadline));
+            fits
+        });
+        wanted.last().map(|it| it.command.id.seq)
     }
 
-    fn next(&self) -> Option<&Command> {
-        self.events.front()?.1.as_ref()
+    fn repeat_at(&self) -> Time {
+        let pause = |repeats| LONGEST_PAUSE.min(SHORTEST_PAUSE * 2_u32.saturating_pow(repeats));
+        self.silence
+            .map_or(Time::NEVER, |(since, repeats)| since + pause(repeats).max(self.window.round_trip * 2))
     }
 
-    fn rule_out(&mut self, is_out: impl Fn(RecordId) -> bool) {
-        self.events.iter_mut().for_each(|(_, command)| drop(command.take_if(|it| is_out(it.id))));
+    fn give_back_after(&mut self, last: u64, serial: u64) {
+        (self.least_serial, self.timed) = (serial, None);
+        let released =
+            self.events.iter_mut().filter_map(|(_, it)| it.as_mut()).take_while(|it| it.is_released);
+        released.for_each(|it| it.is_released = it.command.id.seq <= last);
+    }
+
+    fn send(&self, node: &mut Node, now: Time, last: u64, reader: SubscriptionId) -> u64 {
+        let next = self.commands().next().expect("a command waits").command.id;
+        let range = CommandRange { boot: next.boot, first: next.seq, last };
+        let forgotten = node
+            .command_memory(now)
+            .and_then(|memory| self.commands().filter(|it| it.age_at(now) > memory).last());
+        let forgotten = forgotten.map_or(0, |it| it.command.id.seq);
+        let asked = self.commands().take_while(|it| it.command.id.seq <= range.last);
+        let until = asked.map(|it| it.command.deadline).fold(now, Time::max);
+        node.ask_for_commands(
+            now,
+            next.kind,
+            next.origin,
+            Question { range, forgotten, until, is_flooded: now < self.flood_until, reader },
+        )
+    }
+
+    /// The next commands, as far as one boot has sent them.
+    fn commands(&self) -> impl Iterator<Item = &QueuedCommand> {
+        let all = || self.events.iter().filter_map(|(_, command)| command.as_ref());
+        let boot = all().next().map(|it| it.command.id.boot);
+        all().take_while(move |it| Some(it.command.id.boot) == boot)
     }
 }

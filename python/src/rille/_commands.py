@@ -8,7 +8,7 @@ from typing import Any, Generic, TypeVar
 
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
-from ._errors import Error, Invalid, NodeDown, OutcomeUnknown
+from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown
 from ._records import Receipt
 from ._writes import Payload, now_us
 
@@ -18,6 +18,8 @@ _WAIT = 10.0
 _SAVING = 10.0
 # The seconds beyond a reader's timeout that it is given to end the wait.
 _GRACE = 2.0
+# The seconds after a command's deadline that the node is given to say that it has not run.
+_VERDICT = 0.2
 
 Saved = TypeVar("Saved")
 Saving = Coroutine[Any, Any, Receipt]
@@ -52,7 +54,7 @@ async def call(connection: Connection, kind: str, to: str, payload: Payload, tim
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:
         try:
-            reply = await connection.call("AwaitReply", sent, proto.CommandReply, timeout=left)
+            reply = await connection.call("AwaitReply", sent, proto.CommandReply, timeout=left + _VERDICT)
         except (NodeDown, TimeoutError):
             continue
         except Error as refusal:  # It would pass for a command that was never sent.
@@ -61,6 +63,8 @@ async def call(connection: Connection, kind: str, to: str, payload: Payload, tim
             ) from None
         if reply.HasField("payload"):
             return reply.payload
+        if reply.was_not_run:
+            raise NotRun(f"the command has not run: {to} has not replied in time, and has not taken it")
     raise silence
 
 

@@ -39,6 +39,10 @@ class OutcomeUnknown(Error):
     """The call may or may not have taken effect: its node went away, or a command has had no reply."""
 
 
+class NotRun(OutcomeUnknown):
+    """A command without a reply has certainly not been handed over, and never will be."""
+
+
 class Overtaken(Error):
     """A later call has come first. The client sends this one again, so applications never see it."""
 

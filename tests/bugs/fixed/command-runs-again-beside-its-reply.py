@@ -5,7 +5,7 @@ The lander's image from while "drill" waited is put back unannounced. The rover'
 The base is in range throughout, and has the first release and the reply. "drill" runs again.
 --alone: there is no base in range. --control: the lander only restarts.
 """
-# Open variants: --alone
+# Variants: --alone
 
 import subprocess
 import sys

@@ -72,15 +72,6 @@ impl Admission {
 }
 
 impl Node {
-    /// Writes a record of the node's own, which takes nothing of its application's `max_rate`.
-    pub fn write_unmetered(&mut self, now: Time, wall_ms: u64, record: Write) -> Result<CallId, Refusal> {
-        let kind = record.kind.index();
-        let budget = self.admission.budgets[kind].take();
-        let call = self.write(now, wall_ms, vec![record]);
-        self.admission.budgets[kind] = budget;
-        call
-    }
-
     pub(super) fn admit(&mut self, now: Time, wall_ms: u64, batch: Batch) -> Result<CallId, Refusal> {
         let records = batch.records();
         self.check_storable(records)?;

@@ -96,6 +96,7 @@ impl Node {
         }
         self.note_subscribed();
         self.stamp_roster();
+        self.begin_commands_commit(now);
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now, &self.links));
         writes.iter().for_each(|write| write.note_urgent(now, &mut self.store, &mut self.urgent));
         self.commits.due = self.writer.has_backlog().then_some(now);
@@ -142,6 +143,7 @@ impl Node {
             self.finish_write(now, write);
         }
         self.notices.extend(notices);
+        self.finish_commands_commit(now);
         self.runs_grew(now, &grown);
         self.check_waits(&grown);
         let (bulk, cx) = self.bulk(now);

@@ -3,6 +3,7 @@
 mod admission;
 mod bulletins;
 mod claims;
+mod commands;
 mod commit;
 mod direct;
 mod files;
@@ -15,7 +16,6 @@ mod prompts;
 mod radio;
 mod read;
 mod receive;
-mod releases;
 mod report;
 mod room_waits;
 mod schedule;
@@ -36,11 +36,12 @@ use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
 
 use self::admission::Admission;
 use self::claims::ClaimsHost;
+use self::commands::CommandState;
+pub use self::commands::Question;
 use self::commit::Commits;
 use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
-pub use self::releases::{Question, Released};
 use self::room_waits::RoomWaits;
 use self::schedule::Outbox;
 use self::tidy::Tidying;
@@ -120,10 +121,7 @@ pub struct Node {
     outbox: Outbox,
     tidying: Tidying,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
-    /// Those that no client has opened, so that the next boot waits for none.
-    own_subscriptions: Vec<SubscriptionId>,
-    /// Whether this boot has asked for a command.
-    has_asked: bool,
+    commands: CommandState,
     dead_marks: DeadMarks,
     absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
@@ -199,8 +197,7 @@ impl Node {
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
-            own_subscriptions: Vec::new(),
-            has_asked: false,
+            commands: CommandState::load(&store),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
@@ -359,6 +356,7 @@ impl Node {
             self.runs_grew(now, &unread);
         }
         self.watch_claims(now);
+        self.commands.courier.sweep(now);
         self.follow_crowd(now);
         self.store.sweep_leads(TICK);
         self.urgent.sweep(now, &mut self.store);
@@ -408,8 +406,7 @@ impl Node {
     }
 
     fn note_subscribed(&mut self) {
-        let has_clients = self.subscriptions.keys().any(|id| !self.own_subscriptions.contains(id));
-        self.store.note_subscribed(has_clients, self.absent_readers.as_ref());
+        self.store.note_subscribed(!self.subscriptions.is_empty(), self.absent_readers.as_ref());
     }
 
     fn prune(&mut self, now: Time, spare_readers: bool, what: Pruning) {

@@ -196,6 +196,7 @@ impl Node {
             }
             Item::Hearing { shares, hops } => self.links[radio].take_report(from, shares, hops),
             Item::Bulletin(bulletin) => self.take_bulletin(now, radio, envelope, bulletin),
+            Item::Handshake(ref item) => self.take_handshake(now, radio, from, (**item).clone()),
             Item::Prompt => self.commits.take_prompt(now, from),
             Item::Part(part) => {
                 if self.urgent.receive(now, &mut self.store, &self.links[radio], envelope, &part) {

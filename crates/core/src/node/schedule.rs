@@ -239,11 +239,12 @@ impl Node {
         } else {
             Time::NEVER
         };
+        let handshake = self.commands.courier.due(now, &self.links, radio, waiting.audience);
         Demand {
             overflow: left,
             record: urgent.fresh,
             last_call: urgent.hasty,
-            repeat: urgent.repeat.min(greeting).min(answer),
+            repeat: urgent.repeat.min(greeting).min(answer).min(handshake),
             value: urgent.soon,
             report,
             bulk: if is_prompting { Time::ZERO } else { bulk },

@@ -157,6 +157,7 @@ impl Node {
         self.links.fill_report(now, radio, grant.audience, draft);
         // No part is of use to a listener that lacks the table, so parts must not keep it out.
         self.links[radio].fill_types(grant.audience, REPORT_BYTES, draft);
+        self.commands.courier.fill(now, &self.links, radio, grant.audience, draft);
         if grant.is_guarded {
             let room = grant.bytes.saturating_sub(draft.bytes.total() as usize);
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;

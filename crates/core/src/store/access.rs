@@ -25,8 +25,8 @@ pub enum Section {
     Wants = b';',
     /// `bulk/recovery/recall`.
     Recalls = b'(',
-    /// `node/releases`.
-    Releases = b'%',
+    /// `node/commands`.
+    Commands = b'%',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.

@@ -131,6 +131,7 @@ pub enum Item<'a> {
     Prompt,
     Introduction(Introduction<'a>),
     Bulletin(BulletinItem<'a>),
+    Handshake(Box<super::HandshakeItem>),
     /// Asks neighbours to say when the sender has all that they hold now.
     AskLevel {
         round: u8,
@@ -292,6 +293,7 @@ impl<'a> Item<'a> {
             }
             Self::Introduction(line) => line.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
+            Self::Handshake(handshake) => handshake.encode(out),
             Self::WantList(list) => list.encode(out),
             Self::Place { run, range, asked } => {
                 out.push(ItemKind::Place.tag(&[asked.is_some()]));
@@ -453,6 +455,7 @@ impl<'a> Item<'a> {
                 kinds: input.sized()?,
             },
             ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
+            ItemKind::Handshake => Self::Handshake(Box::new(super::HandshakeItem::decode(input, flags)?)),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
             ItemKind::Prompt => Self::Prompt,

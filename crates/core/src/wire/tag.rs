@@ -78,6 +78,9 @@ kinds! {
     Full = 0x86, flags: 1;
     Prompt = 0x81, flags: 0;
 
+    // Commands
+    Handshake = 0x88, flags: 2;
+
     // Keys
     BothKeys = 0x8f, flags: 0;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_commands::{Inbox, Next, Outbox, command_key};
-use rille_core::Node;
+use rille_commands::{Appetite, Inbox, Next, command_key};
+use rille_core::{CallId, Node, Notice};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
@@ -31,10 +31,17 @@ const DISK_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::NewLog, Fault::Copied, F
 struct Serving {
     team: Script,
     kind: TypeId,
-    inboxes: BTreeMap<usize, (Inbox, Outbox)>,
+    inboxes: BTreeMap<usize, Inbox>,
+    expiry: Duration,
+    /// How long a program works on a command, and until when each node's is busy.
+    work: Duration,
+    busy_until: Vec<Time>,
+    /// The percentage of the frames that are lost.
+    loss: u64,
     backups: Vec<SimDisk>,
     /// The caller, the addressee and the deadline of each command. Its payload is its place here.
     sent: Vec<(usize, usize, Time)>,
+    last_call: Option<(usize, CallId)>,
     handed: Vec<usize>,
     /// How far the wall clocks are ahead.
     clock_lead_ms: u64,
@@ -42,7 +49,11 @@ struct Serving {
 
 impl Serving {
     fn new(size: usize, expiry: Duration) -> Self {
-        let mut team = Script::new(size, None);
+        Self::of(Script::new(size, None), expiry)
+    }
+
+    fn of(mut team: Script, expiry: Duration) -> Self {
+        let size = team.nodes.len();
         let kind = team.add_urgent_type(Policy::All, expiry);
         team.slow_commits = true;
         team.run(2);
@@ -51,8 +62,13 @@ impl Serving {
             team,
             kind,
             inboxes: BTreeMap::new(),
+            expiry,
+            work: Duration::ZERO,
+            busy_until: vec![Time::ZERO; size],
+            loss: 0,
             backups,
             sent: Vec::new(),
+            last_call: None,
             handed: Vec::new(),
             clock_lead_ms: 0,
         }
@@ -60,32 +76,37 @@ impl Serving {
 
     fn call(&mut self, from: usize, to: usize, timeout: Duration) {
         let (key, payload) = (command_key(&self.team.team.nodes[to], timeout), self.sent.len().to_le_bytes());
-        Outbox::note_call(&mut self.team.nodes[from], self.kind, NodeId(to as u8));
-        self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap();
-        self.sent.push((from, to, self.team.now + timeout.min(EXPIRY)));
+        self.last_call = Some((from, self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap()));
+        self.sent.push((from, to, self.team.now + timeout.min(self.expiry)));
+    }
+
+    fn finish_saving(&mut self) {
+        let Some((node, call)) = self.last_call.take() else { return };
+        while !self.team.notices[node]
+            .iter()
+            .any(|it| matches!(it, Notice::Saved(saved, _) if *saved == call))
+        {
+            self.run(2);
+        }
     }
 
     fn run(&mut self, millis: u64) {
         let end = self.team.now + Duration::from_millis(millis);
         while self.team.now < end {
             self.team.wall_ms = self.team.now.0 / 1_000 + self.clock_lead_ms;
-            self.team.step();
+            self.team.run_lossy(1, self.loss, self.team.now.0);
             (0..self.team.nodes.len()).for_each(|node| self.serve(node));
         }
     }
 
     fn serve(&mut self, me: usize) {
-        let wall_ms = self.team.wall_ms;
         let (now, team, node) = (self.team.now, &self.team.team, &mut self.team.nodes[me]);
         let (id, kind) = (NodeId(me as u8), self.kind);
-        let (inbox, outbox) = self.inboxes.entry(me).or_insert_with(|| {
-            (
-                Inbox::open(team, id, node, now, kind).unwrap(),
-                Outbox::open(team, id, node, now, kind).unwrap(),
-            )
-        });
-        outbox.answer(node, now, wall_ms);
-        if let Next::Taken(command) = inbox.next(node, now, wall_ms).unwrap() {
+        let inbox = self.inboxes.entry(me).or_insert_with(|| Inbox::open(team, id, node, now, kind).unwrap());
+        if now < self.busy_until[me] {
+            inbox.prepare(node, now, Appetite::Busy).unwrap();
+        } else if let Next::Taken(command) = inbox.next(node, now).unwrap() {
+            self.busy_until[me] = now + self.work;
             let number = usize::from_le_bytes(command.payload[..].try_into().unwrap());
             let (caller, addressee, deadline) = self.sent[number];
             assert!(me == addressee && command.deadline <= deadline, "command {number} is astray or late");
@@ -291,7 +312,9 @@ fn commands_keep_their_order_across_a_robots_restart_with_wrong_clocks() {
 #[test]
 fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
     let both = DISK_FAULTS.map(|fault| (fault, Fault::Unnoticed));
-    for (callers, robots) in both.into_iter().chain([(Fault::Unnoticed, Fault::PowerCut)]) {
+    for (callers, robots) in
+        both.into_iter().flat_map(|it| [it, (it.1, it.0)]).chain([(Fault::Unnoticed, Fault::PowerCut)])
+    {
         strike_both_after_hand_over(callers, robots);
     }
 }
@@ -383,4 +406,117 @@ fn clean_restarts_lose_none_of_the_commands_that_are_released_together() {
     }
     team.run(10_000);
     assert_eq!(team.handed.len(), 200);
+}
+
+const LONG_EXPIRY: Duration = Duration::from_secs(300);
+
+#[test]
+fn a_crash_during_long_work_loses_none_of_the_queue_even_after_a_quick_stream() {
+    let mut team = Serving::new(3, LONG_EXPIRY);
+    team.busy_until[1] = Time::NEVER;
+    (0..100).for_each(|_| team.call(0, 1, LONG_EXPIRY));
+    team.run(2_000);
+    team.busy_until[1] = Time::ZERO;
+    while team.handed.len() < 60 {
+        team.run(2);
+    }
+    team.busy_until[1] = team.team.now + Duration::from_secs(3);
+    team.run(2_000);
+    team.strike(1, Fault::PowerCut);
+    team.run(10_000);
+    assert_eq!(team.handed.len(), 100);
+}
+
+#[test]
+fn a_crash_loses_no_command_whose_question_has_reached_nobody() {
+    let mut team = Serving::new(2, EXPIRY);
+    team.busy_until[1] = team.team.now + Duration::from_secs(2);
+    team.call(0, 1, EXPIRY);
+    team.run(1_000);
+    team.team.group(&[]);
+    team.run(3_000);
+    team.strike(1, Fault::PowerCut);
+    team.team.group(&[0, 1]);
+    team.run(5_000);
+    assert_eq!(team.handed, [0]);
+}
+
+#[test]
+fn a_queue_whose_first_command_is_always_about_to_expire_gets_moving() {
+    let mut team = Serving::new(5, EXPIRY);
+    team.team.line_up();
+    team.busy_until[4] = team.team.now + Duration::from_secs(4);
+    for _ in 0..400 {
+        team.call(0, 4, Duration::from_secs(2));
+        team.run(20);
+    }
+    team.run(2_000);
+    assert!((200..400).all(|number| team.handed.contains(&number)), "{:?}", team.handed);
+}
+
+#[test]
+fn a_mule_carries_a_command_its_question_and_its_answer() {
+    let mut team = Serving::new(3, LONG_EXPIRY);
+    team.team.group(&[0, 2]);
+    team.call(0, 1, LONG_EXPIRY);
+    for end in [0, 1, 0, 1] {
+        team.team.group(&[end, 2]);
+        team.run(6_000);
+    }
+    assert_eq!(team.handed, [0]);
+}
+
+#[test]
+fn a_caller_knows_that_a_command_has_not_run_only_while_it_has_released_it_to_nobody() {
+    let mut team = Serving::new(2, EXPIRY);
+    team.busy_until[1] = team.team.now + Duration::from_secs(2);
+    let [first, second] = [EXPIRY, Duration::ZERO]
+        .map(|timeout| team.team.write(0, team.kind, &command_key("n1", timeout), &[0; 8]).id);
+    team.sent.push((0, 1, team.team.now + EXPIRY));
+    let verdicts = |team: &Serving| [first, second].map(|id| team.team.nodes[0].is_unreleased(id, NodeId(1)));
+    team.run(1_000);
+    assert_eq!(verdicts(&team), [true, true]);
+    team.backups[0] = team.team.disks[0].snapshot();
+    team.run(2_000);
+    assert_eq!((verdicts(&team), team.handed.len()), ([false, true], 1));
+    team.strike(0, Fault::Unnoticed);
+    assert_eq!(verdicts(&team), [false, false]);
+}
+
+/// A crash of the robot may lose what it has been released. Nothing else here may lose a command.
+#[test]
+fn every_command_comes_through_random_restarts_outages_and_losses() {
+    for seed in 0..std::env::var("RILLE_COMMAND_SEEDS").map_or(40, |count| count.parse().unwrap()) {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(seed);
+        let size = rng.random_range(2..6);
+        let script = Script::new(size, None);
+        let mut team =
+            Serving::of(if rng.random() { script } else { script.without_broadcast() }, LONG_EXPIRY);
+        if rng.random() {
+            team.team.line_up();
+        }
+        team.loss = [0, 10, 30][rng.random_range(0..3)];
+        let (robot, everybody) = (size - 1, Vec::from_iter(0..size));
+        for _ in 0..40 {
+            let node = rng.random_range(0..size);
+            match rng.random_range(0..12) {
+                0 | 1 => team.stop_cleanly(node),
+                2 if node != robot => team.strike(node, Fault::Kill),
+                3 => team.team.in_range[node] = false,
+                4 | 5 => team.team.group(&everybody),
+                6 => team.work = Duration::from_millis([0, 20, 300][rng.random_range(0..3)]),
+                _ => (0..rng.random_range(1..8)).for_each(|_| team.call(node, robot, LONG_EXPIRY)),
+            }
+            team.run(rng.random_range(0..40_u64).pow(2));
+            team.finish_saving();
+        }
+        team.team.group(&everybody);
+        team.work = Duration::ZERO;
+        let end = team.team.now + Duration::from_secs(30);
+        while team.handed.len() < team.sent.len() && team.team.now < end {
+            team.run(100);
+        }
+        let lost = Vec::from_iter((0..team.sent.len()).filter(|number| !team.handed.contains(number)));
+        assert!(lost.is_empty(), "seed {seed}: {lost:?} have not come");
+    }
 }

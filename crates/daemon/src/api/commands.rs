@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_client::{clock, proto};
-use rille_commands::{Command, Inbox, Next, Outbox};
+use rille_commands::{Appetite, Command, Inbox, Next};
 use rille_core::{Start, Subscribe};
 use rille_types::{BootId, Time, TypeId};
 use tokio::sync::{Mutex, watch};
-use tokio::task::{JoinSet, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Result, Status};
@@ -20,12 +19,12 @@ use super::writes::Writer;
 use super::{replies, requests};
 use crate::shared::Shared;
 
-/// How soon an outbox is opened again while the node is down, or is a relay.
-const REOPEN_PAUSE: Duration = Duration::from_millis(250);
 /// A take that waits less is a poll: it may end before the caller's node can answer a question.
 const POLL: Duration = Duration::from_secs(1);
 /// For this long after a poll, the node expects the next.
 const BETWEEN_POLLS: Duration = Duration::from_secs(10);
+/// A program that polls more often than this is as good as waiting.
+const QUICK_POLLS: Duration = Duration::from_millis(50);
 
 /// The programs that serve a type take turns at its lock.
 type Turns = Mutex<Option<Served>>;
@@ -33,10 +32,8 @@ type Turns = Mutex<Option<Served>>;
 pub struct Commands {
     shared: Arc<Shared>,
     served: HashMap<TypeId, Arc<Turns>>,
-    /// For each type whose last poll has timed out, a task that gets the next command ready.
-    looks: Mutex<HashMap<TypeId, AbortOnDropHandle<()>>>,
-    /// A task for each type that can carry commands.
-    _outboxes: JoinSet<()>,
+    /// For each type, the task that has followed the last take.
+    interludes: std::sync::Mutex<HashMap<TypeId, AbortOnDropHandle<()>>>,
 }
 
 /// A type's inbox, in the boot that last served it.
@@ -48,17 +45,8 @@ struct Served {
 
 impl Commands {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let (team, mut outboxes) = (shared.team(), JoinSet::new());
-        for kind in team.type_ids().filter(|kind| rille_commands::expiry(team, *kind).is_ok()) {
-            let shared = shared.clone();
-            outboxes.spawn(async move {
-                while release(&shared, kind).await.is_err() {
-                    sleep(REOPEN_PAUSE).await;
-                }
-            });
-        }
-        let served = team.type_ids().map(|kind| (kind, Arc::default())).collect();
-        Self { served, looks: Mutex::default(), _outboxes: outboxes, shared }
+        let served = shared.team().type_ids().map(|kind| (kind, Arc::default())).collect();
+        Self { served, interludes: Default::default(), shared }
     }
 
     /// Returns once the command is saved.
@@ -88,7 +76,6 @@ impl Commands {
             let present = Subscribe { kinds: vec![kind], start: Start::Now, floors: Vec::new() };
             let (subscription, token) = boot.node.subscribe(now, present)?;
             boot.unsubscribe(subscription);
-            Outbox::note_call(&mut boot.node, kind, addressee);
             Ok(token)
         })?;
         let after = Some(replies::token(team, after.map_err(replies::refusal)?));
@@ -113,7 +100,9 @@ impl Commands {
         let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
         let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
         let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
-        Ok(proto::CommandReply { payload: timeout(left, reply).await.ok().transpose()? })
+        let payload = timeout(left, reply).await.ok().transpose()?;
+        let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
+        Ok(proto::CommandReply { was_not_run: payload.is_none() && is_unreleased.unwrap_or(false), payload })
     }
 
     /// `closed` tells of the end of the program's connection.
@@ -125,21 +114,28 @@ impl Commands {
         let team = self.shared.team();
         let kind = requests::kind(team, &request.kind)?;
         let wait = Duration::from_micros(request.wait_us);
-        self.looks.lock().await.remove(&kind);
+        if wait.is_zero() {
+            let check = async {
+                Served::current(&mut *self.served[&kind].lock().await, &self.shared, kind).map(drop)
+            };
+            return timeout(wait, check).await.unwrap_or(Ok(())).map(|()| Default::default());
+        }
+        self.interludes.lock().expect("no holder panics").remove(&kind);
+        let mut sequel = Sequel { commands: self, kind, closed, appetite: Appetite::Busy };
         let next = async {
             let mut turn = self.served[&kind].lock().await;
             let served = Served::current(&mut turn, &self.shared, kind)?;
-            if request.wait_us == 0 {
-                return Ok((None, false));
-            }
             let command = served.next(&self.shared, request.peek).await?;
-            Ok((command, request.peek))
+            Ok::<_, Status>((command, served.inbox.round_trip()))
         };
-        let (command, is_ready) = timeout(wait, next).await.unwrap_or(Ok::<_, Status>((None, false)))?;
-        if command.is_none() && !request.peek && !wait.is_zero() && wait < POLL {
-            let look = tokio::spawn(look(self.shared.clone(), self.served[&kind].clone(), kind, closed));
-            self.looks.lock().await.insert(kind, AbortOnDropHandle::new(look));
-        }
+        let found = timeout(wait, next).await.ok().transpose()?;
+        sequel.appetite = match found {
+            _ if request.peek => Appetite::Next,
+            None if wait < POLL => Appetite::All,
+            Some((_, round_trip)) if wait < POLL.min(round_trip * 2) => Appetite::Next,
+            _ => Appetite::Busy,
+        };
+        let (is_ready, command) = (request.peek && found.is_some(), found.and_then(|(command, _)| command));
         let command = command.map(|Command { id, payload, deadline, .. }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
@@ -150,30 +146,53 @@ impl Commands {
     }
 }
 
-/// Releases this node's commands of one type as their addressees ask for them, until the boot ends.
-async fn release(shared: &Shared, kind: TypeId) -> Result<()> {
-    let (id, mut readiness, mut outbox) = shared
-        .give_input(|boot, now| {
-            let outbox = Outbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
-            outbox.map(|outbox| (boot.id, boot.readiness_of(outbox.subscription()), outbox))
-        })?
-        .map_err(replies::refusal)?;
-    loop {
-        shared.wake_driver();
-        match shared
-            .with_same_boot(id, |boot, now| outbox.answer(&mut boot.node, now, shared.clock.wall_ms()))?
-        {
-            true => yield_now().await,
-            false => readiness.changed().await.map_err(|_| shared.why_ended())?,
-        }
+/// Starts an [`interlude`] when a take ends, or is cancelled.
+struct Sequel<'a> {
+    commands: &'a Commands,
+    kind: TypeId,
+    closed: CancellationToken,
+    /// What the program's next take will need.
+    appetite: Appetite,
+}
+
+impl Drop for Sequel<'_> {
+    fn drop(&mut self) {
+        let Commands { shared, served, interludes } = self.commands;
+        let task = interlude(shared.clone(), served[&self.kind].clone(), self.appetite, self.closed.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(task));
+        interludes.lock().expect("no holder panics").insert(self.kind, task);
     }
 }
 
-/// Asks for a command that comes between two polls, so that the second can take it at once.
-async fn look(shared: Arc<Shared>, turns: Arc<Turns>, kind: TypeId, closed: CancellationToken) {
-    let peek = async { Served::current(&mut *turns.lock().await, &shared, kind)?.next(&shared, true).await };
-    // The next poll meets any refusal itself.
-    closed.run_until_cancelled(timeout(BETWEEN_POLLS, peek)).await;
+/// Has commands ready for a program's next poll, and gives them back if that does not come. The next take meets any refusal itself.
+async fn interlude(shared: Arc<Shared>, turns: Arc<Turns>, appetite: Appetite, closed: CancellationToken) {
+    if appetite != Appetite::Busy {
+        for (appetite, span) in [(Appetite::Next, QUICK_POLLS), (appetite, BETWEEN_POLLS)] {
+            closed.run_until_cancelled(timeout(span, prepare(&shared, &turns, appetite))).await;
+        }
+    }
+    prepare(&shared, &turns, Appetite::Busy).await;
+}
+
+/// Keeps commands ready, until the boot ends or a busy program has none left to give back.
+async fn prepare(shared: &Shared, turns: &Turns, appetite: Appetite) -> Option<()> {
+    loop {
+        let mut turn = turns.lock().await;
+        let Served { boot, inbox, readiness } = turn.as_mut()?;
+        let mut readiness = readiness.clone();
+        readiness.mark_unchanged();
+        let until = shared.with_same_boot(*boot, |boot, now| inbox.prepare(&mut boot.node, now, appetite));
+        shared.wake_driver();
+        drop(turn);
+        let until = until.ok()?.ok().filter(|at| *at != Time::NEVER || appetite != Appetite::Busy)?;
+        wait(shared, &mut readiness, until).await.ok()?;
+    }
+}
+
+async fn wait(shared: &Shared, readiness: &mut watch::Receiver<()>, until: Time) -> Result<()> {
+    let now = shared.clock.now();
+    let woken = timeout(until.max(now) - now, readiness.changed()).await;
+    Ok(woken.unwrap_or(Ok(())).map_err(|_| shared.why_ended())?)
 }
 
 impl Served {
@@ -193,23 +212,17 @@ impl Served {
         })?
     }
 
-    async fn wait(&mut self, shared: &Shared, until: Time) -> Result<()> {
-        let now = shared.clock.now();
-        let woken = timeout(until.max(now) - now, self.readiness.changed()).await;
-        Ok(woken.unwrap_or(Ok(())).map_err(|_| shared.why_ended())?)
-    }
-
     /// Waits for a command, and takes it unless it only `peeks`. Cancelling this loses nothing.
     async fn next(&mut self, shared: &Shared, peeks: bool) -> Result<Option<Command>> {
         let advance = if peeks { Inbox::peek } else { Inbox::next };
         loop {
+            let next = shared
+                .with_same_boot(self.boot, |boot, now| advance(&mut self.inbox, &mut boot.node, now))?;
             shared.wake_driver();
-            match shared.with_same_boot(self.boot, |boot, now| {
-                advance(&mut self.inbox, &mut boot.node, now, shared.clock.wall_ms())
-            })? {
+            match next {
                 Ok(Next::Taken(command)) => return Ok(Some(command)),
                 Ok(Next::Ready) => return Ok(None),
-                Ok(Next::Wait(until)) => self.wait(shared, until).await?,
+                Ok(Next::Wait(until)) => wait(shared, &mut self.readiness, until).await?,
                 Err(refusal) => return Err(replies::refusal(refusal)),
             }
         }

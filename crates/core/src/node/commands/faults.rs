@@ -1,0 +1,91 @@
+//! What the last disk fault that this node has noticed may have made it forget of commands.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rille_types::{BootId, Policy, Time, TypeId};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Section, Stage, Store};
+use crate::{Node, RecordId};
+
+const KEY: &[u8] = &[0];
+/// All that format 4 noted of a fault: its incarnation, and the uptime of a boot since.
+const OLD_UPTIME: &[u8] = &[];
+
+pub struct FaultWatch {
+    last: Option<LastFault>,
+    /// The disk's incarnation and whether it was behind, when this boot last looked.
+    seen: (u64, bool),
+}
+
+#[derive(Serialize, Deserialize)]
+struct LastFault {
+    /// The running time by which all commands from before it have expired, and how long after it that is.
+    ends: Duration,
+    span: Duration,
+    /// This node's boots from before it whose commands may live. Their releases are not known.
+    boots: BTreeSet<BootId>,
+}
+
+impl FaultWatch {
+    pub fn load(store: &Store) -> Self {
+        Self { last: store.load(Section::Commands, KEY), seen: (store.incarnation(), false) }
+    }
+}
+
+impl Node {
+    /// For how far back this disk knows its hand-overs, if a command may be older than that.
+    pub fn command_memory(&mut self, now: Time) -> Option<Duration> {
+        self.watch_command_faults(now);
+        let LastFault { ends, span, .. } = self.commands.faults.last.as_ref()?;
+        let left = self.urgent.boots.time_left(now, *ends);
+        (!left.is_zero()).then(|| span.saturating_sub(left))
+    }
+
+    /// Whether a neighbour has yet to say if this disk has lost the time of a command so old.
+    pub fn awaits_word_on_past(&self, now: Time, age: Duration) -> bool {
+        age >= now - self.links.born
+            && matches!(self.store.hold_stage(), Some(Stage::Start | Stage::NewLog | Stage::Newcomer))
+    }
+
+    /// This node's boots whose commands may be released, oldest first.
+    pub(super) fn releasing_boots(&mut self, now: Time, kind: TypeId) -> Vec<BootId> {
+        self.watch_command_faults(now);
+        let is_known =
+            |boot: &_| self.commands.faults.last.as_ref().is_none_or(|it| !it.boots.contains(boot));
+        let known = self.earlier_boots(now, kind).into_iter().filter(is_known);
+        known.chain([self.store.boot]).collect()
+    }
+
+    fn earlier_boots(&self, now: Time, kind: TypeId) -> Vec<BootId> {
+        let next = RecordId { kind, origin: self.store.me, boot: self.store.boot, seq: u64::MAX };
+        self.urgent.boots.before(now, next).iter().flat_map(|boots| boots.iter().map(|it| it.0)).collect()
+    }
+
+    /// Stages a fault that has just been noticed. No commit may have the fault without this.
+    fn watch_command_faults(&mut self, now: Time) {
+        // The new incarnation begins only at the next poll.
+        let is_behind = matches!(self.store.hold_stage(), Some(Stage::Behind | Stage::Copying(_)));
+        let incarnation = self.store.incarnation();
+        let seen = std::mem::replace(&mut self.commands.faults.seen, (incarnation, is_behind));
+        let is_new = seen.0 != incarnation || is_behind && !seen.1;
+        if !is_new && (incarnation == 0 || self.commands.faults.last.is_some()) {
+            return;
+        }
+        let kinds = || self.schema.ids().filter(|kind| self.schema[*kind].policy == Policy::All);
+        let Some(span) = kinds().filter_map(|kind| Some(self.schema[kind].limits?.expiry)).max() else {
+            return;
+        };
+        let (boots, ago) = if is_new {
+            (kinds().flat_map(|kind| self.earlier_boots(now, kind)).collect(), Duration::ZERO)
+        } else {
+            let uptime: Option<(u64, Duration)> = self.store.load(Section::Commands, OLD_UPTIME);
+            (BTreeSet::new(), uptime.filter(|it| it.0 == incarnation).unwrap_or_default().1)
+        };
+        let fault =
+            LastFault { ends: self.urgent.boots.deadline(now, span.saturating_sub(ago)), span, boots };
+        self.store.save(Section::Commands, KEY, &fault);
+        self.commands.faults.last = Some(fault);
+    }
+}
