@@ -9,7 +9,7 @@ use rille_log::{Disk, Log, RunNo};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
 
 use crate::schema::Schema;
-use crate::store::record::{is_obsolete, unnumbered_key};
+use crate::store::record::{is_obsolete, take_placement, unnumbered_key};
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::{Store, StoreEvent};
 use crate::wire::RunName;
@@ -255,6 +255,7 @@ impl Archive {
                     let id = self.store[no].id_at(end);
                     let saved_ms = self.saved_ms(cursor, start..end)?;
                     if self.store.schema.is_urgent(id.kind) && id.origin != self.store.me {
+                        take_placement(&mut content);
                         let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
                         cursor.last =
                             Some(Logged { boot: id.boot, number, version: content.version, saved_ms });

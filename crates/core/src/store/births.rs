@@ -32,6 +32,8 @@ pub struct Births {
     clock: Option<u64>,
     /// For each type, oldest first.
     notes: BTreeMap<TypeId, VecDeque<BirthNote>>,
+    /// The clocks on which confirmed copies of teammates' records wait for a date.
+    clocks_of_copies: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -213,9 +215,14 @@ impl Store {
         table::tagged(&self.log, table::BIRTHS).filter_map(|(key, _)| key.first_chunk().copied()).collect()
     }
 
-    /// Whether any note was made on this clock.
+    pub fn set_clocks_of_copies(&mut self, clocks: BTreeSet<u64>) {
+        self.births.clocks_of_copies = clocks;
+    }
+
+    /// Whether the birth of any record that may live is noted on this clock.
     pub fn has_births_on(&self, clock: u64) -> bool {
-        self.births.notes.values().flatten().any(|note| note.clock == clock)
+        self.births.clocks_of_copies.contains(&clock)
+            || self.births.notes.values().flatten().any(|note| note.clock == clock)
     }
 
     /// Where the own records of a type are that earlier boots have written and that may still live, in order.

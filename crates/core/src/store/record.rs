@@ -41,6 +41,23 @@ pub fn unnumbered_key(key: &str) -> &str {
     key.split_once('\0').map_or(key, |(key, _)| key)
 }
 
+/// A teammate's time-sensitive record with its `placement` in a feed. A last zero byte in the key says that this precedes the payload.
+pub fn with_placement(key: &str, version: u64, placement: &[u8], payload: &[u8]) -> Content {
+    let mut bytes = Vec::new();
+    bytes.put_sized(placement);
+    bytes.extend_from_slice(payload);
+    Content { key: format!("{key}\0"), version, payload: Payload::plain(bytes.into()) }
+}
+
+/// Takes that off again. Up to format 4 there was none.
+pub fn take_placement(content: &mut Content) -> Option<Bytes> {
+    let (key, bytes) = (content.key.strip_suffix('\0')?, content.payload.clone().open()?);
+    let mut input = Take(&bytes);
+    let placement = bytes.slice_ref(input.sized()?);
+    (content.key, content.payload) = (key.to_owned(), Payload::plain(bytes.slice_ref(input.0)));
+    Some(placement)
+}
+
 /// Whether a key is that of a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
 pub fn is_obsolete(key: &str) -> bool {
     plain_key(key).starts_with('\0')

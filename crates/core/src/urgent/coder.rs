@@ -105,6 +105,13 @@ impl Coder {
 }
 
 impl Whole {
+    /// What any `plain` form of it has before and after the payload.
+    pub fn around_payload(&self, plain: &[u8]) -> [Vec<u8>; 2] {
+        let has_counter = !self.record.version.is_multiple_of(VERSIONS_PER_MS);
+        let end = plain.len() - usize::from(has_counter) * size_of::<u16>();
+        [plain[..end - self.record.payload.len()].to_vec(), plain[end..].to_vec()]
+    }
+
     /// Reads the plain bytes of a record in the feed of `id`'s stream and boot.
     pub fn decode(bytes: &Bytes, id: RecordId, is_latest: bool, expires: Option<Time>) -> Option<Self> {
         let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(bytes));

@@ -5,16 +5,18 @@
 
 mod copies;
 mod far;
+mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::work::counted;
-use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 pub use self::copies::ConfirmedCopies;
 use self::far::FarQuestion;
+use self::placement::{OpenParts, Placement};
 use super::feed::{Feed, Held};
 use super::sweep::Sweeper;
 use super::{Urgent, Whole, assemble};
@@ -22,8 +24,7 @@ use crate::intervals::{Class, ms};
 use crate::link::Links;
 use crate::schema::BRIEF;
 use crate::store::Store;
-use crate::store::deltas::payload::Payload;
-use crate::store::record::{Content, MOST_OVERHEAD_BYTES, numbered_key};
+use crate::store::record::{MOST_OVERHEAD_BYTES, numbered_key, with_placement};
 use crate::wire::{Draft, Envelope, Item, RunName};
 use crate::{CallId, Notice, Receipt, Record, RecordId};
 
@@ -55,8 +56,18 @@ pub struct Confirmations {
 #[derive(Default)]
 struct LoggedPart {
     rank: (u64, u64),
+    /// The boot of the feed that it was taken from.
+    feed: Option<BootId>,
     /// By when it has expired, with a margin for the doubt about its age.
     until: Time,
+}
+
+/// A record that has yet to be logged.
+struct UnsavedCopy {
+    /// The indices of its feed and its first part.
+    part: (usize, usize),
+    record: Record,
+    placement: Vec<u8>,
 }
 
 #[derive(PartialEq)]
@@ -268,7 +279,8 @@ impl Urgent {
             return false;
         }
         let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
-        let Some(Whole { record: asked, earlier, .. }) = assemble(feed, seq) else { return false };
+        let Some(whole) = assemble(feed, seq) else { return false };
+        let Whole { record: asked, earlier, .. } = &whole;
         let boots =
             earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)).chain([asked.id.boot]);
         let place = |record: &Record| (boots.clone().position(|boot| boot == record.id.boot), record.id.seq);
@@ -284,50 +296,60 @@ impl Urgent {
             {
                 if other.boot != boot {
                     records
-                        .extend(unsaved((index, other), 0..u64::MAX).filter(|(_, record)| precedes(record)));
+                        .extend(unsaved(now, (index, other), u64::MAX).filter(|copy| precedes(&copy.record)));
                 }
             }
-        }
-        let (start, has_earlier) = (if feed.is_latest { seq } else { 0 }, !records.is_empty());
-        records.extend(unsaved((index, feed), start..seq + 1));
-        if has_earlier {
-            records.sort_by_key(|(_, record)| place(record));
         }
         // Lasting copies cannot be pruned for long, so they leave the room that this node's own writes and the transit need.
         let kept =
             if feed.is_lasting { store.room_kept_from(Class::Key) } else { store.room_kept_from_urgent() };
-        let bytes: usize =
-            records.iter().map(|(_, it)| it.key.len() + it.payload.len() + MOST_OVERHEAD_BYTES).sum();
+        let (part, has_earlier) = ((index, feed.position(seq)), !records.is_empty());
+        if !feed.is_latest {
+            records.extend(unsaved(now, (index, feed), seq + 1));
+        } else if !feed.parts[part.1].saved {
+            records.push(UnsavedCopy {
+                part,
+                record: asked.clone(),
+                placement: self.place_value(part, &whole).encode(),
+            });
+        }
+        if has_earlier {
+            records.sort_by_key(|copy| place(&copy.record));
+        }
+        let size = |UnsavedCopy { record, placement, .. }: &UnsavedCopy| {
+            record.key.len() + placement.len() + record.payload.len() + MOST_OVERHEAD_BYTES
+        };
+        let bytes: usize = records.iter().map(size).sum();
         if bytes as u64 > store.disk_room().saturating_sub(kept) {
             self.feeds[index].roomless_until = now + ROOM_PAUSE;
             return false;
         }
-        for ((feed, position), record) in records {
-            self.feeds[feed].parts[position].saved = true;
-            self.log_once(now, store, record);
-        }
+        records.into_iter().for_each(|copy| self.log_once(now, store, copy));
         true
     }
 
-    /// Logs a record, unless it has been from another feed, or from an earlier place in this one.
-    fn log_once(&mut self, now: Time, store: &mut Store, record: Record) {
-        let RecordId { kind, origin, boot, .. } = record.id;
-        let key = if self.schema[kind].policy == Policy::Latest { &record.key[..] } else { "" };
+    /// Logs a record, unless it has been from another feed. One that a feed has anew is logged again, since its old parts are dead.
+    fn log_once(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        UnsavedCopy { part, record, placement }: UnsavedCopy,
+    ) {
+        let (RecordId { kind, origin, boot, .. }, feed) = (record.id, &mut self.feeds[part.0]);
+        feed.parts[part.1].saved = true;
+        let key = if feed.is_latest { &record.key[..] } else { "" };
         let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
-        let is_repeat = match self.schema[kind].policy {
-            Policy::Latest => logged.rank == rank(&record),
-            _ => logged.rank >= rank(&record),
+        let is_repeat = match feed.is_latest {
+            true => logged.rank == rank(&record),
+            false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot),
         };
         if !is_repeat {
-            logged.rank = rank(&record);
+            (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));
             logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
-            let (run, payload) =
-                (store.guest_run(RunName { kind, origin, boot }), Payload::plain(record.payload));
-            let is_latest = self.schema[kind].policy == Policy::Latest;
-            let key = if is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
-            let expiry = self.limits(kind).expiry;
+            let key = if feed.is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
+            let (run, expiry) = (store.guest_run(RunName { kind, origin, boot }), self.limits(kind).expiry);
             self.copies.note(now, &mut self.boots, store, run, expiry);
-            store.append(run, &Content { key, version: record.version, payload });
+            store.append(run, &with_placement(&key, record.version, &placement, &record.payload));
         }
     }
 
@@ -357,13 +379,15 @@ fn rank(record: &Record) -> (u64, u64) {
     (record.version, record.id.seq)
 }
 
-/// The whole records among some `parts` of a feed that are not marked as saved, each with the indices of the feed and its first part.
-fn unsaved(
-    (index, feed): (usize, &Feed),
-    parts: Range<u64>,
-) -> impl Iterator<Item = ((usize, usize), Record)> {
-    (feed.position(parts.start)..feed.position(parts.end)).filter_map(move |position| {
-        let first = Some(&feed.parts[position]).filter(|part| !part.saved)?.seq;
-        Some(((index, position), assemble(feed, first)?.record))
+/// The whole records of a stream's feed before part `end` that are not marked as saved.
+fn unsaved(now: Time, (index, feed): (usize, &Feed), end: u64) -> impl Iterator<Item = UnsavedCopy> {
+    let mut open = OpenParts::default();
+    feed.parts.range(..feed.position(end)).enumerate().filter_map(move |(position, part)| {
+        let copy = (!part.saved).then(|| assemble(feed, part.seq)).flatten().and_then(|whole| {
+            let placement = Placement::in_stream(feed, position, &whole, &open)?.encode();
+            Some(UnsavedCopy { part: (index, position), record: whole.record, placement })
+        });
+        open.pass(now, feed, part);
+        copy
     })
 }

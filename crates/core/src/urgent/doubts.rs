@@ -29,16 +29,17 @@ struct Doubt {
 }
 
 impl Doubts {
-    /// The store's birth notes must have been loaded.
-    pub(super) fn load(store: &mut Store) -> Self {
+    /// The store's birth notes must have been loaded. The confirmed copies of teammates' values, of the `copied` types, wait too.
+    pub(super) fn load(store: &mut Store, copied: BTreeSet<TypeId>) -> Self {
         if store.first_stage() == Some(Stage::Behind) {
             let is_stream = |key: &[u8; 2]| {
                 store
                     .kind_of(u16::from_be_bytes(*key))
                     .is_some_and(|kind| !store.schema.is_urgent_latest(kind))
             };
-            for key in store.types_with_births().into_iter().filter(|key| !is_stream(key)).collect::<Vec<_>>()
-            {
+            let mut types = store.types_with_births();
+            types.extend(copied.into_iter().map(|kind| store.type_prefix(kind)));
+            for key in types.into_iter().filter(|key| !is_stream(key)).collect::<Vec<_>>() {
                 let doubt = Doubt { is_open: true, boots: store.boots_with_births(&key) };
                 store.save(Section::UrgentHold, &key, &doubt);
             }
@@ -83,6 +84,9 @@ impl Urgent {
                 closed.push(kind);
             }
         }
-        closed.into_iter().for_each(|kind| self.begin_revival(now, store, kind));
+        for kind in closed {
+            self.begin_revival(now, store, kind);
+            self.begin_restoring();
+        }
     }
 }

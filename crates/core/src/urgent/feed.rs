@@ -30,6 +30,8 @@ const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 /// The first stretch of survivors has this many parts, and none has more than this share of them.
 const FIRST_STRETCH_PARTS: u64 = 4;
 const STRETCH_DIVISOR: u64 = 4;
+/// The parts of a [feed of copies](Feed::is_copied) count from here. No boot makes so many of its own.
+pub const FIRST_COPIED_PART: u64 = 1 << 41;
 
 pub struct Feed {
     pub kind: TypeId,
@@ -237,6 +239,11 @@ impl Feed {
         (self.is_current || self.is_latest || self.is_lasting) && !self.parts.is_empty()
     }
 
+    /// Whether its boot is not the origin's, but that of a node which has [confirmed](super::confirm) these values. It is never current.
+    pub fn is_copied(&self) -> bool {
+        self.top() >= FIRST_COPIED_PART
+    }
+
     /// Whether it is a lasting stream with a hole that nobody is filling.
     pub fn is_stuck(&self, now: Time) -> bool {
         self.is_lasting && !self.is_latest && self.frontier() < self.top() && now > self.updated + PATIENCE
@@ -374,6 +381,18 @@ impl Feed {
             self.done.insert(dead);
             self.note_change();
         }
+    }
+
+    /// Notes that those of some parts that have not arrived are dead.
+    pub fn fill_holes(&mut self, parts: Range<u64>) {
+        for hole in self.done.gaps(&parts).collect::<Vec<_>>() {
+            self.bury(hole);
+        }
+    }
+
+    /// The part from which on all have arrived or are dead, up to `seq`.
+    pub fn known_from(&self, seq: u64) -> u64 {
+        self.done.get(&seq).map_or(seq, |range| range.start)
     }
 
     pub fn note_sent(&mut self, seq: u64, links: &Links, listeners: NodeSet, now: Time) {
@@ -586,7 +605,7 @@ impl Feed {
         };
         let mut open = self.parts.range(..self.position(first)).filter(is_open).map(|other| other.seq);
         let (oldest, newest) = (open.clone().next(), open.next_back());
-        let known_from = self.done.get(&part.seq).map_or(first, |range| range.start.min(first));
+        let known_from = self.known_from(part.seq).min(first);
         (oldest.unwrap_or(first).min(self.frontier()), newest.map_or(0, |seq| seq + 1).max(known_from))
     }
 

@@ -174,7 +174,8 @@ impl Urgent {
             .filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin) && feed.is_for(links, node));
         let has_all =
             of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now));
-        (has_all && boot != self.boot && !self.revivals.has(kind)).then(|| told | NodeSet::of(self.me))
+        (has_all && boot != self.boot && !self.revivals.has(kind) && !self.revivals.has_copies)
+            .then(|| told | NodeSet::of(self.me))
     }
 
     fn tell_date(&mut self, boot: BootId, node: NodeId) {

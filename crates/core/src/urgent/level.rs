@@ -115,7 +115,8 @@ impl Urgent {
         let is_same =
             |question: &UrgentQuestion| question.boot == session.boot && question.at >= session.heard_since;
         // The question is repeated, and the answer must cover the survivors too.
-        let is_early = self.schema.urgent_latest().any(|kind| self.revivals.has(kind));
+        let is_early =
+            self.revivals.has_copies || self.schema.urgent_latest().any(|kind| self.revivals.has(kind));
         if is_early || self.level.questions[from].as_ref().is_some_and(is_same) {
             return;
         }

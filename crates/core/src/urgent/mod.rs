@@ -1,5 +1,5 @@
 //! Time-sensitive records. They travel apart from runs and live in memory. A record of unknown age is expired, so
-//! only `survivors` outlast a restart.
+//! only a node's own `survivors`, and the copies that it was asked to `confirm`, outlast a restart.
 //!
 //! `load` admits a write if the team's `reports` leave air for it, and `thinning` may skip versions of a busy key.
 //! `coding` and `bases` make a record smaller. It is cut into *parts*, which a [`Feed`] numbers and holds. `send` and `fill` put them in frames, once for everybody
@@ -158,8 +158,10 @@ impl Urgent {
         let (schema, size) = (store.schema.clone(), store.schema.team.nodes.len());
         let (intervals, radios) =
             (&links.intervals, || schema.team.radios().map(|radio| &links[radio.index]));
+        let copies = ConfirmedCopies::load(store, clock);
         let dating = Dating::load(now, store, clock);
         let mut boots = OwnBoots::load(now, store);
+        copies.spare(now, &mut boots, store);
         let mut urgent = Self {
             me: store.me,
             boot: store.boot,
@@ -169,13 +171,13 @@ impl Urgent {
             flags: FloorFlags::default(),
             rivals: Rivals::load(store),
             hold: ValueHold::begin(store),
-            copies: ConfirmedCopies::load(now, &mut boots, store),
             dating,
             boots,
             inquiries: PastInquiries::default(),
             undated: Some(BTreeSet::new()),
             revivals: Revivals::default(),
-            doubts: Doubts::load(store),
+            doubts: Doubts::load(store, copies.unread_kinds()),
+            copies,
             suspends: Suspends::load(store, clock),
             confirmations: Confirmations::default(),
             hubs: radios().map(|_| Hubs::default()).collect(),
@@ -310,6 +312,7 @@ impl Urgent {
     pub fn sweep(&mut self, now: Time, store: &mut Store) {
         self.dating.note_reading(now, store, false);
         self.boots.sweep(now, store);
+        self.copies.sweep(now, &mut self.boots, store);
         self.post_held(now, store);
         self.sweep_board(now, store);
         self.load.sweep(now);

@@ -242,7 +242,7 @@ impl Urgent {
     }
 
     /// The size of the parts of a record. Those of a larger one are half a frame, so that two still fill one.
-    fn cut_bytes(&self, kind: TypeId, record_bytes: usize) -> usize {
+    pub(super) fn cut_bytes(&self, kind: TypeId, record_bytes: usize) -> usize {
         let room = self.part_rooms[kind.index()];
         let is_halved = room > SMALL_FRAME_BYTES && record_bytes > self.part_bytes(kind);
         if is_halved { room / 2 - Part::OVERHEAD } else { self.part_bytes(kind) }

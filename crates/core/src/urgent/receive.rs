@@ -66,7 +66,7 @@ impl Urgent {
         if held.expires <= now && part.relayed.is_none() && was_linked && !feed.has(part.seq) {
             self.lateness.note(now, Sign::ExpiredHere, kind, origin);
         }
-        let (is_new, born) = (!feed.has(part.seq) && !is_doubtful, held.born);
+        let is_new = !feed.has(part.seq) && !is_doubtful;
         if is_new {
             feed.insert(held);
         } else {
@@ -85,40 +85,52 @@ impl Urgent {
             feed.bury(part.dead_from..part.first());
         }
         let whole = is_new.then(|| assemble(feed, part.first())).flatten();
-        if let Some(Whole { age_millis, earlier, .. }) = &whole {
+        let word = match part.relayed {
+            _ if part.superseded => Word::Superseded,
+            Some(_) => Word::Relayed,
+            None => Word::Newest,
+        };
+        self.take_record(now, store, (index, part.first()), whole, word, part.relayed.is_none());
+        is_doubtful
+    }
+
+    /// Follows a part of the record that starts with part `first` of a feed. `whole`: that record, if the part has completed it.
+    pub(super) fn take_record(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        (index, first): (usize, u64),
+        whole: Option<Whole>,
+        word: Word,
+        is_from_origin: bool,
+    ) {
+        let feed = &mut self.feeds[index];
+        if let Some(Whole { record, age_millis, earlier, .. }) = &whole {
+            let Held { born, count, .. } = feed.parts[feed.position(first)];
             feed.youngest = feed.youngest.max(born.saturating_add_unsigned(age_millis.saturating_mul(1000)));
             feed.follows.extend(earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)));
-        }
-        self.choose_current(index, part.relayed.is_none());
-        let Some(whole) = whole else {
-            self.post_in_order(now, index);
-            return is_doubtful;
-        };
-        let id = whole.record.id;
-        self.feeds[index].identify(part.first(), id);
-        if id.boot != boot {
-            self.feeds[index].note_survivor(id.boot, part.first() + part.count);
-        }
-        if self.feeds[index].is_latest {
-            let word = match part.relayed {
-                _ if part.superseded => Word::Superseded,
-                Some(_) => Word::Relayed,
-                None => Word::Newest,
-            };
-            self.accept_value(now, store, (index, part.first()), whole, word);
-        } else {
-            let Whole { record, earlier, is_ahead, .. } = whole;
-            let stamp = Stamp { version: record.version, is_ahead };
-            store.clock.hear(kind, "", stamp);
-            self.feeds[index].waiting.insert(part.first(), (record.id, earlier.clone()));
-            self.post_in_order(now, index);
-            if self.feeds[index].waiting.contains_key(&part.first()) && earlier.is_some() {
-                let mut post = Post::new(record, earlier);
-                post.is_early = true;
-                self.post(now, post);
+            self.choose_current(index, is_from_origin);
+            self.feeds[index].identify(first, record.id);
+            if record.id.boot != self.feeds[index].boot {
+                self.feeds[index].note_survivor(record.id.boot, first + count);
             }
         }
-        false
+        let Some(whole) = whole else {
+            self.choose_current(index, is_from_origin);
+            return self.post_in_order(now, index);
+        };
+        if self.feeds[index].is_latest {
+            return self.accept_value(now, store, (index, first), whole, word);
+        }
+        let Whole { record, earlier, is_ahead, .. } = whole;
+        store.clock.hear(record.id.kind, "", Stamp { version: record.version, is_ahead });
+        self.feeds[index].waiting.insert(first, (record.id, earlier.clone()));
+        self.post_in_order(now, index);
+        if self.feeds[index].waiting.contains_key(&first) && earlier.is_some() {
+            let mut post = Post::new(record, earlier);
+            post.is_early = true;
+            self.post(now, post);
+        }
     }
 
     /// A part as its feed holds it, unless it is a base, or a delta on one that is not here.
@@ -173,7 +185,7 @@ impl Urgent {
     /// That decides only what is relayed.
     fn choose_current(&mut self, index: usize, has_spoken: bool) {
         let feed = &self.feeds[index];
-        if feed.is_current || feed.origin == self.me {
+        if feed.is_current || feed.origin == self.me || feed.is_copied() || feed.top() == 0 && !has_spoken {
             return;
         }
         let is_later = |current: &Feed| {
@@ -211,11 +223,16 @@ impl Urgent {
         let may_be_vouched = word != Word::Superseded && !is_doubted;
         let is_newest = word == Word::Newest && may_be_vouched;
         if !is_newest && !self.is_guarded(&record) {
-            self.level.withhold(&record);
+            let has_as_good = self.board.has_shown(record.id.kind, &record.key, record.id.origin)
+                && self.board.floor(&record) >= record.version;
+            if !has_as_good {
+                self.level.withhold(&record);
+            }
             self.feeds[feed].unshown.extend(may_be_vouched.then_some(first));
             return;
         }
-        let must_wait = self.note_shown(now, store, &record) || !is_below_ceiling;
+        let is_shown = record.version >= self.board.floor(&record);
+        let must_wait = is_shown && (self.note_shown(now, store, &record) || !is_below_ceiling);
         let mut post = Post::new(record, None);
         post.is_on_clock = !stamp.is_ahead;
         if must_wait { self.staged.push(post) } else { self.post(now, post) }
@@ -229,7 +246,8 @@ impl Urgent {
             self.feeds.iter().filter(|feed| of_stream(feed) && (feed.is_current || id.origin == self.me));
         let values = heirs.filter_map(|feed| {
             let (version, expires) = feed.newest_until(key)?;
-            Some((version, feed.is_current, feed.youngest, feed.boot, expires + self.date_margin(id.kind)))
+            let rank = (feed.is_current, !feed.is_copied(), feed.youngest);
+            Some((version, rank, feed.boot, expires + self.date_margin(id.kind)))
         });
         if let Some((version, .., heir, expires)) = values.max() {
             let past =

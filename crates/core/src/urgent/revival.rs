@@ -25,13 +25,15 @@ use crate::store::{Store, Survivor, SurvivorAge, UnreadSurvivor, UnreadSurvivors
 /// The records that one step reads or publishes, over all types, which takes a few milliseconds.
 const STEP_RECORDS: usize = 4096;
 /// So many bytes of a payload count as one more record, since they are coded again.
-const RECORD_BYTES: usize = 256;
+pub(super) const RECORD_BYTES: usize = 256;
 /// The time from one step to the next. It is short, since the type's own new records wait for the last.
 const STEP_GAP: Duration = ms(8);
 
 #[derive(Default)]
 pub struct Revivals {
     types: BTreeMap<TypeId, Revival>,
+    /// Whether [confirmed copies](super::confirm) of teammates' records may be ready for a step.
+    pub(super) has_copies: bool,
     next_step: Time,
 }
 
@@ -84,7 +86,7 @@ impl Revivals {
     }
 
     pub fn due(&self) -> Time {
-        if self.types.is_empty() { Time::NEVER } else { self.next_step }
+        if self.types.is_empty() && !self.has_copies { Time::NEVER } else { self.next_step }
     }
 
     pub(super) fn has(&self, kind: TypeId) -> bool {
@@ -105,14 +107,24 @@ impl Urgent {
         }
     }
 
+    /// Has the next step look for confirmed copies that have become ready.
+    pub(super) fn begin_restoring(&mut self) {
+        self.revivals.has_copies = !self.copies.unread_kinds().is_empty();
+        if self.revivals.has_copies {
+            self.level.forget_questions();
+        }
+    }
+
     /// Takes one step.
     pub fn revive(&mut self, now: Time, store: &mut Store) {
-        self.revive_within(now, store, STEP_RECORDS / self.revivals.types.len().max(1));
+        let shares = self.revivals.types.len() + usize::from(self.revivals.has_copies);
+        self.revive_within(now, store, STEP_RECORDS / shares.max(1));
     }
 
     /// Handles up to so many `records` of each type.
     pub(super) fn revive_within(&mut self, now: Time, store: &mut Store, records: usize) {
         self.revivals.next_step = now + STEP_GAP;
+        self.revivals.has_copies = self.revivals.has_copies && self.restore_copies(now, store, records);
         for (kind, mut revival) in std::mem::take(&mut self.revivals.types) {
             let mut left = records;
             while left > 0 && revival.stage != RevivalStage::Done {

@@ -101,6 +101,7 @@ impl Urgent {
         for kind in schema.ids().filter(|kind| schema.is_urgent(*kind)) {
             self.begin_revival(now, store, kind);
         }
+        self.begin_restoring();
         self.revive_within(now, store, usize::MAX);
     }
 
@@ -117,6 +118,7 @@ impl Urgent {
             for kind in schema.ids().filter(|kind| schema.is_lasting(*kind)) {
                 self.begin_revival(now, store, kind);
             }
+            self.begin_restoring();
             self.revive(now, store);
         }
     }

@@ -63,6 +63,7 @@ impl Urgent {
         self.board.records_mut().chain(self.staged.iter_mut().map(|post| &mut post.record)).for_each(age);
         self.thinning.values_mut().for_each(|thinning| thinning.age());
         self.revivals.age();
+        self.copies.age(store);
         true
     }
 }

@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod boots;
 mod charges;
+mod copies;
 mod dating;
 mod departures;
 mod expiries;

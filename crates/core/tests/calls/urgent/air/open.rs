@@ -1,7 +1,5 @@
 //! Open bugs, which `docs/known-issues.md` lists. Each test asserts the right behaviour, and is expected to fail.
 
-use rille_log::SimDisk;
-
 use super::boots::restart_suspected;
 use super::*;
 
@@ -48,20 +46,6 @@ fn a_value_between_two_restores_beats_the_lost_past() {
     restart_suspected(&mut team, false);
     meet(&mut team);
     assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
-}
-
-#[test]
-#[should_panic(expected = "a living record is not given")]
-fn a_confirmed_copy_is_given_after_its_holders_restart() {
-    let (mut team, kind) = team(2, true, Policy::All, 600);
-    let receipt = team.write(0, kind, "", b"steep");
-    let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
-    team.run(1);
-    assert_eq!(team.answers(0), [rille_core::Notice::Replicated(call)]);
-    team.replace_disk(0, SimDisk::new(9));
-    team.restart_process(1);
-    meet(&mut team);
-    assert_eq!(team.history(1, kind), [Some(b"steep".into())], "a living record is not given");
 }
 
 #[test]
