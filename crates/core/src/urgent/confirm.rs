@@ -290,7 +290,7 @@ impl Urgent {
                 return false;
             }
             // It has not waited for the survivors, which are in the feeds of earlier boots.
-            let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(&asked);
+            let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(asked);
             for (index, other) in
                 self.feeds.iter().enumerate().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin))
             {
