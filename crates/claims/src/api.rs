@@ -115,6 +115,7 @@ pub enum Outcome {
     /// This node has been retired.
     Retired,
     /// This node has been retired or made a relay in the middle of the call, which teammates may yet carry through.
+    /// Or the grant has ended, and the task has been taken away so often since that it no longer shows by which call.
     Unknown,
     /// The node that was to be retired if it is dead stays in the team.
     Spared {

@@ -6,9 +6,9 @@ use std::mem::take;
 use rille_types::{NodeId, NodeSet, Role, Time};
 
 use crate::job::{Context, Goal, Job, Step};
-use crate::register::Owner;
 use crate::roll_call::RollCall;
 use crate::succession::{ChangeCall, ROSTER};
+use crate::value::Owner;
 use crate::{Claims, Outcome, Output, Request};
 
 /// A [`Request::Mine`]: a barrier, then a confirmation of each task that is or could become this node's.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rille_types::{BootId, NodeId, NodeSet, Role, Time};
 
-use crate::register::{Owner, Value};
 use crate::saved::Key;
 use crate::succession::ROSTER;
 use crate::wire::{Fact, Item, Link, Message, Position, Recovery, encode};
@@ -107,7 +106,7 @@ impl Claims {
         self.tasks.merge(self.config.me, task, fact);
         // An operator may have taken the task away.
         if let Some(&fence) = self.calls.confirmed.get(task)
-            && self.tasks.get(task).chosen_value() != (Value { owner: Owner::Holder(self.config.me), fence })
+            && self.tasks.get(task).chosen_value().grant_of(self.config.me) != Some(fence)
         {
             self.calls.confirmed.remove(task);
         }

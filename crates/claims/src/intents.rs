@@ -11,7 +11,8 @@ use rille_types::{BootId, NodeId};
 
 use crate::Claims;
 use crate::peers::Votes;
-use crate::register::{Ballot, Owner, Proposal, Value};
+use crate::register::{Ballot, Proposal};
+use crate::value::Value;
 use crate::wire::Fact;
 
 /// The promises for a task's highest ballot, which may be heard before the intent itself.
@@ -64,7 +65,7 @@ impl Claims {
                 && ballot.roster() == self.roster.number
                 && self.peers.newest(ballot.node).is_some_and(|head| head.position.boot == ballot.boot)
                 && promises.voters(&self.peers).len() + 1 >= self.roster.majority()
-                && register.accepted_value() == (Value { owner: Owner::Nobody, fence })
+                && register.accepted_value() == Value::free(fence)
             {
                 let value = register.accepted_value().granted_to(ballot.node);
                 self.learn(&task, &Fact::Accepted(Proposal { ballot, value }));

@@ -6,8 +6,9 @@ use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
 use crate::peers::{Peers, Votes};
-use crate::register::{Ballot, Owner, Proposal, Register, Value};
+use crate::register::{Ballot, Proposal, Register};
 use crate::roster::Roster;
+use crate::value::{Ender, Owner, Value};
 use crate::wire::Fact;
 use crate::{Config, Outcome, Revocation};
 
@@ -84,8 +85,8 @@ pub struct Job {
     round: Option<Round>,
     patience: Option<Patience>,
     rounds_started: u32,
-    /// One of its rounds found the task held by this node.
-    held: bool,
+    /// The grant to this node that one of its rounds has found.
+    held: Option<u64>,
     /// One of its rounds has proposed a change, which teammates may carry through without this node.
     pub has_proposed: bool,
     /// The grant that one of its rounds proposed to take away. It takes away no later one.
@@ -102,7 +103,7 @@ impl Job {
             round: None,
             patience: None,
             rounds_started: 0,
-            held: false,
+            held: None,
             has_proposed: false,
             taken: None,
         }
@@ -159,7 +160,7 @@ impl Job {
 
     /// Whether it has proposed to let go of the task, which may have taken effect unseen.
     pub fn may_have_given_up(&self) -> bool {
-        self.held && matches!(self.goal, Goal::Release | Goal::Complete | Goal::Revoke(_))
+        self.held.is_some() && matches!(self.goal, Goal::Release | Goal::Complete | Goal::Revoke(_))
     }
 
     pub fn step(&mut self, register: &Register, context: &mut Context) -> Step {
@@ -199,7 +200,8 @@ impl Job {
         };
         let ballot = Ballot { round, node: context.config.me, boot: context.config.boot };
         let base = register.accepted_value();
-        let intent = (self.goal == Goal::Claim && base.owner == Owner::Nobody).then_some(base.fence);
+        // An intent names its value by the fencing number alone.
+        let intent = (self.goal == Goal::Claim && base == Value::free(base.fence)).then_some(base.fence);
         let (promises, acceptances) = Default::default();
         self.round = Some(Round { ballot, intent, value: None, promises, acceptances });
         self.least_ballot = self.least_ballot.and(Some(Some(ballot)));
@@ -228,16 +230,14 @@ impl Job {
         match round.value.clone() {
             Some(value) => Some(Step::Say(Fact::Chosen(Proposal { ballot, value }, voters))),
             None if !highest => None,
-            None if !intent_taken
-                && round.intent.is_some_and(|fence| base != Value { owner: Owner::Nobody, fence }) =>
-            {
+            None if !intent_taken && round.intent.is_some_and(|fence| base != Value::free(fence)) => {
                 Some(self.start_round(register, context))
             }
             None => {
                 round.value = Some(next.clone());
                 self.least_ballot = Some(Some(ballot));
                 self.has_proposed |= next != base;
-                self.held |= base.owner == Owner::Holder(me);
+                self.held = base.grant_of(me).or(self.held);
                 // A retired node's tasks are free already.
                 let is_free = matches!(base.owner, Owner::Holder(holder) if context.retired.contains(holder));
                 if matches!(self.goal, Goal::Revoke(_)) && next != base && !is_free {
@@ -272,7 +272,7 @@ impl Job {
     /// What the goal makes of `value`. Applying it twice changes nothing more, so a round can be repeated.
     fn change(&self, value: &Value, context: &Context) -> Value {
         let me = context.config.me;
-        let owned_by = |owner| Value { owner, fence: value.fence };
+        let owned_by = |owner| value.owned_by(owner);
         match (self.goal, &value.owner) {
             (Goal::Claim, Owner::Nobody) => value.granted_to(me),
             (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => value.granted_to(me),
@@ -281,9 +281,9 @@ impl Job {
             (Goal::Revoke(_), Owner::Holder(holder)) if context.retired.contains(*holder) => {
                 owned_by(Owner::Nobody)
             }
-            (Goal::Revoke(terms), Owner::Holder(_)) if self.may_take(terms, value) => owned_by(Owner::Nobody),
+            (Goal::Revoke(terms), Owner::Holder(_)) if self.may_take(terms, value) => value.revoked_by(me),
             (Goal::Revoke(terms), Owner::Finisher(_)) if terms.reopen && self.may_take(terms, value) => {
-                owned_by(Owner::Nobody)
+                value.revoked_by(me)
             }
             (Goal::NextRoster, _) => match context.proposal {
                 Some(next) if value.roster_after(context.roster.number).is_none() => {
@@ -306,7 +306,12 @@ impl Job {
         // A grant that has been completed in the meantime has not been taken away.
         let taken = self.taken.filter(|&(_, fence)| value.owner == Owner::Nobody || value.fence > fence);
         if let Some((from, fence)) = taken {
-            return Some(Outcome::Revoked { from, fence });
+            return Some(match value.ender(fence) {
+                Ender::Revoker(node) if node == me => Outcome::Revoked { from, fence },
+                // Another call has freed the task during this one.
+                Ender::Revoker(_) | Ender::Holder => Outcome::Done,
+                Ender::Forgotten => Outcome::Unknown,
+            });
         }
         Some(match (self.goal, value.owner.clone()) {
             (Goal::NextRoster, _) => return None,
@@ -317,7 +322,11 @@ impl Job {
             (Goal::Claim | Goal::Complete | Goal::Revoke(_), Owner::Finisher(by)) => {
                 Outcome::AlreadyCompleted { by }
             }
-            (Goal::Release, _) if self.held => Outcome::Done,
+            (Goal::Release, _) => match self.held.map(|fence| value.ender(fence)) {
+                Some(Ender::Holder) => Outcome::Done,
+                Some(Ender::Forgotten) => Outcome::Unknown,
+                Some(Ender::Revoker(_)) | None => Outcome::NotHolder,
+            },
             (Goal::Revoke(_), _) => Outcome::Done,
             _ => Outcome::NotHolder,
         })

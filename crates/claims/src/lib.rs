@@ -38,6 +38,7 @@ mod succession;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod value;
 mod wire;
 
 pub use api::{
@@ -50,3 +51,4 @@ pub use copies::Fingerprint;
 pub use recovery::Handover;
 pub use roll_call::Sighting;
 pub use roster::{Change, Newcomer, Roster};
+pub use value::MOST_REVOCATIONS;

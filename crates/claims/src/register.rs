@@ -3,7 +3,7 @@
 use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::Roster;
+use crate::value::Value;
 use crate::wire::Fact;
 
 /// Orders the attempts to change a task. The boot keeps it unique when a disk forgets earlier attempts.
@@ -25,46 +25,6 @@ impl Ballot {
 
     pub fn roster(self) -> u32 {
         (self.round >> 32) as u32
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Owner {
-    #[default]
-    Nobody,
-    Holder(NodeId),
-    Finisher(NodeId),
-    /// Only in the register of the roster, which is no task.
-    Roster(Box<Roster>),
-}
-
-/// What the team agrees on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Value {
-    pub owner: Owner,
-    /// The number of grants so far.
-    pub fence: u64,
-}
-
-impl Value {
-    pub fn granted_to(&self, node: NodeId) -> Self {
-        Self { owner: Owner::Holder(node), fence: self.fence.saturating_add(1) }
-    }
-
-    /// The node that holds or has completed the task.
-    pub fn node(&self) -> Option<NodeId> {
-        match self.owner {
-            Owner::Holder(node) | Owner::Finisher(node) => Some(node),
-            Owner::Nobody | Owner::Roster(_) => None,
-        }
-    }
-
-    /// The roster in it, if that is later than the one with this number.
-    pub fn roster_after(&self, number: u32) -> Option<&Roster> {
-        match &self.owner {
-            Owner::Roster(roster) if roster.number > number => Some(roster),
-            _ => None,
-        }
     }
 }
 

@@ -7,8 +7,8 @@ use rille_types::{NodeId, NodeSet, Role};
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
 use crate::recovery::Past;
-use crate::register::Owner;
 use crate::succession::{ChangeCall, ROSTER};
+use crate::value::Owner;
 use crate::{Claims, Fingerprint, Obstacle, Output, Pending, Request, TaskState, TaskView};
 
 /// Why a request has no answer yet, and the nodes whose answer could help.

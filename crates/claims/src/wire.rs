@@ -5,10 +5,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::copies::Generation;
-use crate::register::{Ballot, Owner, Proposal};
+use crate::register::{Ballot, Proposal};
 use crate::retirements::Agreed;
 use crate::roll_call::{Question, Testimony};
 use crate::roster::Roster;
+use crate::value::Owner;
 use crate::{Capacity, Config};
 
 /// The first byte of every message and of every saved value. Enums may gain variants at their ends without a new one.

@@ -229,7 +229,7 @@ impl Claims {
                 let has_claimed = self
                     .calls_of(&title)
                     .any(|call| call.node == from && matches!(call.request, Request::Claim(_)));
-                if !has_claimed || terms.fence.is_some_and(|most| fence > most) {
+                if !has_claimed || terms.fence.is_some_and(|named| fence != named) {
                     objections.push(format!(
                         "was wrongly told that it took {title:?} number {fence} away from {}",
                         facts.name(from)
@@ -255,6 +255,12 @@ impl Claims {
             }
             (Request::Claim(_), Outcome::Refused { .. }) => {}
             (_, Outcome::Retired | Outcome::Unknown) if self.retiring.contains(node) => {}
+            (Request::Release(title) | Request::Revoke(title, _), Outcome::Unknown)
+                if self
+                    .calls_of(&title)
+                    .filter(|call| matches!(call.request, Request::Revoke(..)) && call.ended >= called)
+                    .count()
+                    >= rille_claims::MOST_REVOCATIONS => {}
             (request, outcome) => objections.push(format!("asked {request:?} and was answered {outcome:?}")),
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));

@@ -1,6 +1,6 @@
 //! Judges answers by what applications asked and were told, and by nothing inside the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{NodeId, NodeSet};
 
@@ -22,6 +22,11 @@ struct Task {
     grants: BTreeMap<u64, NodeId>,
     /// The highest fencing number that is known to have been taken away.
     revoked: u64,
+    /// The grant that each node was last told of, unless it has claimed since.
+    told: BTreeMap<NodeId, u64>,
+    /// The grants that a call has been told that it has ended.
+    ended: BTreeSet<u64>,
+    revocations_asked: usize,
     finishers: NodeSet,
     /// Those whose completion an operator may have undone.
     reopened: NodeSet,
@@ -113,6 +118,7 @@ impl Oracle {
         let Some(task) = request.task().and_then(|name| self.tasks.get_mut(name)) else { return };
         if let Request::Claim(_) = request {
             task.possible.insert(node);
+            task.told.remove(&node);
             if task.revocations > 0 {
                 task.expose();
             }
@@ -121,6 +127,7 @@ impl Oracle {
         }
         if let Request::Revoke(_, terms) = request {
             task.revocations += 1;
+            task.revocations_asked += 1;
             task.expose();
             task.completed &= !terms.reopen;
             let fellows = self.calls.values_mut().filter(|call| call.request.task() == request.task());
@@ -200,6 +207,9 @@ impl Task {
             (Request::Claim(name), &Outcome::Granted { fence }) => {
                 return self.grant(call, name, fence, leaving);
             }
+            (Request::Release(_) | Request::Revoke(..), Outcome::Unknown) => {
+                return require(self.revocations_asked >= crate::MOST_REVOCATIONS, "a needless doubt");
+            }
             (Request::Revoke(name, terms), outcome) => {
                 return self.judge_revocation(call, name, *terms, outcome);
             }
@@ -212,7 +222,10 @@ impl Task {
                 self.completed |= !self.reopened.contains(by);
             }
             (Request::Complete(_), Outcome::Done) => self.completed |= !self.reopened.contains(call.node),
-            (Request::Release(_), Outcome::Done) => {}
+            (Request::Release(_), Outcome::Done) => {
+                let fence = self.told.get(&call.node);
+                require(fence.is_none_or(|fence| self.ended.insert(*fence)), "a grant has ended twice")?;
+            }
             (Request::Release(_) | Request::Complete(_), Outcome::NotHolder) => {
                 require(!call.held_at_turn, "a holder was told that it is none")?;
             }
@@ -229,6 +242,7 @@ impl Task {
                     "taken from a node that had nothing",
                 )?;
                 require(terms.fence.is_none_or(|named| fence == named), "another grant was taken away")?;
+                require(self.ended.insert(fence), "a grant has ended twice")?;
                 self.revoked = self.revoked.max(fence);
             }
             // What was granted before the call has ended.
@@ -269,6 +283,7 @@ impl Task {
         require(fence >= granted && fence > revoked, "a grant that had ended")?;
         let is_next = Some(fence) > newest && self.certain != Some(node);
         require(Some(fence) == newest || is_next || is_late, "a wrong fencing number")?;
+        self.told.insert(node, fence);
         if !is_exposed {
             self.certain = Some(node);
             self.reopened.remove(node);

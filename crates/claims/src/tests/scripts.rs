@@ -402,3 +402,30 @@ fn mine_comes_after_an_earlier_claim_of_a_task_that_seemed_to_be_held() {
     world.settle(world.team());
     assert_eq!(world.answers[A.index()], Some(Outcome::Mine(vec![("task-17".into(), 2)])));
 }
+
+#[test]
+fn of_calls_that_race_to_end_a_grant_exactly_one_is_told_that_it_has() {
+    let revoke = || Request::Revoke("task-17".into(), Revocation { fence: Some(1), ..Revocation::default() });
+    for seed in 0..1_000 {
+        let (world, random) = (&mut World::settled(5, 1, None), &mut Pcg64::seed_from_u64(seed));
+        assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+        let mut calls = vec![(A, release()), (B, revoke()), (C, revoke()), (D, claim())];
+        for _ in 0..150 {
+            let node = NodeId(random.random_range(0..5));
+            match random.random_range(0..12) {
+                0 if !calls.is_empty() => {
+                    let (node, request) = calls.swap_remove(random.random_range(0..calls.len()));
+                    world.ask(node, request);
+                }
+                1..=3 if world.has_timer(node) => world.fire_timer(node),
+                _ => world.deliver_each(node, NodeSet::from_bits(random.random_range(0..32)), 3),
+            }
+            world.run(node);
+        }
+        calls.into_iter().for_each(|(node, request)| world.ask(node, request));
+        world.demand_answers(world.team(), false);
+        let revokers = world.answers.iter().filter(|it| matches!(it, Some(Outcome::Revoked { .. }))).count();
+        let enders = revokers + usize::from(world.answers[A.index()] == Some(Outcome::Done));
+        assert_eq!((enders, &world.verdict), (1, &Ok(())), "seed {seed}: {:?}", world.answers);
+    }
+}

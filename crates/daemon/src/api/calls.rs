@@ -192,7 +192,8 @@ fn outcome_in(answer: Notice) -> Result<Outcome> {
         Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
         Notice::Claim(_, Outcome::Impossible(cause)) => Err(replies::refusal(Refusal::Invalid(cause))),
         Notice::Claim(_, Outcome::Unknown) => Err(tonic::Status::data_loss(
-            "this node has been retired or made a relay during the call, which teammates may yet carry through: ask another node",
+            "this node has been retired or made a relay during the call, which teammates may yet carry through: ask another node. \
+             Or the task has been revoked so often meanwhile that it no longer shows which call ended the grant",
         )),
         Notice::Claim(_, outcome) => Ok(outcome),
         other => Err(replies::mismatch(other)),

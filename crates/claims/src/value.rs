@@ -1,0 +1,126 @@
+//! What the team agrees on about one task.
+
+use rille_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Roster;
+
+/// How many revocations a task remembers. A call that more of them overtake cannot tell whether it has ended its grant.
+pub const MOST_REVOCATIONS: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Owner {
+    #[default]
+    Nobody,
+    Holder(NodeId),
+    Finisher(NodeId),
+    /// Only in the register of the roster, which is no task.
+    Roster(Box<Roster>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "(EncodedOwner, u64)", into = "(EncodedOwner, u64)")]
+pub struct Value {
+    pub owner: Owner,
+    /// The number of grants so far.
+    pub fence: u64,
+    /// The last grants that have been taken away, oldest first, each with the node that has done it.
+    revocations: Vec<(u64, NodeId)>,
+}
+
+/// Who has ended a grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ender {
+    /// Its holder, or that one's retirement.
+    Holder,
+    Revoker(NodeId),
+    Forgotten,
+}
+
+impl Value {
+    /// A free task that has never been taken away.
+    pub fn free(fence: u64) -> Self {
+        Self { fence, ..Self::default() }
+    }
+
+    pub fn owned_by(&self, owner: Owner) -> Self {
+        Self { owner, fence: self.fence, revocations: self.revocations.clone() }
+    }
+
+    pub fn granted_to(&self, node: NodeId) -> Self {
+        Self { fence: self.fence.saturating_add(1), ..self.owned_by(Owner::Holder(node)) }
+    }
+
+    pub fn revoked_by(&self, node: NodeId) -> Self {
+        let kept = &self.revocations[self.revocations.len().saturating_sub(MOST_REVOCATIONS - 1)..];
+        Self { revocations: [kept, &[(self.fence, node)]].concat(), ..Self::free(self.fence) }
+    }
+
+    /// Who has ended the grant with this fencing number, which must have ended.
+    pub fn ender(&self, fence: u64) -> Ender {
+        match self.revocations.iter().find(|(revoked, _)| *revoked == fence) {
+            Some(&(_, node)) => Ender::Revoker(node),
+            None if self.revocations.len() >= MOST_REVOCATIONS && self.revocations[0].0 > fence => {
+                Ender::Forgotten
+            }
+            None => Ender::Holder,
+        }
+    }
+
+    /// The fencing number with which a node holds the task, if it does.
+    pub fn grant_of(&self, node: NodeId) -> Option<u64> {
+        (self.owner == Owner::Holder(node)).then_some(self.fence)
+    }
+
+    /// The node that holds or has completed the task.
+    pub fn node(&self) -> Option<NodeId> {
+        match self.owner {
+            Owner::Holder(node) | Owner::Finisher(node) => Some(node),
+            Owner::Nobody | Owner::Roster(_) => None,
+        }
+    }
+
+    /// The roster in it, if that is later than the one with this number.
+    pub fn roster_after(&self, number: u32) -> Option<&Roster> {
+        match &self.owner {
+            Owner::Roster(roster) if roster.number > number => Some(roster),
+            _ => None,
+        }
+    }
+}
+
+/// Up to 0.6.0 a value had no revocations, and one without any is encoded as it was then.
+#[derive(Serialize, Deserialize)]
+enum EncodedOwner {
+    Nobody,
+    Holder(NodeId),
+    Finisher(NodeId),
+    Roster(Box<Roster>),
+    AfterRevocations(Vec<(u64, NodeId)>, Owner),
+}
+
+impl From<Value> for (EncodedOwner, u64) {
+    fn from(Value { owner, fence, revocations }: Value) -> Self {
+        let encoded = match owner {
+            owner if !revocations.is_empty() => EncodedOwner::AfterRevocations(revocations, owner),
+            Owner::Nobody => EncodedOwner::Nobody,
+            Owner::Holder(node) => EncodedOwner::Holder(node),
+            Owner::Finisher(node) => EncodedOwner::Finisher(node),
+            Owner::Roster(roster) => EncodedOwner::Roster(roster),
+        };
+        (encoded, fence)
+    }
+}
+
+impl From<(EncodedOwner, u64)> for Value {
+    fn from((encoded, fence): (EncodedOwner, u64)) -> Self {
+        let owner = match encoded {
+            EncodedOwner::AfterRevocations(revocations, owner) => return Self { owner, fence, revocations },
+            EncodedOwner::Nobody => Owner::Nobody,
+            EncodedOwner::Holder(node) => Owner::Holder(node),
+            EncodedOwner::Finisher(node) => Owner::Finisher(node),
+            EncodedOwner::Roster(roster) => Owner::Roster(roster),
+        };
+        Self::free(fence).owned_by(owner)
+    }
+}
