@@ -105,7 +105,8 @@ impl Claims {
             return;
         }
         self.propose_roster();
-        if self.past.may_be_shared() {
+        // A claim before the recovery would make a copy's grant pass for this boot's.
+        if self.past.may_be_shared() || self.own_grants.is_some() && !self.recovered {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();
@@ -142,6 +143,7 @@ impl Claims {
                 roster: &self.roster,
                 proposal: self.succession.proposal.as_ref(),
                 votes,
+                may_hold: self.barriers.has_passed(self.fingerprint_barrier),
                 retired: self.retired,
                 leaving: self.retirements.leaving(&self.roster),
                 peers: &self.peers,
@@ -154,6 +156,9 @@ impl Claims {
                     return;
                 }
                 Step::Say(fact) => {
+                    if job.goal == Goal::Claim {
+                        self.note_own_claim(task);
+                    }
                     self.learn(task, &fact);
                     self.tasks.announce(task, fact);
                 }

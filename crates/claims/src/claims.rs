@@ -10,6 +10,7 @@ use crate::capacity::Capacities;
 use crate::copies::Generations;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
+use crate::own_grants::OwnGrants;
 use crate::peers::Peers;
 use crate::recovery::Past;
 use crate::retirements::Retirements;
@@ -43,6 +44,10 @@ pub struct Claims {
     /// A teammate has told this boot of one that its disk did not know.
     pub(crate) lacks_boots: bool,
     pub(crate) generations: Generations,
+    /// The barrier that follows this boot's new fingerprint, or 0. No task is confirmed before it has passed.
+    pub(crate) fingerprint_barrier: u32,
+    /// Present if a copy of this node may have been granted tasks.
+    pub(crate) own_grants: Option<OwnGrants>,
     pub(crate) capacities: Capacities,
     /// The newcomers whose addition this node has confirmed while nobody could say that they have never run.
     pub(crate) unwitnessed: NodeSet,
@@ -86,6 +91,7 @@ impl Claims {
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.examine_disk();
+        claims.watch_grants();
         claims.peers.learn_boot(claims.config.me, claims.config.boot);
         claims
     }
@@ -100,6 +106,8 @@ impl Claims {
             is_vouched_for: false,
             lacks_boots: false,
             generations: Generations::default(),
+            fingerprint_barrier: 0,
+            own_grants: None,
             capacities: Capacities::default(),
             unwitnessed: NodeSet::EMPTY,
             excused: Vec::new(),
@@ -170,6 +178,7 @@ impl Claims {
         self.woken = false;
         let was_recovered = self.recovered;
         self.advance_recovery();
+        self.end_needless_doubt();
         self.follow_fingerprint();
         self.advance_retirements();
         self.confirm_own_tasks(!was_recovered);

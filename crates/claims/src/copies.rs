@@ -5,7 +5,8 @@
 //!
 //! Invariant: a boot neither votes nor answers while a fingerprint of its node's latest generation differs from its own.
 //! Only an operator's word starts a generation that differs from the last. Nor does a boot answer about tasks if that generation is
-//! news to its disk, and nothing shows that it is from the same machine.
+//! news to its disk, and nothing shows that it is from the same machine, unless the node holds no task.
+//! It confirms no task before a majority has its fingerprint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -37,6 +38,10 @@ impl Fingerprint {
     pub const KERNEL_BOOT: u8 = 13;
     /// The sources that a boot has not seen itself, and has only kept from earlier ones.
     const UNSEEN: u8 = 14;
+    /// Present on a virtual machine, whose clone may have all its serial numbers and addresses.
+    pub const VIRTUAL: u8 = 15;
+    /// Present if a process that has started from the same path may still be running.
+    pub const PATH_IN_USE: u8 = 16;
     /// The names of the board and the product, which machines of one make share.
     const MODEL: [u8; 2] = [6, 7];
 
@@ -60,15 +65,19 @@ impl Fingerprint {
         differences
     }
 
-    /// Whether `earlier` is from another boot of a kernel, and the two have seen no serial number or address in common.
+    /// Whether the run of `earlier` may be going on. It has ended if both have seen one serial number or address of a real machine,
+    /// or one boot of a kernel, and no process there has the path.
     fn may_be_elsewhere(&self, earlier: &Self) -> bool {
+        let is_virtual = self.sources().contains(&Self::VIRTUAL);
         let is_proof = |&(source, _): &(u8, _)| {
-            let is_unique =
-                source == Self::KERNEL_BOOT || Self::is_hardware(source) && !Self::MODEL.contains(&source);
+            let is_unique = source == Self::KERNEL_BOOT
+                || Self::is_hardware(source) && !Self::MODEL.contains(&source) && !is_virtual;
             is_unique && !earlier.0.contains(&Self::unseen(source))
         };
         // Versions up to 0.6.0 have not noted the kernel's boot.
-        earlier.sources().contains(&Self::KERNEL_BOOT) && !self.0.intersection(&earlier.0).any(is_proof)
+        [self, earlier].iter().any(|it| it.sources().contains(&Self::PATH_IN_USE))
+            || earlier.sources().contains(&Self::KERNEL_BOOT)
+                && !self.0.intersection(&earlier.0).any(is_proof)
     }
 
     fn unseen(source: u8) -> (u8, [u8; 4]) {
@@ -135,11 +144,14 @@ impl Generations {
 impl Claims {
     pub(crate) fn hear_generation(&mut self, node: NodeId, generation: Generation) {
         if self.generations.learn(node, generation) && node == self.config.me {
-            let own = &self.config.fingerprint;
-            let may_be_elsewhere =
-                self.generations.fingerprints(node).any(|known| own.may_be_elsewhere(known));
-            self.note_unknown_run(may_be_elsewhere);
+            self.note_unknown_run(self.last_run_may_go_on());
         }
+    }
+
+    pub(crate) fn last_run_may_go_on(&self) -> bool {
+        self.generations
+            .fingerprints(self.config.me)
+            .any(|known| self.config.fingerprint.may_be_elsewhere(known))
     }
 
     /// The sources in which this boot differs from where its node has last run.
@@ -156,7 +168,7 @@ impl Claims {
         // What this boot cannot see still counts for a later one that can.
         let (mut merged, visible) = (self.config.fingerprint.clone(), self.config.fingerprint.sources());
         let known = || self.generations.fingerprints(self.config.me);
-        let is_kept = |(source, _): &&(u8, _)| *source != Fingerprint::UNSEEN && !visible.contains(source);
+        let is_kept = |(source, _): &&(u8, _)| *source < Fingerprint::UNSEEN && !visible.contains(source);
         let kept = known().flat_map(|known| &known.0).filter(is_kept);
         merged.0.extend(kept.flat_map(|&mark| [mark, Fingerprint::unseen(mark.0)]));
         if !merged.0.is_empty() && !known().eq([&merged]) {
@@ -168,5 +180,6 @@ impl Claims {
         let me = self.config.me;
         let number = self.generations.latest.get(&me).map_or(0, |last| last.number).saturating_add(1);
         self.generations.learn(me, Generation { number, fingerprints: [fingerprint].into() });
+        self.fingerprint_barrier = self.barriers.request();
     }
 }

@@ -44,6 +44,7 @@ impl Claims {
             match item {
                 Item::Task(..) if !kept_tasks && !self.keeps_tasks() => {}
                 Item::Task(task, fact) => {
+                    self.check_for_foreign_grant(&task, &fact);
                     self.learn(&task, &fact);
                     // Only a round's owner is answered. Its stream soon tells if the round is over, so a node that
                     // is catching up stays quiet about the old votes of others.

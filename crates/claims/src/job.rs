@@ -36,6 +36,8 @@ pub struct Context<'a> {
     pub proposal: Option<&'a Roster>,
     /// Whether this node's own vote counts.
     pub votes: bool,
+    /// Whether a copy of this node would hear of this boot's fingerprint.
+    pub may_hold: bool,
     pub retired: NodeSet,
     /// Retired, or about to be.
     pub leaving: NodeSet,
@@ -300,7 +302,7 @@ impl Job {
             && self.taken.is_none_or(|(_, fence)| value.fence <= fence)
     }
 
-    /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open.
+    /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open, or this node may hold nothing yet.
     fn outcome(&self, value: &Value, context: &Context) -> Option<Outcome> {
         let me = context.config.me;
         // A grant that has been completed in the meantime has not been taken away.
@@ -315,6 +317,7 @@ impl Job {
         }
         Some(match (self.goal, value.owner.clone()) {
             (Goal::NextRoster, _) => return None,
+            (_, Owner::Holder(holder)) if holder == me && !context.may_hold => return None,
             (Goal::Claim, Owner::Holder(holder)) if context.leaving.contains(holder) => return None,
             (Goal::Claim, Owner::Holder(holder)) if holder == me => Outcome::Granted { fence: value.fence },
             (Goal::Claim | Goal::Revoke(_), Owner::Holder(holder)) => Outcome::Refused { holder },

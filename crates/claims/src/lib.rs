@@ -25,6 +25,7 @@ mod copies;
 mod exchange;
 mod intents;
 mod job;
+mod own_grants;
 mod peers;
 mod recovery;
 mod register;

@@ -12,6 +12,7 @@
 use rille_types::{NodeSet, Role};
 use serde::{Deserialize, Serialize};
 
+use crate::own_grants::OwnGrants;
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
@@ -34,7 +35,7 @@ pub enum Past {
     Upgraded,
     /// It may lack some of what its node has said, but only in its last boot.
     LostInLastBoot,
-    /// It lacks its node's last run, which may have been on another machine.
+    /// It lacks some of its node's last run, which may be going on elsewhere.
     Unplaced,
 }
 
@@ -110,6 +111,15 @@ impl Claims {
         }
     }
 
+    /// A copy can be working only on a task that the node holds. Its later grants would be foreign.
+    pub(crate) fn end_needless_doubt(&mut self) {
+        if self.past == Past::Unplaced && self.recovered && !self.may_hold_tasks() {
+            self.set_past(Past::Lost);
+            self.own_grants = Some(OwnGrants::default());
+            self.calls.stir_all();
+        }
+    }
+
     /// Whether calls about tasks wait, because another robot may be taking this node's for its own.
     pub fn may_be_copy(&self) -> bool {
         self.past.may_be_shared() || !self.differences().is_empty()
@@ -125,7 +135,7 @@ impl Claims {
             self.start_generation(self.config.fingerprint.clone());
         }
         if was_waiting {
-            (self.has_ruled_out_copy, self.woken) = (true, true);
+            (self.has_ruled_out_copy, self.woken, self.own_grants) = (true, true, None);
             self.calls.stir_all();
         }
         was_waiting

@@ -149,6 +149,9 @@ impl Claims {
                 NodeSet::EMPTY,
             ));
         }
+        if self.past == Past::Unplaced {
+            return Some(("a copy of this node may be working on its tasks".into(), NodeSet::EMPTY));
+        }
         if self.may_be_copy() {
             return Some((
                 "this node's first log has been used before, perhaps by another robot".into(),
@@ -163,6 +166,9 @@ impl Claims {
     }
 
     fn explain_job(&self, job: &Job) -> Wait {
+        if !self.barriers.has_passed(self.fingerprint_barrier) {
+            return self.explain_barrier(self.fingerprint_barrier);
+        }
         let (mut reason, mut silent) = self.explain(job.answered(&self.peers, &self.barriers));
         if let Some(rival) = job.rival() {
             reason += "; another node has a round open on this task";

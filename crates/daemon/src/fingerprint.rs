@@ -7,9 +7,12 @@ mod directory;
 
 use std::fs;
 use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use rille_claims::Fingerprint;
+use sha2::{Digest, Sha256};
 
 /// The sources' numbers are stored in logs, so none may change.
 const DISKS: u8 = 1;
@@ -31,9 +34,24 @@ const LOCALLY_ADMINISTERED: u8 = 2;
 /// The drivers of virtual machines' cards. Their hosts choose such addresses, but for good, and another for each clone.
 const GUEST_DRIVERS: [&str; 5] = ["virtio_net", "vif", "hv_netvsc", "ena", "gve"];
 
+/// Holds a node's path while the result is open. It fails if another process does.
+///
+/// The directory's lock moves with it, so that does not show a copy in its place whether the original still runs.
+pub fn hold_path(directory: &Path) -> io::Result<UnixDatagram> {
+    // The first is the inode's.
+    let marks = directory::marks(directory)?.into_iter().skip(1).flat_map(|(_, mark)| mark);
+    let path = directory.canonicalize()?.into_os_string().into_encoded_bytes();
+    let digest = Sha256::digest(Vec::from_iter(marks.chain(path)));
+    let name = digest.iter().fold("rille/".to_owned(), |name, byte| format!("{name}{byte:02x}"));
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)
+}
+
 /// That of this machine, and of the directory `log`.
-pub fn read(log: &Path) -> io::Result<Fingerprint> {
+pub fn read(log: &Path, is_path_in_use: bool) -> io::Result<Fingerprint> {
     let mut fingerprint = of_hardware(Path::new("/"));
+    if is_path_in_use {
+        fingerprint.insert(Fingerprint::PATH_IN_USE, 0);
+    }
     if let Some(boot) = text(Path::new("/proc/sys/kernel/random/boot_id")) {
         fingerprint.insert(Fingerprint::KERNEL_BOOT, crc32fast::hash(boot.as_bytes()));
     }
@@ -54,7 +72,25 @@ fn of_hardware(root: &Path) -> Fingerprint {
     for (source, value) in board.chain(disks).chain(cards).chain(processor) {
         fingerprint.insert(source, crc32fast::hash(value.as_bytes()));
     }
+    if is_virtual(root) {
+        fingerprint.insert(Fingerprint::VIRTUAL, 0);
+    }
     fingerprint
+}
+
+/// An x86 processor says so. Other guests have their host's devices.
+fn is_virtual(root: &Path) -> bool {
+    let has_devices = |bus| entries(&root.join(format!("sys/bus/{bus}/devices"))).next().is_some();
+    let has_guests_card = entries(&root.join("sys/class/net")).any(|card| is_guests(&card));
+    let flags = text(&root.join("proc/cpuinfo")).unwrap_or_default();
+    flags.split_whitespace().any(|word| word == "hypervisor")
+        || has_guests_card
+        || ["xen", "vmbus"].into_iter().any(has_devices)
+}
+
+fn is_guests(card: &Path) -> bool {
+    let device = text(&card.join("device/uevent")).unwrap_or_default();
+    device.lines().filter_map(|line| line.strip_prefix("DRIVER=")).any(|name| GUEST_DRIVERS.contains(&name))
 }
 
 /// A stick that is plugged in for a while has none.
@@ -68,12 +104,7 @@ fn makers_address(card: &Path) -> Option<String> {
     let address = text(&card.join("address"))?;
     let is_universal = u8::from_str_radix(address.get(..2)?, 16).ok()? & LOCALLY_ADMINISTERED == 0;
     let is_permanent = text(&card.join("addr_assign_type"))? == "0";
-    let device = text(&card.join("device/uevent")).unwrap_or_default();
-    let is_guests = device
-        .lines()
-        .filter_map(|line| line.strip_prefix("DRIVER="))
-        .any(|name| GUEST_DRIVERS.contains(&name));
-    ((is_universal || is_guests) && is_permanent && card.join("device").exists()).then_some(address)
+    ((is_universal || is_guests(card)) && is_permanent && card.join("device").exists()).then_some(address)
 }
 
 /// Some ARM boards have one. Unlike the device tree, it is visible in containers.
@@ -137,6 +168,14 @@ mod tests {
             files.push("sys/class/net/eth0/device/uevent=DRIVER=virtio_net".into());
             files
         }));
+    }
+
+    #[test]
+    fn a_virtual_machine_knows_itself_for_one() {
+        let mut expected = Fingerprint::default();
+        assert_eq!(machine(&["proc/cpuinfo=flags\t: fpu lm".into()]), expected);
+        expected.insert(Fingerprint::VIRTUAL, 0);
+        assert_eq!(machine(&["proc/cpuinfo=flags\t: fpu hypervisor lm".into()]), expected);
     }
 
     #[test]

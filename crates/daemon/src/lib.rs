@@ -166,7 +166,9 @@ async fn serve_team(
 
     let clock = Clock::start(options.skew);
     let link = Link::new(&identity, clock)?;
-    let shared = Arc::new(Shared::new(identity, dir.clone(), clock).after(rest));
+    let held_path = fingerprint::hold_path(dir.path());
+    let shared =
+        Arc::new(Shared::new(identity, dir.clone(), clock).after(rest).beside_twin(held_path.is_err()));
     shared.start_boot().await?;
     if let Some(legacy) = legacy.take() {
         let _ = shared.with_boot(|boot, now| boot.node.take_legacy(now, legacy));

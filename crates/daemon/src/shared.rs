@@ -27,6 +27,7 @@ pub struct Shared {
     pub connections: Connections,
     dir: NodeDir,
     rest: Rest,
+    is_path_in_use: bool,
     boot: Mutex<Result<Boot, Down>>,
     link_problems: Mutex<Vec<String>>,
     file_problems: Mutex<Vec<String>>,
@@ -49,6 +50,7 @@ impl Shared {
             connections,
             dir,
             rest: Rest::default(),
+            is_path_in_use: false,
             boot,
             link_problems,
             file_problems,
@@ -60,6 +62,11 @@ impl Shared {
     /// Has the log overlook what was harmless about the node's last rest.
     pub fn after(self, rest: Rest) -> Self {
         Self { rest, ..self }
+    }
+
+    /// Says whether another process may be running a node that has started from the same path.
+    pub fn beside_twin(self, is_path_in_use: bool) -> Self {
+        Self { is_path_in_use, ..self }
     }
 
     pub fn team(&self) -> &Team {
@@ -116,7 +123,8 @@ impl Shared {
                 me: *me,
                 boot,
                 clock: self.clock.name(),
-                fingerprint: fingerprint::read(&self.dir.log()).with_context(cannot_open)?,
+                fingerprint: fingerprint::read(&self.dir.log(), self.is_path_in_use)
+                    .with_context(cannot_open)?,
             };
             Node::open(config, Arc::new(disk), self.clock.now()).with_context(cannot_open)
         })?;

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 use rille_types::NodeSet;
 
-use super::scripts::{A, B, C, D, call, call_within, claim, group};
+use super::scripts::{A, B, C, D, call, call_within, claim, group, release};
 use super::world::{Disk, World};
 use crate::{Claims, DiskState, Fingerprint, Obstacle, Outcome, Request};
 
@@ -183,4 +183,84 @@ fn sleeps_need_no_evidence_and_lost_disks_only_one_piece() {
         start(world, is_wiped.then(blank), &machine(kernel_boot, serial));
         assert_eq!(call(world, D, claim()), GRANTED);
     }
+}
+
+/// A virtual machine, all of whose clones have its address.
+fn guest(kernel_boot: u32) -> Vec<(u8, u32)> {
+    [machine(kernel_boot, Some(30)), vec![(Fingerprint::VIRTUAL, 0)]].concat()
+}
+
+#[test]
+fn a_clone_is_not_given_what_its_original_was_granted_after_the_cloning() {
+    let beside_original = [guest(1), vec![(Fingerprint::PATH_IN_USE, 0)]].concat();
+    // The original is cloned while it runs or while it is off, or a copy takes its path on the same machine.
+    for (reboot, clone) in [(None, guest(3)), (Some(guest(2)), guest(3)), (None, beside_original)] {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &guest(1));
+        world.settle(world.team());
+        let image = world.machine(D).disk.clone();
+        reboot.into_iter().for_each(|hashes| start(world, None, &hashes));
+        assert_eq!(call(world, D, claim()), GRANTED);
+        for (disk, request) in
+            [(Some(image), claim()), (None, Request::Mine), (None, release()), (None, claim())]
+        {
+            start(world, disk, &clone);
+            assert_eq!(call_within(world, NodeSet::all(4), D, request), None);
+            assert_eq!(world.claims(D).obstacle(), Some(Obstacle::UnknownHardware));
+        }
+        assert!(world.tell(D, Claims::rule_out_copy));
+        world.settle(world.team());
+        assert_eq!(world.answers[D.index()], Some(GRANTED));
+    }
+}
+
+#[test]
+fn a_restored_virtual_machine_that_holds_no_task_needs_no_operator() {
+    let world = &mut World::settled(4, 1, None);
+    start(world, None, &guest(1));
+    world.settle(world.team());
+    let image = world.machine(D).disk.clone();
+    for (fence, disk) in (1..).zip([None, Some(image.clone()), Some(blank()), Some(image)]) {
+        start(world, disk, &guest(fence as u32));
+        assert_eq!(call(world, D, claim()), Outcome::Granted { fence });
+        assert_eq!(call(world, D, release()), Outcome::Done);
+    }
+}
+
+#[test]
+fn power_cuts_of_virtual_machines_amid_contested_claims_need_no_operator() {
+    for seed in 0..300 {
+        let (world, random) = (&mut World::settled(4, 1, None), &mut Pcg64::seed_from_u64(seed));
+        for step in 0..400 {
+            let node = *[A, B, C, D].choose(random).unwrap();
+            let revoke = Request::Revoke("task-17".into(), Default::default());
+            let request = [claim(), claim(), release(), revoke].choose(random).unwrap().clone();
+            match random.random_range(0..40) {
+                0 => {
+                    world.move_to(node, &guest(step));
+                    world.boot(node);
+                }
+                1..=6 if world.claims(node).pending().is_empty() => world.ask(node, request),
+                7..=12 if world.has_timer(node) => world.fire_timer(node),
+                _ => world.deliver_each(node, NodeSet::from_bits(random.random_range(0..16)), 3),
+            }
+            world.run(node);
+            assert!(!world.claims(node).may_be_copy(), "seed {seed}");
+        }
+        world.demand_answers(world.team(), false);
+        assert_eq!(world.verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_task_is_confirmed_only_once_the_team_has_the_new_fingerprint() {
+    let (world, [_, disk]) = &mut team_with_holder();
+    start(world, None, &[(0, 11), (0, 20), (1, 30)]);
+    world.ask(D, claim());
+    while world.answers[D.index()].is_none() {
+        assert!(world.trip(world.team()));
+    }
+    start(world, Some(disk.clone()), &[(0, 10), (0, 21), (1, 30)]);
+    world.lose_past(D, world.team());
+    assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
 }

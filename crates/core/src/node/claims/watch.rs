@@ -71,9 +71,9 @@ impl Node {
                 .into(),
             Some(Obstacle::OtherHardware) => elsewhere("on other hardware"),
             Some(Obstacle::OtherDirectory) => elsewhere("from another directory"),
-            Some(Obstacle::UnknownHardware) => "This node has run since its disk was written, and no serial number or network \
-                                                address shows that it was on this machine. So this may be a copy, and its calls \
-                                                about tasks wait. If no other robot runs this node, run `rille resume --claims`."
+            Some(Obstacle::UnknownHardware) => "This node has run since its disk was written, and nothing shows that that run has \
+                                                ended. So a copy may be working on its tasks, and its calls about tasks wait. \
+                                                If no other robot runs this node, run `rille resume --claims`."
                 .into(),
             Some(Obstacle::UsedBefore) => "This node's directory was handed out twice: its log is as `rille` made it for a \
                                            first start, and the team has met this node before. So its calls about tasks wait. \
