@@ -48,6 +48,8 @@ pub struct Intervals {
     /// The rate that every link is taken to have until it is measured, and the most that it is then taken to have.
     pub first_rate: Rate,
     pub top_rate: Rate,
+    /// Whether the rate is measured, and not declared.
+    pub is_auto: bool,
     /// Whether a time-sensitive record may have to wait behind its frames.
     is_timed: bool,
     /// Whether one frame reaches every neighbour.
@@ -56,6 +58,8 @@ pub struct Intervals {
     pub is_dedicated: bool,
     /// The largest UDP payload.
     pub frame_bytes: usize,
+    /// The same at the nominal rate, for which time-sensitive records are cut into parts.
+    pub nominal_frame_bytes: usize,
     /// What a reserve for a set of nodes needs more in a team of this size.
     pub extra_set_bytes: usize,
     /// The resolution of stamps, in microseconds. Each frame needs its own, so a fast radio pays a byte for finer ones.
@@ -98,11 +102,13 @@ impl Intervals {
         let mut intervals = Self {
             base_rate: rate,
             first_rate: if radio.is_auto && !broadcast { rate.times(FIRST_SHARE) } else { rate },
+            is_auto: radio.is_auto,
             is_timed,
             top_rate: if radio.is_auto { Rate::MOST } else { rate },
             is_dedicated: radio.is_dedicated,
             broadcast,
             frame_bytes: radio.figures.mtu.min(most_bytes) - PACKET_HEADER_BYTES,
+            nominal_frame_bytes: radio.figures.mtu.min(most_bytes) - PACKET_HEADER_BYTES,
             extra_set_bytes: extra_set_bytes(team.nodes.len()),
             stamp_micros: TICK_MICROS,
             full_frame: Duration::ZERO,
@@ -133,6 +139,21 @@ impl Intervals {
         intervals.greeting_gap = (greeting_round * 3).clamp(ms(30), ms(2000));
         intervals.pressed_greeting_gap = (beacon_round / 2).max(ms(30));
         intervals
+    }
+
+    /// For a radio whose rate is not declared, and has been measured.
+    pub fn measured(team: &Team, mut radio: TeamRadio, rate: Rate) -> Self {
+        let nominal = Self::new(team, radio);
+        if rate >= nominal.base_rate {
+            return nominal;
+        }
+        (radio.figures.rate_bps, radio.is_auto) = (rate.bits_a_second(), false);
+        Self {
+            is_auto: true,
+            nominal_frame_bytes: nominal.frame_bytes,
+            stamp_micros: nominal.stamp_micros,
+            ..Self::new(team, radio)
+        }
     }
 
     /// Whether a few bytes are a share of a frame that is worth saving.

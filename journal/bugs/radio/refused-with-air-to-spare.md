@@ -8,7 +8,12 @@
 the share of the teammates that are present, which the reports of those that had left used up. A flow within an eighth of an equal share is now never a flood.
 `regressions/everything-7710450.toml` has that case.
 
-**The second is open.** Records are priced with 800 µs for each frame. In cases 61011283 and 910295 the radio takes 54 and 58 µs and has no broadcast. A 64-byte value for seven neighbours
-is then charged 3.1% of the deadline, on 9.6 Mbps. It needs a measured overhead.
+**Three more are fixed.** Each case was an expected failure, and is now in `regressions`.
 
-**Test.** `crates/sim/tests/sim/still_late.rs` plays `late/refused-with-air-to-spare.toml`, and expects it to fail.
+| cause | fix | case |
+| --- | --- | --- |
+| Records were priced with 800 µs for each frame, on radios that take under 100. | The measured overhead counts: by the latency, or behind a long delay by the spacing of frames. | `full-107000024` |
+| A flow of 0.1% of the air was refused beside its node's debt on a slow radio, or beside the reports of a flood that had ended. | Such trickles are never refused. | `radios-96001006`, `refused-after-flood` |
+| A teammate that had gone lingered as a neighbour on a slow further radio, so streams were priced by that one. | It counts only if it has spoken there since it fell silent on the others. | `radios-96001355` |
+
+**Open.** `late/refused-with-air-to-spare.toml` has 7 refusals where it had 61. The known issues name the other cases.

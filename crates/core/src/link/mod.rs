@@ -225,6 +225,18 @@ impl Links {
         session.rate = Some(rate.min(self.intervals.top_rate));
     }
 
+    pub fn set_detour(&mut self, from: NodeId, detour: Duration) {
+        self.peers[from.index()].session.as_mut().expect("it has just been heard").detour = detour;
+    }
+
+    /// Goes by the rate that the radio as a whole has been measured at.
+    pub fn retime(&mut self, rate: Rate) {
+        let radio = self.schema.team.radios().nth(self.radio).expect("one of the team's");
+        self.intervals = Intervals::measured(&self.schema.team, radio, rate);
+        self.pressed_gap = self.intervals.answer_gap.max(ms(5));
+        self.measured = NodeSet::EMPTY;
+    }
+
     /// How long a UDP payload of `bytes` for `audience` holds the channel.
     pub fn airtime(&self, audience: NodeSet, bytes: usize) -> Duration {
         self.rate(audience).airtime(bytes)

@@ -41,6 +41,8 @@ pub struct Session {
     pub radio: Option<Radio>,
     /// The rate that it has measured for this node's frames.
     pub(super) rate: Option<Rate>,
+    /// How much longer its frames take, each way, than those of the nearest neighbour.
+    pub detour: Duration,
     pub anchor: Anchor,
     /// The newest of our stamps that it has echoed.
     pub(super) echoed: Time,
@@ -83,6 +85,7 @@ impl Session {
             kinds,
             radio: None,
             rate: None,
+            detour: Duration::ZERO,
             anchor: anchor(envelope, echo, born),
             echoed: echo.stamp,
             echoed_at: now,

@@ -26,15 +26,28 @@ impl Node {
                 links.neighbours.contains(node)
                     || carriers().all(|other| is_around(other, node) == (other.radio == links.radio))
             };
+            // A node that has gone altogether lingers on a slow radio, whose frames come seldom and may have queued.
+            let has_gone = |node| {
+                let spoke_at = links.peer(node).session.as_ref().map_or(now, |session| session.spoke_at);
+                let mut lost =
+                    carriers().filter(|other| other.radio != links.radio && !other.heard.contains(node));
+                lost.any(|other| {
+                    other.peer(node).session.as_ref().is_some_and(|it| spoke_at <= it.expected_by)
+                })
+            };
             // On a shared radio a jam passes for such a delay, and writes that were not held to its air would keep that up.
             let is_gateway = links.intervals.is_dedicated
                 && self.radios[links.radio].scheduler.medium.flight_time() >= LONGEST_DELAY;
-            (links.takers(kind) & links.members & recipients).iter().any(depends) && !is_gateway
+            (links.takers(kind) & links.members & recipients)
+                .iter()
+                .any(|node| depends(node) && !has_gone(node))
+                && !is_gateway
         };
         let rate = |links: &&Links| links.intervals.base_rate;
         let needed = carriers().filter(|_| self.schema[kind].policy == Policy::All).filter(is_needed);
         if let Some(radio) = carriers().next().into_iter().chain(needed).min_by_key(rate) {
             self.urgent.price_by(kind, radio);
+            self.urgent.note_overhead(kind, self.radios[radio.radio].scheduler.medium.least_overhead());
         }
     }
 }

@@ -67,12 +67,24 @@ impl RadioState {
             capacity: medium.capacity(),
             is_slow: medium.is_slow(),
             is_idle: medium.is_idle(now),
+            is_contended: medium.is_contended(),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),
         }
     }
 }
 
 impl Node {
+    /// Passes on what the scheduler has measured by a frame of `from`: that link's delay, and the radio's rate.
+    pub(super) fn follow_measurements(&mut self, now: Time, radio: usize, from: NodeId) {
+        self.links[radio].set_detour(from, self.radios[radio].scheduler.medium.detour(from));
+        if let Some(rate) = self.radios[radio].scheduler.new_rate() {
+            tracing::debug!(radio, rate_bps = rate.bits_a_second(), "measured the radio");
+            self.links[radio].retime(rate);
+            self.radios[radio].scheduler.retime(now, &self.links[radio]);
+            self.urgent.retime(&self.links[radio]);
+        }
+    }
+
     /// Notes that frames on `radio` may now leave from another address. Teammates send to the old one until they get such a frame.
     pub fn handle_new_address(&mut self, now: Time, radio: usize) {
         self.links[radio].wake(now);

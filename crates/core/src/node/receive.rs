@@ -124,6 +124,7 @@ impl Node {
         self.counters.frames_received += 1;
         tracing::trace!(from = from.0, ?wait, queued = ?(now - arrived), stamp = envelope.stamp.0, "heard");
         self.radios[radio].scheduler.hear(now, &self.links[radio], &heard, Some(wait));
+        self.follow_measurements(now, radio, from);
         if first {
             self.urgent.new_session(from);
         }

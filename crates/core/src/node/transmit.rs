@@ -7,6 +7,7 @@ use rille_types::{NodeId, Time};
 use super::{Node, Transmit};
 use crate::bulk::Offers;
 use crate::intervals::Class;
+use crate::intervals::Intervals;
 use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use crate::urgent::Filled;
 use crate::wire::{Draft, Envelope, Feedback, Item, TICK_MICROS};
@@ -30,7 +31,9 @@ impl Node {
         offers: Option<Offers>,
     ) -> Option<Transmit> {
         let outlet = self.radios[radio].first_outlet + grant.outlet;
-        let mut draft = self.radios[radio].scheduler.draft(now, &self.links[radio], grant, traffic);
+        let frame_bytes = self.frame_bytes(now, radio, grant);
+        let mut draft =
+            self.radios[radio].scheduler.draft(now, &self.links[radio], grant, traffic, frame_bytes);
         let listeners = grant.audience - (self.store.retired - self.links[radio].usual(now));
         let count = self.radios[radio].scheduler.medium.count(grant.outlet);
         if self.links[radio].intervals.stamp_micros < TICK_MICROS {
@@ -122,6 +125,22 @@ impl Node {
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
         Some(Transmit { radio, to: grant.to, frame, bytes })
+    }
+
+    /// The most that a frame may have. At a measured rate that is below the nominal one, it grows for a part that is larger.
+    fn frame_bytes(&self, now: Time, radio: usize, grant: &Grant) -> usize {
+        let Intervals { frame_bytes, nominal_frame_bytes, .. } = self.links[radio].intervals;
+        if frame_bytes == nominal_frame_bytes {
+            return frame_bytes;
+        }
+        let left =
+            self.outbox.reserved_room(self.radios[radio].first_outlet + grant.outlet, grant.takes_bulk);
+        let parts = left.max(self.urgent.due(now, &self.links[radio], grant.audience).bytes);
+        if parts > frame_bytes * 2 / 3 {
+            nominal_frame_bytes.min(parts + frame_bytes / 2)
+        } else {
+            frame_bytes
+        }
     }
 
     /// Seals a frame, and keeps its copy if it needs one. Returns its stamp too.

@@ -30,8 +30,15 @@ const SLOT_ERROR: f64 = 0.003;
 const DRAIN_MARGIN: f64 = 0.02;
 
 impl Scheduler {
-    /// Starts the frame of a grant.
-    pub fn draft(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic) -> Draft {
+    /// Starts the frame of a grant, which may have so many `bytes`.
+    pub fn draft(
+        &mut self,
+        now: Time,
+        links: &Links,
+        grant: &Grant,
+        traffic: &Traffic,
+        bytes: usize,
+    ) -> Draft {
         let Self { medium, access, .. } = self;
         let (queue, (standing, node)) = medium.delay.report();
         let own_wait = if let Access::Unicast(unicast) = access { unicast.own_wait(now) } else { 0.0 };
@@ -44,10 +51,7 @@ impl Scheduler {
                 queue: (queue.max(own_wait * medium.tuning.standing) * 1000.0) as u8,
             });
         let (count, pace) = (medium.outlets[grant.outlet].count, medium.pace(traffic));
-        let mut draft = Draft::new(
-            Preamble { count, pace, hears: links.heard, congestion },
-            medium.intervals.frame_bytes,
-        );
+        let mut draft = Draft::new(Preamble { count, pace, hears: links.heard, congestion }, bytes);
         if let Some(millis) = medium.pause_for(now, links, node, standing) {
             draft.push(&Item::Schedule(Schedule::Pause { node, millis }));
         }
@@ -59,6 +63,8 @@ impl Scheduler {
         if let Access::Slotted(slotted) = &mut self.access {
             slotted.fill(now, &self.medium, links, grant, draft);
         }
+        let count = self.medium.count(grant.outlet);
+        self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(count, draft));
         self.medium.fill_lag(now, links, grant.audience, draft);
         self.medium.fill_speed(now, links, grant.audience, draft);
         self.medium.fill_receipt(now, links, grant, draft);
@@ -66,7 +72,7 @@ impl Scheduler {
 
     /// Notes that the frame of a grant has left.
     pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
-        let (Self { medium, access, .. }, rate) = (self, links.rate(grant.audience));
+        let (Self { medium, access, auto_rate, .. }, rate) = (self, links.rate(grant.audience));
         let air = medium.airtime(rate, sent.frame.len());
         let own_air = medium.airtime(rate, sent.frame.len() - sent.optional_bytes);
         match access {
@@ -77,18 +83,28 @@ impl Scheduler {
         let pace = medium.pace(traffic);
         let outlet = &mut medium.outlets[grant.outlet];
         outlet.sent(now, sent.frame, pace);
-        outlet.own_air = own_air;
+        let is_greeting = || sent.record_bytes[0] == 0 && !sent.is_bulk && links.is_greeting(now);
+        outlet.own_air =
+            auto_rate.as_ref().filter(|_| is_greeting()).map_or(own_air, |it| it.greeting_air(own_air));
         if sent.is_bulk {
             outlet.last_bulk = now;
         }
         let records = sent.record_bytes.map(|bytes| medium.airtime(rate, bytes) - medium.airtime(rate, 0));
+        let air = auto_rate.as_mut().filter(|_| sent.is_bulk).map_or(air, |it| it.charge_bulk(air));
         medium.pacer.spend(air, records, sent.is_bulk);
     }
 
     /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
-        let Self { medium, access, trains, .. } = self;
+        let Self { medium, access, trains, auto_rate, .. } = self;
+        match (auto_rate, wait) {
+            (Some(auto_rate), Some(wait)) if now - heard.arrived < STALE_TIME => {
+                auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor())
+            }
+            (Some(auto_rate), None) => auto_rate.hear_stranger(heard),
+            _ => {}
+        }
         trains.hear_broadcast(heard.arrived, heard.bid());
         let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
@@ -125,8 +141,13 @@ impl Medium {
         Some((pause * 1000.0) as u8)
     }
 
-    /// Tells one neighbour the lag of its frames: a new one at once, and the others in turn.
+    /// Tells one neighbour the lag of its frames: at once if it is new or the lag has stepped, and otherwise in turn.
     fn fill_lag(&mut self, now: Time, links: &Links, audience: NodeSet, draft: &mut Draft) {
+        for node in (self.flight.stepped & links.neighbours & audience).iter() {
+            if draft.push(&Item::Schedule(Latency::lag_report(node, links.least_lag(node)))) {
+                self.flight.note_told(node);
+            }
+        }
         let (told_at, last) = self.lag_told;
         let gap = LAG_GAP.max(self.intervals.base_rate.bytes_time(LAG_GAP_BYTES));
         let is_due = |node: &NodeId| {
@@ -146,6 +167,7 @@ impl Medium {
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
         if now - arrived < STALE_TIME {
             let nominal_time = self.intervals.base_rate.packet_time(bytes).as_secs_f64();
+            self.flight.hear_spacing(arrived, heard.rate.packet_time(bytes));
             self.slowdown.hear_spacing(arrived, nominal_time, wait);
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
             let queued = wait - bytes_time * (self.grid.stretch() - 1.0);
@@ -209,23 +231,20 @@ impl Medium {
 
     /// Takes the lag and the pause that a fresh frame may have for this node.
     fn take_requests(&mut self, now: Time, links: &Links, &Heard { from, items, .. }: &Heard) {
+        let mut told = None;
         for item in items {
             match *item {
-                Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => {
-                    let is_settled = now > links.session(from).since + LAG_GAP / 2;
-                    self.flight.take_lag(
-                        (from, links.neighbours),
-                        ticks,
-                        links.least_lag(from),
-                        is_settled,
-                        self.delay.jitter(),
-                    );
-                }
+                Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => told = Some(ticks),
                 Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
                     self.pacer.pauses.drain(now, ms(millis.into()));
                 }
                 _ => {}
             }
+        }
+        let (session, lag) = (links.session(from), links.least_lag(from));
+        if let Some(ticks) = self.flight.note_lags(from, session.boot, lag, told) {
+            let is_settled = now > session.since + LAG_GAP / 2;
+            self.flight.take_lag((from, links.neighbours), ticks, lag, is_settled, self.delay.jitter());
         }
     }
 }

@@ -109,6 +109,17 @@ impl Medium {
         }
     }
 
+    /// Goes by another rate, and forgets what was measured against the last.
+    pub(super) fn retime(&mut self, now: Time, intervals: &Intervals) {
+        self.intervals = intervals.clone();
+        self.pacer.restart(now, intervals.full_frame);
+        self.slowdown =
+            Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes), intervals.broadcast);
+        self.grid = Grid::new(intervals, self.gauges.len(), 0, &self.tuning);
+        self.flight = Latency::default();
+        self.gauges.fill(Gauge::new(intervals.first_rate));
+    }
+
     /// For each outlet, the nodes that its frames are for.
     pub fn audiences(&self) -> impl Iterator<Item = NodeSet> {
         self.outlets.iter().map(|outlet| outlet.audience)
@@ -244,8 +255,13 @@ impl Medium {
 
     /// What it takes beside its bytes. That may be far below the guess, as the radio's latency shows.
     pub(super) fn overhead(&self) -> Duration {
-        let measured = self.flight.measured().map(|latency| latency.mul_f64(self.tuning.overhead));
+        let measured = self.flight.of_radio().map(|latency| latency.mul_f64(self.tuning.overhead));
         measured.map_or(FRAME_OVERHEAD, |measured| measured.min(FRAME_OVERHEAD))
+    }
+
+    /// The least that it has been seen to take, by which writes are refused. Behind a long delay only the frames' spacing shows it.
+    pub fn least_overhead(&self) -> Duration {
+        self.flight.least_spacing().into_iter().fold(self.overhead(), Duration::min)
     }
 
     /// The largest UDP payload that takes no more than `air`.
@@ -290,6 +306,11 @@ impl Medium {
             || self.delay.queue(now) > self.queue_target()
     }
 
+    /// Whether bulk fills open slots, so that frames of several nodes often wait at once.
+    pub fn is_contended(&self) -> bool {
+        self.intervals.broadcast && !self.is_guarded && self.is_busy
+    }
+
     /// Whether no bulk waits, and frames do not either.
     pub fn is_idle(&self, now: Time) -> bool {
         !self.is_busy && self.delay.queue(now) < self.queue_target() / 4.0
@@ -311,6 +332,11 @@ impl Medium {
     /// The steady time that a frame takes beside that of its bytes.
     pub fn flight_time(&self) -> Duration {
         self.flight.measured().unwrap_or_default()
+    }
+
+    /// What a frame to or from `node` takes beyond that.
+    pub fn detour(&self, node: NodeId) -> Duration {
+        self.flight.detour(node)
     }
 
     /// The time from one of this node's home slots to its next.

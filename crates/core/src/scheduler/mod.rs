@@ -9,6 +9,7 @@
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
+//! | `auto_rate` | Is a radio whose rate is not declared slower than the nominal one? | The `byte_time` of its frames |
 //! | `trains` | Is unicast to one neighbour far faster than broadcast? | Its answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
@@ -22,6 +23,8 @@
 //! - No more than a bounded wait is ever taken for no queue.
 //! - Only a broadcast radio has home slots, and it has one outlet.
 
+mod auto_rate;
+mod byte_time;
 mod dedicated;
 mod delay;
 mod demand;
@@ -45,6 +48,7 @@ mod unicast;
 
 use rille_types::{NodeId, Time};
 
+use self::auto_rate::AutoRate;
 use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
@@ -53,6 +57,7 @@ use self::trains::Trains;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
 use crate::link::Links;
+use crate::rate::Rate;
 
 /// A frame that leaves anyway takes bulk if that is due within this share of a full frame's airtime.
 const EARLY: f64 = 0.3;
@@ -61,6 +66,8 @@ pub struct Scheduler {
     pub medium: Medium,
     pub trains: Trains,
     access: Access,
+    /// Only if the rate is not declared.
+    auto_rate: Option<AutoRate>,
     /// The next frame, as of the last poll.
     timer: Option<Timer>,
 }
@@ -111,6 +118,7 @@ impl Scheduler {
             medium: Medium::new(size, links, tuning, me, now),
             trains: Trains::default(),
             access,
+            auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, &links.intervals)),
             timer: None,
         }
     }
@@ -120,6 +128,7 @@ impl Scheduler {
             (&self.medium, matches!(self.access, Access::Slotted(_)));
         pacer.check_invariants();
         delay.check_invariants();
+        self.auto_rate.iter().for_each(AutoRate::check_invariants);
         self.trains.check_invariants(&self.medium);
         if let Access::Slotted(slotted) = &self.access {
             slotted.check_invariants(&self.medium);
@@ -148,11 +157,29 @@ impl Scheduler {
         let timer = self.timer.filter(|timer| timer.at <= now)?;
         // The timer stays due, since only another poll shows whether more frames are.
         self.timer = Some(Timer { is_home: false, ..timer });
-        Some(match &mut self.access {
+        let mut grant = match &mut self.access {
             Access::Slotted(slotted) => slotted.grant(asked, timer),
             Access::Unicast(unicast) => unicast.grant(asked, timer),
             Access::Dedicated(dedicated) => dedicated.grant(asked, timer),
-        })
+        };
+        if let Some(auto_rate) = self.auto_rate.as_ref().filter(|_| grant.takes_bulk) {
+            let count = self.medium.count(grant.outlet);
+            grant.bytes = grant.bytes.min(auto_rate.most_bytes(&self.medium.intervals, count));
+        }
+        Some(grant)
+    }
+
+    /// The rate that the radio has been measured at, if it does not go by that yet.
+    pub fn new_rate(&self) -> Option<Rate> {
+        self.auto_rate.as_ref().map(AutoRate::rate).filter(|rate| *rate != self.medium.intervals.base_rate)
+    }
+
+    /// Follows `links` to that rate.
+    pub fn retime(&mut self, now: Time, links: &Links) {
+        self.medium.retime(now, &links.intervals);
+        if let Access::Slotted(slotted) = &mut self.access {
+            slotted.retime(now, &mut self.medium);
+        }
     }
 
     /// When to poll again if nothing else happens.

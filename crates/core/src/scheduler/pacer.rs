@@ -99,6 +99,11 @@ impl Pacer {
         }
     }
 
+    /// Starts anew, but for the pauses, on a channel whose rate has changed.
+    pub fn restart(&mut self, now: Time, full_frame: Duration) {
+        self.pauses = std::mem::replace(self, Self::new(self.tuning, full_frame, now)).pauses;
+    }
+
     pub fn check_invariants(&self) {
         let Self { load, rate, credit, .. } = *self;
         assert!(load.is_finite() && load >= LEAST_LOAD, "a load of {load}");

@@ -148,8 +148,12 @@ impl Slowdown {
 
     /// The estimate, or one if no frames have renewed it for long.
     pub fn factor(&self) -> f64 {
-        let fine = if self.heard_at < self.estimated_at + STEP_MEMORY * 3 { self.factor } else { 1.0 };
-        fine.max(self.coarse_factor())
+        self.fine_factor().max(self.coarse_factor())
+    }
+
+    /// What the waits of large frames alone show.
+    pub fn fine_factor(&self) -> f64 {
+        if self.heard_at < self.estimated_at + STEP_MEMORY * 3 { self.factor } else { 1.0 }
     }
 
     /// What the [spacing](Spacing) of frames alone shows.

@@ -7,6 +7,7 @@ use rille_types::{Team, Time};
 use super::pick::Purpose;
 use crate::bucket::Bucket;
 use crate::intervals::{Intervals, ms};
+use crate::link::Session;
 use crate::wire::Part;
 
 /// The whole team's shares of the air: for help that may not be needed, for all that is relayed, and for the late parts
@@ -56,8 +57,17 @@ pub struct Channel {
     pub is_bulk_in_the_way: bool,
     /// Whether no bulk waits, and frames do not either.
     pub is_idle: bool,
+    /// Whether bulk fills open slots, so that frames of several nodes often wait at once.
+    pub is_contended: bool,
     /// Whether home slots fill each round, and few rounds fit the deadline.
     pub is_slow: bool,
+}
+
+impl Channel {
+    /// As it is for one listener, whose way may be longer than the others'.
+    pub fn to(self, listener: &Session) -> Self {
+        Self { latency: self.latency + listener.detour * 2, ..self }
+    }
 }
 
 /// A share of the air, of which a node may take its equal part, and also what those that it hears leave unused.
@@ -93,7 +103,7 @@ impl AirShare {
 
 /// Each bucket holds the whole team's seconds of air. A node pays as if all the others sent as much.
 pub struct Budget {
-    intervals: Intervals,
+    pub intervals: Intervals,
     /// How many nodes share the air.
     pub sharers: f64,
     /// For other origins' parts, and for old values.
@@ -133,6 +143,7 @@ impl Budget {
                 capacity: 1.0,
                 is_bulk_in_the_way: true,
                 is_idle: false,
+                is_contended: false,
                 is_slow: false,
             },
         }

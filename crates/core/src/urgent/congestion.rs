@@ -29,7 +29,7 @@ const FLOOD_FACTOR: f64 = 1.5;
 /// It counts as a flood for this long after that, or after it has used up its allowance.
 const FLOOD_TIME: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Backpressure {
     /// How far the limit is above [`FIRST_SHARE`], as of when.
     rise: (f64, Time),

@@ -95,7 +95,7 @@ impl Urgent {
             self.load.capacity = channel.capacity;
         }
         let questions = &mut self.questions[links.radio];
-        let latency = channel.latency;
+        let latency = channel.to(session).latency;
         if links.neighbours.contains(from) || links.met_at == session.heard_at {
             self.mutual_at[links.slot(from)] = session.heard_at;
         }

@@ -28,6 +28,7 @@ use super::sizes::Measured;
 use super::thinning::VERSION_GAP;
 use crate::intervals::Intervals;
 use crate::link::Links;
+use crate::rate::{FRAME_OVERHEAD, Rate};
 use crate::schema::Schema;
 use crate::wire::AirDemand;
 use crate::{Refusal, Write};
@@ -52,7 +53,7 @@ const RETRANSMISSION_WEIGHT: f64 = 3.0;
 const HIDDEN_START: f64 = 0.5;
 /// However large the team, a flow that needs less is not taken for a flood because its records collide.
 const LEAST_FLOOD_SHARE: f64 = MOST_SHARE / 16.0;
-/// A flow within this part of an equal share is no flood, however little higher priorities leave it. All nodes' together are
+/// A flow within this part of an equal share is neither a flood nor refused, however little higher priorities leave it. All nodes' together are
 /// then within [`UNANNOUNCED_SHARE`].
 const TRICKLE: f64 = UNANNOUNCED_SHARE / MOST_SHARE;
 /// What a record takes in a frame beside its key and payload, as a rule.
@@ -68,6 +69,10 @@ const LISTED_FLOWS: usize = 8;
 
 pub struct Load {
     pub intervals: Intervals,
+    /// The team file's rate. Only that makes a record too large for good.
+    nominal_rate: Rate,
+    /// What a frame takes beside its bytes.
+    pub overhead: Duration,
     /// This node's flows that have had a write.
     flows: BTreeMap<TypeId, Flow>,
     /// For the types that go by another radio's air.
@@ -93,6 +98,7 @@ pub struct Load {
 pub struct Price {
     pub radio: usize,
     intervals: Intervals,
+    pub overhead: Duration,
     /// How many times more frames it takes there to reach every neighbour.
     frames: f64,
 }
@@ -117,7 +123,9 @@ pub struct WriteContext<'a> {
 impl Load {
     pub fn new(schema: &Schema, intervals: Intervals) -> Self {
         Self {
+            nominal_rate: intervals.base_rate,
             intervals,
+            overhead: FRAME_OVERHEAD,
             flows: BTreeMap::new(),
             prices: BTreeMap::new(),
             copies: 1.0,
@@ -135,14 +143,14 @@ impl Load {
     /// The air that one copy of a record of this [size](super::sizes) is charged.
     pub fn air(&self, kind: TypeId, size: usize) -> Duration {
         match self.prices.get(&kind) {
-            Some(price) => record_air(&price.intervals, size).mul_f64(price.frames),
+            Some(price) => record_air(&price.intervals, price.overhead, size).mul_f64(price.frames),
             None => self.first_air(size),
         }
     }
 
     /// The same on the first radio.
     fn first_air(&self, size: usize) -> Duration {
-        record_air(&self.intervals, size).div_f64(self.capacity)
+        record_air(&self.intervals, self.overhead, size).div_f64(self.capacity)
     }
 
     /// Charges a type for the air of another radio than the first, or no longer. The shares of all radios count as of one channel.
@@ -150,6 +158,7 @@ impl Load {
         let price = |links: &Links| Price {
             radio: links.radio,
             intervals: links.intervals.clone(),
+            overhead: FRAME_OVERHEAD,
             frames: frames(links).1 / self.tries,
         };
         match other.map(price) {
@@ -278,7 +287,7 @@ impl Load {
         let tries = self.copies + (self.tries - self.copies) * weight;
         // A record that is too large only for a slower radio is still in time for the other neighbours.
         let rates = self.prices.get(kind).map(|price| price.intervals.base_rate);
-        let least = rates.into_iter().fold(self.intervals.base_rate, Ord::max).bytes_time(size);
+        let least = rates.into_iter().fold(self.nominal_rate, Ord::max).bytes_time(size);
         let air = self.air(*kind, size).min(self.first_air(size)).mul_f64(tries);
         let why = |air: Duration, how, longest: Duration| {
             format!(
@@ -340,6 +349,7 @@ impl Load {
             let (flow, air) = (&self.flows[kind], self.air(*kind, size));
             let before = usage(flow);
             let (others_need, debt) = self.others(now, *kind, &bill, usage);
+            let trickles = self.trickles(now, *kind, &bill, usage);
             let charge = bill.charges.entry(*kind).or_insert_with(|| before.charge());
             let slot = charge.slots.get(key.as_str()).or(before.slots.get(key)).copied();
             // The newest version is the one that leaves, so it needs what it is larger than those that it replaces.
@@ -358,7 +368,10 @@ impl Load {
             let (owed, is_beyond) = (need + debt, need + share(air) > limit);
             let is_first = owed + if limit > MOST_SHARE / 2.0 { 0.0 } else { oversize } < limit / 2.0
                 && owed * (share(air) / limit).exp_m1() <= share(air);
-            if is_beyond && !is_first {
+            let is_trickle = trickles + need + share(air) < self.equal_share * TRICKLE;
+            if is_beyond && !is_first && !is_trickle {
+                let (is_flood, radio) = (flow.offer.is_flood(now), self.prices.get(kind).map(|it| it.radio));
+                tracing::debug!(kind = kind.0, need, share = share(air), debt, limit, is_flood, radio, congestion = ?self.congestion, "refused");
                 let half = (self.need_allowance(cx, *kind, MOST_SHARE) / 2.0).max(self.equal_share * TRICKLE);
                 let is_spent = before.needed.read(now) * self.tries > half;
                 self.flows.entry(*kind).or_default().note_refusal(now, is_spent);
@@ -397,6 +410,14 @@ impl Load {
             debt += if flow.priority == self.flows[&kind].priority { borrowed.read(now) } else { 0.0 };
         }
         (need * self.tries, debt * self.tries)
+    }
+
+    /// As much of that need as is of flows within a [`TRICKLE`].
+    fn trickles(&self, now: Time, kind: TypeId, bill: &Bill, usage: fn(&Flow) -> &Usage) -> f64 {
+        let others = self.flows.iter().filter(|(other, _)| **other != kind);
+        let needs =
+            others.map(|(other, flow)| bill.charges.get(other).map_or(usage(flow).needed, |it| it.needed));
+        needs.map(|need| need.read(now) * self.tries).filter(|need| *need < self.equal_share * TRICKLE).sum()
     }
 
     /// Notes a frame for `audience`. Returns whether its report must be told as news, since a write waits for that.
@@ -530,10 +551,11 @@ impl Load {
 
 /// The air that one copy of a record takes in full frames. Without broadcast, one that is too large to share a frame also costs
 /// the headers of its own, and an answer.
-fn record_air(intervals: &Intervals, size: usize) -> Duration {
+fn record_air(intervals: &Intervals, overhead: Duration, size: usize) -> Duration {
     let frames = (size + RECORD_HEADER_BYTES) as f64 / intervals.frame_bytes as f64;
     let bare_frames = if intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
-    intervals.full_frame.mul_f64(frames) + intervals.base_rate.airtime(ANNOUNCEMENT_BYTES) * bare_frames
+    let airtime = |bytes| overhead + intervals.base_rate.packet_time(bytes);
+    airtime(intervals.frame_bytes).mul_f64(frames) + airtime(ANNOUNCEMENT_BYTES) * bare_frames
 }
 
 /// How many frames it takes to try every neighbour once, and to reach them all.

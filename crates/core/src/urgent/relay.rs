@@ -114,8 +114,11 @@ impl Urgent {
 
     /// For a node that hears the origin. Only with broadcast can others see what it lacks.
     fn pick_help(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
-        let (feed, session, Channel { round, latency, .. }) =
-            (&self.feeds[index], links.session(node), self.budgets[links.radio].channel);
+        let (feed, session, Channel { round, latency, .. }) = (
+            &self.feeds[index],
+            links.session(node),
+            self.budgets[links.radio].channel.to(links.session(node)),
+        );
         // The doubt is mostly the slack of a clock's bound, so the latest possible birth is the likeliest.
         let last_call = |part: &Held| part.born_at() + part.doubt + LAST_CALL - latency;
         let is_young = |part: &&Held| now < last_call(part) + latency / 2;

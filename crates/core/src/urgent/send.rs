@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::feed::{Feed, Held};
 use super::pick::{Pick, Purpose};
@@ -99,6 +99,20 @@ impl Urgent {
             }
         });
         due
+    }
+
+    /// Notes what a frame takes beside its bytes, on the radio by which a type has just been priced.
+    pub fn note_overhead(&mut self, kind: TypeId, overhead: Duration) {
+        *self.load.prices.get_mut(&kind).map_or(&mut self.load.overhead, |price| &mut price.overhead) =
+            overhead;
+    }
+
+    /// Follows a radio to another rate.
+    pub fn retime(&mut self, links: &Links) {
+        self.budgets[links.radio].intervals = links.intervals.clone();
+        if links.radio == self.main {
+            self.load.intervals = links.intervals.clone();
+        }
     }
 
     /// Whether so many nodes share the air that their beacons are rounds apart.

@@ -338,6 +338,7 @@ impl<'a> Item<'a> {
             | ItemKind::Idle
             | ItemKind::Pause
             | ItemKind::Speed
+            | ItemKind::Rate
             | ItemKind::Direct => Self::Schedule(Schedule::decode(input, kind, number)?),
             ItemKind::Part => Self::Part(Part::decode(input, flags)?),
             ItemKind::Has

@@ -36,6 +36,11 @@ pub enum Schedule {
         step: u8,
         wait_millis: u8,
     },
+    /// The step of the rate that a broadcast radio has been measured at. The finding with the highest `number` counts.
+    Rate {
+        number: u32,
+        step: u8,
+    },
     Direct(Direct),
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
@@ -171,6 +176,10 @@ impl Schedule {
             Self::Speed { node, step, wait_millis } => {
                 out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
             }
+            Self::Rate { number, step } => {
+                out.extend([ItemKind::Rate.tag(&[]), *step]);
+                out.extend(number.to_le_bytes());
+            }
             Self::Direct(Direct { to, kind, count }) => {
                 out.extend([ItemKind::Direct.numbered(*kind as u8), to.0, *count])
             }
@@ -222,6 +231,7 @@ impl Schedule {
             ItemKind::Speed => {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
             }
+            ItemKind::Rate => Self::Rate { step: input.byte()?, number: u32::from_le_bytes(input.array()?) },
             ItemKind::Direct => {
                 use DirectKind::{Last, More, Quick, Slow};
                 let kind = [More, Last, Quick, Slow][usize::from(flags)];

@@ -48,6 +48,7 @@ kinds! {
     Hearing = 0x4e, flags: 0;
     Speed = 0x4f, flags: 0;
     Direct = 0x50, flags: 2;
+    Rate = 0x49, flags: 0;
 
     // Time-sensitive records
     Has = 0x58, flags: 1;

@@ -33,6 +33,7 @@ mod swarm;
 mod swarm_regressions;
 mod team_changes;
 mod threads;
+mod timely;
 mod unicast;
 mod waiting;
 mod wants;

@@ -86,11 +86,6 @@ fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
     expect_break_within(51005636..=51005636, Promise::Service, evidence, "slow-change-after-disk-faults");
 }
 
-#[test]
-fn a_slow_radio_whose_rate_is_not_declared_is_still_late() {
-    expect_break(Promise::P6, "slow-radio-on-auto");
-}
-
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {
@@ -106,11 +101,6 @@ fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
 fn a_version_still_falls_after_many_lost_disks() {
     let name = "version-falls-after-many-lost-disks";
     expect_break_within(95003467..=95003467, Promise::P4, "after it had seen a newer value", name);
-}
-
-#[test]
-fn a_write_is_still_refused_after_a_flood() {
-    expect_break_within(95004376..=95004376, Promise::Service, "air to spare", "refused-after-flood");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::large::Watched;
 use super::offer::{Offer, Offers};
 use super::worth;
 use crate::bulk::{Bulk, Context};
-use crate::intervals::Class;
+use crate::intervals::{Class, USUAL_TEAM};
 use crate::wire::{Draft, GRID_BYTES, Item, MAX_SEGMENTS, Mix, Segment};
 
 /// Less room than this is not worth a mix's labels.
@@ -75,7 +75,10 @@ impl Bulk {
             self.note_sent(cx, no, range, listeners, frame.flown);
         }
         let key_waits = offers.iter().any(|offer| offer.class == Class::Key && offer.leads);
-        if key_waits && self.ahead_of_key >= KEY_EVERY * cx.radio.intervals.frame_bytes {
+        // In a crowd each node sends little, so a whole frame would take too long to earn.
+        let turn = cx.radio.intervals.frame_bytes * USUAL_TEAM as usize
+            / cx.radio.crowd().unwrap_or(USUAL_TEAM as usize);
+        if key_waits && self.ahead_of_key >= KEY_EVERY * turn {
             offers.retain(|offer| offer.class != Class::MissionCritical);
         }
         let mut value = 0.0;

@@ -73,6 +73,12 @@ impl Slotted {
         self.own_queue.check_invariants();
     }
 
+    /// Follows the medium to another rate.
+    pub fn retime(&mut self, now: Time, medium: &mut Medium) {
+        self.slots.retime(&medium.intervals);
+        (medium.grid, self.contention) = (self.slots.grid, Contention::new(now));
+    }
+
     /// Follows the links and the time.
     pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links) {
         if medium.delay.queue(now) > medium.queue_target() * SERIAL_QUEUE {
@@ -105,7 +111,7 @@ impl Slotted {
             draft.push(&Item::Schedule(Schedule::Home));
         } else if grant.is_home {
             self.clock_told_at = now;
-            self.slots.fill(now, bid, medium.is_brief(now) || links.is_thronged(now), draft);
+            self.slots.fill(now, links, bid, medium.is_brief(now) || links.is_thronged(now), draft);
         }
         if grant.is_home || !self.slots.has_table() {
             self.has_bid = bid.backlog > 0;

@@ -41,6 +41,10 @@ const UNHEARD_HOME_BYTES: usize = 120;
 /// A node's usual airtime follows each round's by this share.
 const USUAL_GAIN: f64 = 0.1;
 
+/// For each so many bytes of a full frame, a home frame repeats one entry of a node that all its listeners hear. Eight took a quarter of
+/// the air of 28 nodes on 100 kbps.
+const BYTES_A_CENTRAL_ENTRY: usize = 200;
+
 pub struct Slots {
     me: NodeId,
     team: NodeSet,
@@ -180,12 +184,27 @@ impl Slots {
         }
     }
 
-    fn change_grid(&mut self, slowness: u8) {
+    /// Cuts time into the slots of another rate.
+    pub fn retime(&mut self, intervals: &Intervals) {
+        // Frames that took longer than was thought may have seemed to wait for each other.
+        (self.intervals, self.serial) = (intervals.clone(), Serial::default());
+        self.take_grid(self.grid_at(0));
+    }
+
+    fn grid_at(&self, slowness: u8) -> Grid {
         let make = if self.may_share { Grid::new } else { Grid::unshared };
-        let grid = make(&self.intervals, self.team.len(), slowness, &self.tuning);
+        make(&self.intervals, self.team.len(), slowness, &self.tuning)
+    }
+
+    fn take_grid(&mut self, grid: Grid) {
+        (self.grid, self.chosen) = (grid, None);
+        (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
+    }
+
+    fn change_grid(&mut self, slowness: u8) {
+        let grid = self.grid_at(slowness);
         if (grid.slowness, grid.is_shared()) != (self.grid.slowness, self.grid.is_shared()) {
-            (self.grid, self.chosen) = (grid, None);
-            (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
+            self.take_grid(grid);
         }
     }
 
@@ -327,7 +346,7 @@ impl Slots {
     }
 
     /// Adds the clock and the table to the home frame. A brief one has only this node's entry.
-    pub fn fill(&mut self, now: Time, bid: Bid, is_brief: bool, draft: &mut Draft) {
+    pub fn fill(&mut self, now: Time, links: &Links, bid: Bid, is_brief: bool, draft: &mut Draft) {
         let (micros, slowness) = (self.clock.read(now), self.grid.slowness);
         draft.push(&Item::Schedule(Schedule::Clock(Clock {
             micros,
@@ -338,8 +357,13 @@ impl Slots {
         if self.has_table && !self.heard.is_empty() {
             let slot = self.chosen.or(self.grid.is_shared().then_some(self.grid.slots[self.me.index()]));
             self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard, slot });
-            let entries =
-                self.table.tell(self.round, if is_brief { NodeSet::of(self.me) } else { self.relayed });
+            let hearing = links.heard.iter().map(|node| links.session(node).hears | NodeSet::of(node));
+            let central = hearing.fold(links.heard, |central, hears| central & hears);
+            let entries = self.table.tell(
+                self.round,
+                if is_brief { NodeSet::of(self.me) } else { self.relayed },
+                (central, self.intervals.frame_bytes / BYTES_A_CENTRAL_ENTRY),
+            );
             if !entries.is_empty() {
                 draft.push(&Item::Schedule(Schedule::Table(entries)));
             }

@@ -92,11 +92,19 @@ impl Table {
         self.told.fill(0);
     }
 
-    /// The entries of `nodes` for the next frame: those that have been told least.
-    pub fn tell(&mut self, round: i64, nodes: NodeSet) -> Vec<TableEntry> {
+    /// The entries of `nodes` for the next frame: those that have been told least. Every listener has
+    /// those of the `central` nodes at first hand, unless it has lost a frame, so only `most_central` of them are told.
+    pub fn tell(
+        &mut self,
+        round: i64,
+        nodes: NodeSet,
+        (central, most_central): (NodeSet, usize),
+    ) -> Vec<TableEntry> {
         let untold = nodes.iter().filter(|node| f64::from(self.told[node.index()]) < self.tuning.tellings);
         let mut chosen: Vec<_> = untold.filter_map(|node| Some((node, self.newest(node, round)?))).collect();
         chosen.sort_by_key(|(node, entry)| (self.told[node.index()], -entry.round));
+        let mut places = 0..most_central;
+        chosen.retain(|(node, _)| !central.contains(*node) || places.next().is_some());
         chosen.truncate(MOST_TOLD);
         chosen.sort_by_key(|(node, _)| *node);
         let tell = |(node, Entry { round: made, bid, hears, slot }): (NodeId, Entry)| {

@@ -25,6 +25,9 @@ pub struct AddressedTries {
 impl AddressedTries {
     /// `latency`: the steady time that a frame takes. There are two tries at least.
     pub fn new(risk: f64, latency: Duration) -> Self {
+        // P6 does not cover so long a way, on which all hurried tries would leave before any answer came.
+        let latency =
+            if latency.as_secs_f64() * 2.0 < SPAN * LATEST_SECOND_TRY { latency } else { Duration::ZERO };
         let span = Duration::from_secs_f64(SPAN).saturating_sub(latency).max(DEADLINE / 4);
         Self { risk: risk.clamp(FAILURE.sqrt(), MOST_RISK), span }
     }

@@ -1,0 +1,64 @@
+//! Scenarios in `timely/`, on radios that are slow, crowded or of unknown rate.
+
+use rille_check::{Promise, Report};
+use rille_scenario::Scenario;
+
+/// Plays three seeds, which must keep every promise but P6.
+fn play_seeds(name: &str) -> [Report; 3] {
+    let path = format!("{}/tests/timely/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let mut scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+    [1, 2, 3].map(|seed| {
+        scenario.seed = seed;
+        let report = rille_sim::simulate(&scenario).unwrap().report;
+        assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
+        report
+    })
+}
+
+/// These radios lose frames and have time for few tries, so P6 is statistical. A seed has `deliveries` at least.
+#[track_caller]
+fn assert_late_at_most_once_in(one_in: u64, deliveries: u64, reports: &[Report]) {
+    let counts: Vec<_> = reports.iter().map(|report| (report.urgent.late, report.urgent.count)).collect();
+    let (late, count) = counts.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(late * one_in <= count && counts.iter().all(|it| it.1 >= deliveries), "{counts:?}");
+}
+
+#[test]
+fn warnings_are_in_time_on_a_slow_radio_whose_rate_is_measured() {
+    assert_late_at_most_once_in(1000, 5000, &play_seeds("slow-radio-on-auto"));
+}
+
+#[test]
+fn poses_are_in_time_beside_a_backlog_at_a_measured_rate() {
+    assert_late_at_most_once_in(2000, 9000, &play_seeds("poses-on-auto"));
+}
+
+#[test]
+fn beacons_follow_the_measured_rate_without_broadcast() {
+    for report in play_seeds("unicast-on-auto") {
+        assert!(report.air.busy_share < 0.95 && report.urgent.delay_ms.p99 < Some(400.0), "{report}");
+    }
+}
+
+#[test]
+fn admission_and_bulk_follow_the_measured_rate_down_and_up() {
+    let reports = play_seeds("flood-on-auto");
+    assert_late_at_most_once_in(1000, 900, &reports);
+    for report in reports {
+        assert!(report.delivered_share > 0.99, "{report}");
+    }
+}
+
+#[test]
+fn a_link_that_becomes_fast_is_not_held_to_the_rate_of_the_others() {
+    for report in play_seeds("dock-on-auto") {
+        assert!(report.delivered_share > 0.99, "{report}");
+    }
+}
+
+#[test]
+fn the_table_of_bids_leaves_a_crowd_air_for_its_bulk() {
+    for report in play_seeds("crowd-with-hidden-node") {
+        assert!(report.delivered_share > 0.31, "{report}");
+    }
+}
