@@ -30,7 +30,7 @@ A throwaway build kept the frames around each delivery of over 350 ms, with thei
 Early tries are 35 ms apart, between open slots that bulk fills. They begin when a denied record is 190 ms old, 35 ms later for each helper, and 70 ms later without a denial.
 The last row took `tube-short` from 32 deliveries over 325 ms to 3, for 0.17 / 0.47, in a build that also held back riding bulk.
 
-The first change removes the cause of the late pose, but not the tail. **All the others are left out:**
+The first change removes the cause of the late pose, but not the tail. **All the others were left out,** and all but the fair share [came back later](bugs/radio/last-tries-wait-together.md):
 
 - **Early tries** are what moves the tail, and a late record costs far more than their 0.25 of picture. But on some bases seed 1 delivered 81.6, where a test demands 82.
   And a test that writes 3,000 keys had a write refused, probably because a flood gets such tries too. The stronger bids win the delivery back, but were not tried on `tube-short` or a whole shift.

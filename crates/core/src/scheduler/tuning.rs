@@ -70,9 +70,9 @@ tuning! {
     preference = 2.4,
     /// The poorest offer gets one frame for this many of the best. Only sending shows a node what its offer is worth.
     rarest = 24,
-    /// What a node's bulk is worth follows this power of its listeners. With a higher one, faint links that come and go
+    /// What a node's bulk is worth follows this power of its listeners. With two, faint links that come and go
     /// swing the bids.
-    listener_power = 1,
+    listener_power = 1.4,
     /// The same without broadcast, where a hub needs a frame for each.
     unicast_listener_power = 2,
     /// How much the newest frame counts in it.

@@ -133,3 +133,23 @@ fn a_lone_sender_among_idle_teammates_keeps_a_fast_lossy_channel_busy() {
     let report = play(&scenario("abcdefgh", body));
     assert!(report.air.busy_share > 0.75, "{report}");
 }
+
+/// No two neighbours have a helper here, and each hears three of the five others.
+#[test]
+fn missed_poses_leave_time_for_a_long_wait_on_a_busy_channel() {
+    let crossed = scenario(
+        "abcdef",
+        r#"duration = "60s"
+        topology = [{ at = "0s", groups = [
+          ["a", "b"], ["a", "d"], ["a", "f"], ["c", "b"], ["c", "d"], ["c", "f"], ["e", "b"], ["e", "d"], ["e", "f"],
+        ] }]
+        load = [
+          { type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "100ms", arrivals = "periodic", bytes = 56 },
+          { type = "tile", nodes = ["a", "c", "e"], backlog = 100, bytes = 30000 },
+        ]"#,
+    );
+    let report = play(&crossed);
+    // Home frames alone, one a round at 10% loss, bring all but a thousandth in about 295 ms.
+    assert!(report.urgent.delay_ms.p999.is_some_and(|millis| millis < 275.0), "{report}");
+    assert!(report.air.busy_share > 0.95, "{report}");
+}

@@ -90,11 +90,7 @@ impl Asking<'_> {
             links.rate(outlet.audience),
             slotted.slots.air_left(now).saturating_sub(slotted.own_queue.drained_at() - now + self.trim()),
         );
-        let bytes = match reason {
-            Reason::Bulk if slotted.slots.is_serial() => medium.intervals.frame_bytes,
-            Reason::Bulk if !is_home => bytes.max(self.least_bytes()),
-            _ => bytes,
-        };
+        let bytes = if reason == Reason::Bulk && !is_home { bytes.max(self.least_bytes()) } else { bytes };
         let bytes = if self.needs_no_slot() { medium.intervals.frame_bytes } else { bytes };
         let may_ride = match is_guarded {
             // A node that is not known to hear this one may be hearing others during the body.

@@ -3,10 +3,11 @@
 //! A shift has millions of deliveries, so each must get enough tries to fail less than once in 10^9: nine at 10% loss.
 //! Most tries are nearly free. The origin's home frame carries a part, or a newer version, in every round, and common
 //! neighbours `relay` it. Only the tries that are still missing get frames of their own, as late as they can, so that
-//! an acknowledgement nearly always comes first.
+//! an acknowledgement nearly always comes first. A busy channel calls for a few `early` ones too.
 //!
 //! This file finds the parts that a teammate needs, `tries` counts what each needs, and `timing` says when they leave.
 
+mod early;
 mod timing;
 mod tries;
 
@@ -104,7 +105,7 @@ impl Urgent {
                 intervals: &links.intervals,
                 links,
                 budget: &self.budgets[links.radio],
-                channel,
+                channel: session.map_or(channel, |session| channel.to(session)),
                 feed,
                 feed_index,
                 node,

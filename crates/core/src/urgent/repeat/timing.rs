@@ -54,6 +54,7 @@ impl Need<'_> {
     /// Offers a part that must arrive by the deadline of `lag`.
     pub(super) fn offer(&self, pick: &mut impl FnMut(Pick), index: usize, lag: Lag) {
         let (now, part, race) = (self.now, &self.feed.parts[index], self.race(lag));
+        self.early_try(index, &race).into_iter().for_each(&mut *pick);
         let is_new = part.sent[self.node.index()] == Time::ZERO
             && now < part.arrived + DEADLINE
             && part.is_live(now)
@@ -98,7 +99,11 @@ impl Need<'_> {
         self.now < self.since + DEADLINE
     }
 
-    fn fits_any_frame(&self, bytes: usize) -> bool {
+    pub(super) fn has_long_round(&self) -> bool {
+        self.channel.round > USUAL_ROUND * 11 / 10
+    }
+
+    pub(super) fn fits_any_frame(&self, bytes: usize) -> bool {
         bytes <= self.intervals.frame_bytes / 4 + Part::OVERHEAD
     }
 }
@@ -190,7 +195,7 @@ impl Retry<'_> {
         // A frame of its own may collide, and must not keep the part out of the home frame, which does not.
         if is_denied && !need.feed.is_latest || is_pressing && need.fits_any_frame(self.bytes) {
             now
-        } else if is_denied || ride != Ride::None && round > USUAL_ROUND * 11 / 10 {
+        } else if is_denied || ride != Ride::None && need.has_long_round() {
             (race.first_try + round * 9 / 10).max(again_at)
         } else {
             (race.first_try + round.mul_f64(ANSWER_ROUNDS)).max(again_at + gap).min(worth_at - gap / 2)

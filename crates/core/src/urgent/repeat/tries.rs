@@ -49,6 +49,11 @@ pub struct Missing {
 }
 
 impl Race {
+    /// Whether the neighbour has said that it lacks the record.
+    pub fn is_denied(&self) -> bool {
+        self.misses > 0.0
+    }
+
     /// Whether the neighbour has missed the record more than once.
     pub fn has_missed(&self) -> bool {
         self.misses > 1.0
