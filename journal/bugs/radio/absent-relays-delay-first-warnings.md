@@ -19,9 +19,9 @@
 At first every node went through all of one role before the next, relays last; the table is of that. Two relays early in the list then did not meet in a minute beside 120 absent members, where they had in seconds.
 So the orders are interleaved (`relays_early_in_the_list_meet_before_they_have_sought_all_absent_members`).
 
-**What is left.** A few members that are scattered among very many absent ones still need many seconds to meet, and minutes if none writes time-sensitive records. One vain try takes 3.6 ms here, so a round by each of five nodes takes 2.2 s of the whole channel.
+**What was left,** and is [fixed apart](scattered-members-meet-late.md). A few members that are scattered among very many absent ones needed many seconds to meet, and minutes if none wrote time-sensitive records. One vain try takes 3.6 ms here, so a round by each of five nodes takes 2.2 s of the whole channel.
 
 **Cost.** A node in the middle of a long list, far from the seeker's place, is tried up to three times later. Five members at places 40, 60, 80, 100 and 120 had 650 of 2,300 deliveries late in their first minute, and 442 before.
 
 **Test.** `unicast::voters_meet_at_once_though_absent_relays_are_listed_before_them` and `members_at_the_end_of_a_long_list_meet_before_they_have_gone_through_it`, whose scenarios gave the column "before".
-`absent-relays-delay-first-warnings` held in 10 runs of 10. `scattered-members-meet-late` shows what is left.
+`absent-relays-delay-first-warnings` held in 10 runs of 10.

@@ -77,13 +77,17 @@ fn idle_nodes_on_a_slow_radio_meet_within_six_seconds() {
     }
 }
 
-/// A team of 124 in which only the last five nodes run. They write warnings.
-fn mostly_absent_team(role_of: fn(usize) -> &'static str) -> Scenario {
+const LAST_FIVE: [usize; 5] = [119, 120, 121, 122, 123];
+
+/// A team of 124 in which only the nodes at five places run. They write warnings.
+fn mostly_absent_team(running: [usize; 5], role_of: fn(usize) -> &'static str) -> Scenario {
     let nodes: String =
         (0..124).map(|place| format!(r#"{{ name = "n{place}", role = "{}" }},"#, role_of(place))).collect();
-    let kills: String = (0..119)
+    let kills: String = (0..124)
+        .filter(|place| !running.contains(place))
         .map(|place| format!(r#"{{ at = "0s", node = "n{place}", kind = "kill", for = "30s" }},"#))
         .collect();
+    let writers = running.map(|place| format!("n{place}"));
     let text = format!(
         r#"name = "absent"
         duration = "30s"
@@ -93,7 +97,7 @@ fn mostly_absent_team(role_of: fn(usize) -> &'static str) -> Scenario {
         type = [{{ name = "warning", policy = "all", urgency = "time-sensitive", expiry = "2s" }}]
         [[load]]
         type = "warning"
-        nodes = ["n119", "n120", "n121", "n122", "n123"]
+        nodes = {writers:?}
         from = "2s"
         every = "500ms"
         arrivals = "periodic"
@@ -104,16 +108,24 @@ fn mostly_absent_team(role_of: fn(usize) -> &'static str) -> Scenario {
 
 #[test]
 fn voters_meet_at_once_though_absent_relays_are_listed_before_them() {
-    let report = play(&mostly_absent_team(|place| if place < 119 { "relay" } else { "voter" }));
+    let report = play(&mostly_absent_team(LAST_FIVE, |place| if place < 119 { "relay" } else { "voter" }));
     assert!(report.urgent.count > 1000, "{report}");
 }
 
 /// Those of the first seconds are still late.
 #[test]
 fn members_at_the_end_of_a_long_list_meet_before_they_have_gone_through_it() {
-    let scenario = mostly_absent_team(|place| if place < 3 { "voter" } else { "member" });
+    let scenario = mostly_absent_team(LAST_FIVE, |place| if place < 3 { "voter" } else { "member" });
     let report = rille_sim::simulate(&scenario).unwrap().report;
     assert!(report.urgent.count > 1000 && report.urgent.late * 3 < report.urgent.count, "{report}");
+}
+
+#[test]
+fn members_that_are_scattered_in_a_long_list_meet_within_seconds() {
+    let scenario =
+        mostly_absent_team([17, 40, 71, 83, 120], |place| if place < 3 { "voter" } else { "member" });
+    let report = rille_sim::simulate(&scenario).unwrap().report;
+    assert!(report.urgent.count > 1000 && report.urgent.late * 50 < report.urgent.count, "{report}");
 }
 
 #[test]

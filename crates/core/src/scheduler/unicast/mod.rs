@@ -29,8 +29,10 @@ use self::queue::RadioQueue;
 use self::tries::AddressedTries;
 use self::writers::Writers;
 use super::{Grant, Heard, Medium, Reason, Sent, Traffic, Tuning};
+use crate::intervals::USUAL_TEAM;
 use crate::link::Links;
 use crate::wire::Item;
+use crate::wire::SEAL_BYTES;
 
 /// A guess at how often the radio sends a frame in vain. One that makes fewer only leaves air unused.
 const VAIN_TRIES: f64 = 4.0;
@@ -52,6 +54,8 @@ const CROWDED: f64 = 1.5;
 const JITTER_FACTOR: f64 = 2.0;
 /// A link is fast if a full frame takes less than this. Receipts count in milliseconds, so such a link may keep the rest as a queue.
 const FAST_FRAME: Duration = Duration::from_millis(4);
+/// A team is searched in haste only if one node's probes for all of it take less air than this.
+const LONGEST_SEARCH: Duration = Duration::from_secs(1);
 
 pub struct Unicast {
     /// For each node.
@@ -147,13 +151,16 @@ impl Unicast {
     ) {
         let Some(to) = grant.to else { return };
         let is_blind = self.is_blind(now, medium, links);
-        let answer_time = medium.latency() + medium.queue(now) + medium.intervals.answer_gap;
+        let answer_time =
+            medium.latency() + medium.detour(to) * 2 + medium.queue(now) + medium.intervals.answer_gap;
         let Self { peers, radio, probes, writers, meeting_paid_at, .. } = self;
         let peer = &mut peers[to.index()];
         peer.unacknowledged = Duration::ZERO;
         let is_reply = grant.is_doubtful && peer.take_call(links, &medium.outlets[grant.outlet]);
         let is_probe = grant.is_doubtful && !is_reply;
-        if is_probe {
+        if is_probe && medium.outlets[grant.outlet].last_sent.is_none() && medium.is_sparse(now, links) {
+            probes.pay_search(now, grant.awaited, air);
+        } else if is_probe {
             probes.pay(now, to, grant.awaited, air, writers.expected(), is_blind);
         }
         radio.push(links.born + (sent.stamp - Time::ZERO), to, air, if is_probe { VAIN_TRIES } else { 1.0 });
@@ -234,6 +241,22 @@ impl Unicast {
 }
 
 impl Medium {
+    /// Whether a team is too large to be all in range, and the first probes so far show that no more than a usual team's nodes are.
+    fn is_sparse(&self, now: Time, links: &Links) -> bool {
+        let tried = self.outlets.iter().filter(|outlet| outlet.last_sent.is_some()).count();
+        let silent = || {
+            links
+                .out_of_reach(now, links.members - links.layout.beyond)
+                .iter()
+                .filter(|node| links.last_heard(*node).is_none())
+        };
+        links.schema.is_large()
+            && self.intervals.base_rate.airtime(SEAL_BYTES).mul_f64(VAIN_TRIES) * (self.outlets.len() as u32)
+                < LONGEST_SEARCH
+            && (self.outlets.len() - silent().count()) * self.outlets.len() <= USUAL_TEAM as usize * tried
+            && self.delay.queue(now) < self.queue_target() * CROWDED
+    }
+
     fn tries(&self, risk: f64) -> AddressedTries {
         AddressedTries::new(risk, self.flight_time())
     }

@@ -31,6 +31,8 @@ const IDLE_REFUND: f64 = 0.8;
 /// On a slow radio, probes that no record waits for may take up to this share of the air, to try every teammate in this time.
 const MOST_IDLE_SHARE: f64 = 0.15;
 const IDLE_ROUND: Duration = Duration::from_secs(12);
+/// The share of the air in which one node searches a large team for the few that are running.
+const SEARCH_SHARE: f64 = 0.16;
 
 /// Whose record waits for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +100,12 @@ impl PresenceProbes {
         self.was_short |= awaited != Awaited::No && self.paid_at[budget] >= now;
         self.paid_at[budget] = self.paid_at[budget].max(now) + price;
         self.deposits[node.index()] = (budget, price.mul_f64(refund));
+    }
+
+    /// Pays for the first probe of a teammate, where hardly any of a large team seem to be running.
+    pub fn pay_search(&mut self, now: Time, awaited: Awaited, air: Duration) {
+        let paid_at = &mut self.paid_at[usize::from(awaited != Awaited::No)];
+        *paid_at = now.max(*paid_at) + air.mul_f64(VAIN_TRIES / SEARCH_SHARE);
     }
 
     /// Notes that links are back. What the probes of the outage have left in the radio, receipts will show.

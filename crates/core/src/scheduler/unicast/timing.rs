@@ -231,7 +231,7 @@ impl AskingPeer<'_> {
 
     /// Breaks the tie among teammates that have never been tried, since a large team takes long to go through. A node goes down
     /// the list, and outwards from its own place: nodes that are all late in it are near each other. Voters are few and the
-    /// likeliest to be running, so they seek each other sooner, and by a list of their own.
+    /// likeliest to be running, so they seek each other sooner, and by a list of their own. In a large team, the next places and the nodes that a neighbour hears come before all.
     fn head_start(&self) -> Duration {
         if self.outlet.last_sent.is_some() {
             return Duration::ZERO;
@@ -240,6 +240,11 @@ impl AskingPeer<'_> {
         let place = self.node.index();
         let outwards = lead + place.abs_diff(me.index());
         let turn = match voters.contains(me) && voters.contains(self.node) {
+            _ if self.links.schema.is_large()
+                && (outwards == lead + 1 || self.links.layout.beyond.contains(self.node)) =>
+            {
+                0
+            }
             true => (voters & NodeSet::all(place)).len().min(outwards),
             false => lead + place.min(outwards),
         };
