@@ -1,5 +1,6 @@
 //! `rille key`
 
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -76,6 +77,12 @@ fn change(dir: &NodeDir, before: TeamKeys, to: Option<&Path>) -> Result<String> 
 }
 
 fn end(dir: &NodeDir, before: &TeamKeys) -> Result<&'static str> {
+    // `rille init` may have given both keys to the directories that are still to be handed out.
+    let inside = fs::read_dir(dir.path())?.flatten().map(|entry| NodeDir::new(entry.path()));
+    let has_both = |dir: &NodeDir| before.old.is_some() && read_keys(dir).is_ok_and(|keys| keys == *before);
+    for spare in inside.filter(|dir| has_both(dir) && !is_running(dir)) {
+        revoke_old_key(&spare, before)?;
+    }
     revoke_old_key(dir, before)?;
     Ok(match before.old {
         Some(_) => "Only the new key opens frames here now.",

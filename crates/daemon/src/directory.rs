@@ -16,7 +16,7 @@ use rille_types::{
 };
 
 use crate::growth::is_chosen;
-use crate::keys::{read_keys, write_keys};
+use crate::keys::{read_unrevoked_keys, write_keys};
 use crate::moves::keep_signs_of_move;
 
 /// Far above any real team file, key or name.
@@ -63,7 +63,7 @@ impl Identity {
     /// Reads the team file, the key and the node's name.
     pub fn read(dir: &NodeDir) -> Result<Self> {
         let (files, me) = Self::read_files(dir)?;
-        Self::new(files, me, Arc::new(read_keys(dir)?.into()))
+        Self::new(files, me, Arc::new(read_unrevoked_keys(dir)?.into()))
     }
 
     fn new(files: TeamFiles, me: NodeId, keys: Arc<Mutex<TeamKeys>>) -> Result<Self> {
@@ -139,7 +139,7 @@ pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: 
         "{} has been edited or cannot be written, so {name:?} could not start from it. Use another node",
         teammate.newcomer_file().display()
     );
-    furnish_node(dir, &files.text, &files.newcomers, &read_keys(teammate)?, name)?;
+    furnish_node(dir, &files.text, &files.newcomers, &read_unrevoked_keys(teammate)?, name)?;
     // However long another list is, it may have been left by another team.
     write_newcomers(dir, &files.newcomers)?;
     let mark = dir.first_start_file();

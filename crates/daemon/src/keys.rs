@@ -33,11 +33,22 @@ pub fn read_key(path: &Path) -> Result<TeamKey> {
     Ok(TeamKey(key))
 }
 
-/// Reads a directory's keys.
+/// Reads a directory's keys, without an old one that it has given up.
 pub fn read_keys(dir: &NodeDir) -> Result<TeamKeys> {
-    let (current, old) = (read_key(&dir.key_file())?, dir.old_key_file());
+    let (current, old, revoked) = (read_key(&dir.key_file())?, dir.old_key_file(), Revoked::read(dir)?);
     let old = old.exists().then(|| read_key(&old)).transpose()?;
-    Ok(TeamKeys { old: old.filter(|old| *old != current), current })
+    Ok(TeamKeys { old: old.filter(|old| *old != current && !revoked.contains(old)), current })
+}
+
+/// The same for a node that is to speak them.
+pub(crate) fn read_unrevoked_keys(dir: &NodeDir) -> Result<TeamKeys> {
+    let keys = read_keys(dir)?;
+    ensure!(
+        !Revoked::read(dir)?.contains(&keys.current),
+        "{} is a key that this directory has given up, so it may be in other hands\n  fix: copy the team's present team.key there",
+        dir.key_file().display()
+    );
+    Ok(keys)
 }
 
 /// Writes a directory's keys, so that only its owner can read them.
@@ -54,13 +65,21 @@ pub fn write_keys(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
     if keys.old.is_none() { remove_file(&dir.old_key_file()) } else { Ok(()) }
 }
 
-/// Ends the change of a directory's key.
+/// Ends the change of a directory's key, also on a full disk.
 pub fn revoke_old_key(dir: &NodeDir, keys: &TeamKeys) -> Result<()> {
-    let revoked = Revoked::read(dir)?;
-    if let Some(old) = keys.old.as_ref().filter(|old| !revoked.contains(old)) {
-        replace_file(&dir.revoked_keys_file(), format!("{}{}\n", revoked.0, hash(old)), OWNER_ONLY)?;
+    let (revoked, path) = (Revoked::read(dir)?, dir.revoked_keys_file());
+    let list = || {
+        keys.old
+            .iter()
+            .try_for_each(|old| replace_file(&path, format!("{}{}\n", revoked.0, hash(old)), OWNER_ONLY))
+    };
+    let listed = list();
+    remove_file(&dir.old_key_file())?;
+    // The removal has freed a block.
+    if let Err(error) = listed.or_else(|_| list()) {
+        tracing::warn!("the old key is gone, but nothing here will refuse it if it is put back: {error:#}");
     }
-    remove_file(&dir.old_key_file())
+    Ok(())
 }
 
 /// The keys that a directory has given up.
