@@ -148,7 +148,7 @@ def test_a_client_finds_a_deep_directory_that_has_been_put_back(stopped: list[No
 def test_a_write_that_has_been_overtaken_is_sent_again(alone: Node, monkeypatch: pytest.MonkeyPatch) -> None:
     alone.client.write(TILES, "a", b"first")
     times = iter([1, 1, 1, 1, 1, 1])
-    monkeypatch.setattr("rille._client.now_us", lambda: next(times))
+    monkeypatch.setattr("rille._connection.now_us", lambda: next(times))
     receipt = alone.client.write(TILES, "a", b"second")
     assert alone.client.delete(TILES, "a").version > receipt.version
     assert not list(times)

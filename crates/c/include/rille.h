@@ -457,7 +457,7 @@ void rille_requests_close(rille_requests *requests);
 const char *rille_error_message(void);
 
 // Gives the node the file at `path` to send, and returns once its copy is fsynced. Giving it the same file again, while that
-// is on its way, changes nothing. `options` and `file` may be NULL; free what `file` gets with `rille_free`. It reads on
+// is on its way, sends no second one. `options` and `file` may be NULL; free what `file` gets with `rille_free`. It reads on
 // a passing thread. Any thread.
 rille_code rille_send_file(const rille_client *client,
                            const char *kind,

@@ -107,7 +107,7 @@ pub struct FileOptions {
 }
 
 /// Gives the node the file at `path` to send, and returns once its copy is fsynced. Giving it the same file again, while that
-/// is on its way, changes nothing. `options` and `file` may be NULL; free what `file` gets with `rille_free`. It reads on
+/// is on its way, sends no second one. `options` and `file` may be NULL; free what `file` gets with `rille_free`. It reads on
 /// a passing thread. Any thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_send_file(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tonic::Streaming;
 use tonic::transport::Channel;
 
-use crate::connection::{Connection, Repeat, receive};
+use crate::connection::{Connection, Repeat, receive, repeated};
 use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
@@ -211,24 +211,6 @@ impl Client {
 }
 
 type Node = NodeClient<Channel>;
-
-/// Repeats a call that a restart has cut off. The first try may still take effect, so a refusal
-/// of the second stands only if it `is_final`.
-async fn repeated<T, F: Future<Output = Result<T>>>(
-    call: impl Fn(Repeat) -> F,
-    is_final: fn(&Error) -> bool,
-) -> Result<T> {
-    let doubt = match call(Repeat::Never).await {
-        Err(Error::OutcomeUnknown(doubt)) => doubt,
-        answer => return answer,
-    };
-    match call(Repeat::Safe).await {
-        Err(refusal) if !is_final(&refusal) => {
-            Err(Error::OutcomeUnknown(format!("{doubt}; its repeat ended so: {refusal}")))
-        }
-        answer => answer,
-    }
-}
 
 fn named(task: &str, called_us: Option<u64>) -> TaskRequest {
     TaskRequest { task: task.into(), called_us }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use crate::connection::{Connection, Repeat};
+use crate::connection::{Connection, Repeat, repeated};
 use crate::floors::Floors;
 use crate::proto::Empty;
 use crate::{Result, Status};
@@ -66,8 +66,8 @@ impl Client {
     /// disk has answered it. Returns whether it was waiting for one.
     pub async fn resume(&self) -> Result<bool> {
         let resume =
-            self.connection.call(Repeat::Safe, |mut node| async move { node.resume(Empty {}).await });
-        Ok(resume.await?.was_waiting)
+            |repeat| self.connection.call(repeat, |mut node| async move { node.resume(Empty {}).await });
+        Ok(repeated(resume, |_| false).await?.was_waiting)
     }
 
     /// Ends a wait of the claims that only an operator can end, as status says. A task may then be granted twice. Returns
@@ -82,10 +82,11 @@ impl Client {
     /// were waiting for that.
     pub async fn settle_recipient(&self, kind: &str, was_recipient: bool) -> Result<bool> {
         let request = &crate::proto::SettleRecipientRequest { r#type: kind.into(), was_recipient };
-        let settle = self
-            .connection
-            .call(Repeat::Safe, |mut node| async move { node.settle_recipient(request.clone()).await });
-        Ok(settle.await?.was_waiting)
+        let settle = |repeat| {
+            self.connection
+                .call(repeat, |mut node| async move { node.settle_recipient(request.clone()).await })
+        };
+        Ok(repeated(settle, |_| false).await?.was_waiting)
     }
 
     /// The versions of `latest` values that this client has written or handed over, for the application to store.

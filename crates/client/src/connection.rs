@@ -144,6 +144,24 @@ impl Connection {
     }
 }
 
+/// Repeats a call that a restart has cut off. The first try may still take effect, so a refusal
+/// of the second stands only if it `is_final`.
+pub(crate) async fn repeated<T, F: Future<Output = Result<T>>>(
+    call: impl Fn(Repeat) -> F,
+    is_final: fn(&Error) -> bool,
+) -> Result<T> {
+    let doubt = match call(Repeat::Never).await {
+        Err(Error::OutcomeUnknown(doubt)) => doubt,
+        answer => return answer,
+    };
+    match call(Repeat::Safe).await {
+        Err(refusal) if !is_final(&refusal) => {
+            Err(Error::OutcomeUnknown(format!("{doubt}; its repeat ended so: {refusal}")))
+        }
+        answer => answer,
+    }
+}
+
 async fn connect(path: &Path) -> io::Result<UnixStream> {
     // A node's directory that was not there at first, as during a restore, could not be told from a socket.
     let socket = &if path.is_dir() { path.join("rille.sock") } else { path.to_owned() };

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use tokio::fs::{self, File};
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
 
-use crate::connection::Repeat;
+use crate::connection::{Repeat, repeated};
 use crate::proto::transfer::State;
 use crate::proto::{Empty, FilePiece, FileRequest};
 use crate::{Client, Error, Result, Transfer};
@@ -54,7 +54,7 @@ pub fn check_file_name(name: &str) -> Result<()> {
 
 impl Client {
     /// Gives the node a file to send, and returns once its copy is fsynced. The node goes on with it across restarts.
-    /// Giving it the same file again, while that is on its way, changes nothing.
+    /// Giving it the same file again, while that is on its way, sends no second one.
     pub async fn send_file(&self, kind: &str, path: impl AsRef<Path>, how: Sending) -> Result<Transfer> {
         let path = path.as_ref();
         let unreadable = |error| failure("cannot send", path, error);
@@ -97,11 +97,14 @@ impl Client {
                     last = Some(std::mem::take(&mut data));
                 }
             }
-            let piece = &FilePiece { file: Some(file), data: data.into() };
-            file = self
-                .connection
-                .call(Repeat::Safe, |mut node| async move { node.send_file(piece.clone()).await })
-                .await?;
+            let ends = file.bytes + data.len() as u64 == size;
+            let piece = &FilePiece { file: Some(file), data: data.into(), sent_us: None };
+            let send = |repeat| {
+                self.connection.call_in_order(repeat, |mut node, sent_us| async move {
+                    node.send_file(FilePiece { sent_us, ..piece.clone() }).await
+                })
+            };
+            file = if ends { repeated(send, |_| false).await } else { send(Repeat::Safe).await }?;
             if file.state() != State::Uploading {
                 return Ok(file);
             }
@@ -127,7 +130,7 @@ impl Client {
         fs::read_dir(folder).await.map(drop).map_err(|error| failure("cannot save in", folder, error))?;
 
         let mut request =
-            FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), offset: 0 };
+            FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), ..Default::default() };
         // A call that must fail reads nothing, and one that is repeated does not ask for a taken file again.
         if fs::symlink_metadata(path).await.is_ok() {
             let (file, _) = self.fetch_piece(&FileRequest { offset: PEEK_OFFSET, ..request.clone() }).await?;
@@ -168,16 +171,18 @@ impl Client {
     }
 
     /// Frees the node's copy of a file, or declines one that is on its way. At its origin, this cancels it for the teammates
-    /// that do not have it whole. It takes an `id` if several files have that name. Without one it can end in
-    /// [`Error::OutcomeUnknown`].
+    /// that do not have it whole. It takes an `id` if several files have that name.
     pub async fn remove_file(&self, kind: &str, name: &str, id: Option<u64>) -> Result<()> {
-        let request = &FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), offset: 0 };
+        let request =
+            &FileRequest { kind: kind.into(), name: name.into(), id: id.unwrap_or(0), ..Default::default() };
+        let remove = |repeat| {
+            self.connection.call_in_order(repeat, |mut node, sent_us| async move {
+                node.remove_file(FileRequest { sent_us, ..request.clone() }).await
+            })
+        };
         // By a second try, the name may stand for another file.
-        let repeat = if request.id == 0 { Repeat::Never } else { Repeat::Safe };
-        self.connection
-            .call(repeat, |mut node| async move { node.remove_file(request.clone()).await })
-            .await?;
-        Ok(())
+        if request.id == 0 { remove(Repeat::Never).await } else { repeated(remove, |_| false).await }
+            .map(drop)
     }
 
     /// Every file that the node sends or is a recipient of, oldest first.
@@ -200,7 +205,7 @@ impl Client {
         let fetch = self
             .connection
             .call(Repeat::Safe, |mut node| async move { node.receive_file(request.clone()).await });
-        let FilePiece { file, data } = fetch.await?;
+        let FilePiece { file, data, .. } = fetch.await?;
         Ok((file.ok_or(Error::BadAnswer("file"))?, data))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tonic::{Response, Streaming};
 
-use crate::connection::{Repeat, receive};
+use crate::connection::{Repeat, receive, repeated};
 use crate::floors::KEYS_IN_REQUEST;
 use crate::given::Given;
 use crate::proto::{
@@ -67,10 +67,12 @@ impl Client {
 
     /// Forgets a named cursor, so that it no longer keeps records from being pruned.
     pub async fn delete_cursor(&self, cursor: &str) -> Result<()> {
-        let delete = self.connection.call_in_order(Repeat::Safe, |mut node, sent_us| async move {
-            node.delete_cursor(DeleteCursorRequest { cursor: cursor.into(), sent_us }).await
-        });
-        delete.await?;
+        let delete = |repeat| {
+            self.connection.call_in_order(repeat, |mut node, sent_us| async move {
+                node.delete_cursor(DeleteCursorRequest { cursor: cursor.into(), sent_us }).await
+            })
+        };
+        repeated(delete, |_| false).await?;
         Ok(())
     }
 }

@@ -222,9 +222,25 @@ pub struct Writer {
 impl Writer {
     /// Queues one batch. It is saved only when [`Receipts`] says so.
     pub async fn send(&self, records: impl IntoIterator<Item = NewRecord>) -> Result<()> {
-        let request = self.client.write_request(records, clock::now())?;
+        self.send_above(records, &[]).await
+    }
+
+    /// The same. The record of a batch of one gets a higher version than the client has seen of these keys of its type.
+    #[doc(hidden)]
+    pub async fn send_above(
+        &self,
+        records: impl IntoIterator<Item = NewRecord>,
+        keys: &[String],
+    ) -> Result<()> {
+        let (mut request, sent) = self.client.write_request(records, clock::now())?;
+        for record in &mut request.records {
+            record.after = keys
+                .iter()
+                .map(|key| self.client.floors().highest(&record.kind, key))
+                .fold(record.after, u64::max);
+        }
         self.batches
-            .send(request)
+            .send((request, sent))
             .await
             .map_err(|_| Error::OutcomeUnknown("the write stream has ended".into()))
     }

@@ -1,13 +1,13 @@
-# A retired node's file is called lost, and then arrives
+# A retired node's file was called lost, and then arrived
 
 **Found by** reading the code.
 
 **How it showed.** A mule had the whole file, and was away at the retirement.
 
-**Cause.** A recipient takes the origin's retirement for the file's end. It cannot ask whether any teammate has more of that stream.
+**Cause.** A recipient took the origin's retirement for the file's end.
 
-**Fix.** None tried yet. The core would have to say when every unretired voter and member has told the end of a retired origin's runs.
+**Fix.** As in `file-of-wiped-origin-is-called-lost-and-arrives.md`.
 
-**Cost.** None.
+**Cost.** The same.
 
-**Test.** `carried-file-of-retired-node-is-called-lost`, which is expected to fail.
+**Test.** `carried-file-of-retired-node-is-called-lost`, which was an expected failure before.

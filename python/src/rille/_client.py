@@ -1,20 +1,17 @@
 """The calls of the API."""
 
 import os
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import ClassVar, TypeVar
 from weakref import WeakSet
 
-from google.protobuf.message import Message
-
 from . import _commands, _files
 from . import rille_pb2 as proto
 from ._commands import AsyncRequests
-from ._connection import Connection, Deadline, M
-from ._errors import Error, Invalid, OutcomeUnknown, Overtaken, Retired
+from ._connection import Connection, Deadline, repeated
+from ._errors import Invalid, Retired
 from ._progress import Floors, refined, token_from_bytes
 from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
 from ._scan import AsyncScan
@@ -23,9 +20,6 @@ from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_f
 from ._transport import AsyncioTransport, Transport
 from ._wants import AsyncWant
 from ._writes import Payload, Write, now_us
-
-# After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up.
-_TIMED_TRIES = 3
 
 S = TypeVar("S", AsyncSubscription, AsyncClaimWatch, AsyncRequests, AsyncWant)
 
@@ -59,13 +53,15 @@ class AsyncClient:
     async def write_batch(self, records: Iterable[tuple[str, str, Payload]]) -> list[Receipt]:
         """Saves records (type, key, payload) together. The node accepts all of them or none."""
         write = Write(records, self._floors)
-        return write.receipts(await self._call_in_order("Write", write.request, proto.WriteReply, once=True))
+        return write.receipts(
+            await self._connection.call_in_order("Write", write.request, proto.WriteReply, once=True)
+        )
 
     async def delete(self, kind: str, key: str) -> Receipt:
         """Deletes a key of a `latest` type that is not time-sensitive, whoever wrote it."""
         _check_key(key)
         request = partial(proto.DeleteRequest, kind=kind, key=key, after=self._floors.highest(kind, key))
-        reply = await self._call_in_order("Delete", request, proto.Receipt, once=True)
+        reply = await self._connection.call_in_order("Delete", request, proto.Receipt, once=True)
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
 
@@ -159,12 +155,12 @@ class AsyncClient:
     async def acknowledge(self, cursor: str, token: bytes) -> None:
         """Moves a named cursor to a subscription's token, and returns once that is fsynced."""
         request = partial(proto.AcknowledgeRequest, cursor=cursor, token=token_from_bytes(token))
-        await self._call_in_order("Acknowledge", request, proto.Empty, once=False)
+        await self._connection.call_in_order("Acknowledge", request, proto.Empty, once=False)
 
     async def delete_cursor(self, cursor: str) -> None:
         """Forgets a named cursor, so that it no longer keeps records from being pruned."""
         request = partial(proto.DeleteCursorRequest, cursor=cursor)
-        await self._call_in_order("DeleteCursor", request, proto.Empty, once=False)
+        await repeated(partial(self._connection.call_in_order, "DeleteCursor", request, proto.Empty), None)
 
     async def call(self, kind: str, to: str, payload: Payload, *, timeout: float | None = None) -> bytes:
         """Sends a command to the node `to`, as a record of a time-sensitive `all` type. Returns the reply.
@@ -193,7 +189,7 @@ class AsyncClient:
         """Gives the node a file to send, and returns once its copy is fsynced.
 
         With `offer` it is only announced, until a recipient asks. With `carry` all of it is queued at once,
-        so that a teammate can carry it. Giving the same file again, while it is on its way, changes nothing.
+        so that a teammate can carry it. The same file again, while it is on its way, sends no second one.
         """
         name = Path(path).name if name is None else name
         file = proto.Transfer(kind=kind, name=name, offered=offer, carry=carry)
@@ -219,9 +215,10 @@ class AsyncClient:
 
     async def remove_file(self, kind: str, name: str, *, id: int | None = None) -> None:
         """Frees the node's copy of a file, or declines it. At its origin, this cancels it."""
-        request = proto.FileRequest(kind=kind, name=name, id=id)
+        request = partial(proto.FileRequest, kind=kind, name=name, id=id)
+        remove = partial(self._connection.call_in_order, "RemoveFile", request, proto.Empty)
         # By a second try, the name may stand for another file.
-        await self._connection.call("RemoveFile", request, proto.Empty, once=not id)
+        await (repeated(remove, None) if id else remove(once=True))
 
     async def transfers(self) -> list[proto.Transfer]:
         """Every file that the node sends or is a recipient of, oldest first."""
@@ -231,7 +228,7 @@ class AsyncClient:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
         claim = partial(self._ask, "Claim", proto.TaskRequest(task=task))
         # A grant to a retired node counts for nothing.
-        return outcome_from(await _repeated(claim, timeout, Retired))
+        return outcome_from(await repeated(claim, timeout, Retired))
 
     async def release(self, task: str, *, timeout: float | None = None) -> Outcome:
         """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked."""
@@ -254,7 +251,7 @@ class AsyncClient:
         so the call is safe to repeat. `reopen` frees a completed task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
-        return revoke_outcome_from(await _repeated(partial(self._ask, "Revoke", request), timeout))
+        return revoke_outcome_from(await repeated(partial(self._ask, "Revoke", request), timeout))
 
     async def change_team(
         self,
@@ -273,7 +270,7 @@ class AsyncClient:
         """
         nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
         request = partial(proto.ChangeTeamRequest, add=nodes, role=role, roles=roles, disk_faults=disk_faults)
-        await _repeated(partial(self._call_in_order, "ChangeTeam", request, proto.Empty), timeout)
+        await repeated(partial(self._connection.call_in_order, "ChangeTeam", request, proto.Empty), timeout)
 
     async def retire(self, dead: str, *, force: bool = False, timeout: float | None = None) -> None:
         """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority.
@@ -282,7 +279,7 @@ class AsyncClient:
         hears it, or has only part of its records, this raises `Invalid`.
         """
         request = proto.RetireRequest(node=dead, force=force)
-        await _repeated(partial(self._connection.call, "Retire", request, proto.Empty), timeout)
+        await repeated(partial(self._connection.call, "Retire", request, proto.Empty), timeout)
 
     async def claims(self) -> list[Task]:
         """Every task that this node has heard of. Returns at once, so it may be out of date."""
@@ -301,7 +298,8 @@ class AsyncClient:
 
         Returns whether it was waiting for one.
         """
-        return (await self._connection.call("Resume", proto.Empty(), proto.Resumption)).was_waiting
+        resume = partial(self._connection.call, "Resume", proto.Empty(), proto.Resumption)
+        return (await repeated(resume, None)).was_waiting
 
     async def team_status(self) -> proto.TeamStatus:
         """What each node has last said of its links and backlogs. The team then sends news for a minute."""
@@ -367,22 +365,6 @@ class AsyncClient:
             if value.policy == proto.POLICY_LATEST:
                 self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
 
-    async def _call_in_order(
-        self,
-        method: str,
-        request: Callable[..., Message | bytes],
-        reply: type[M],
-        *,
-        timeout: float | None = None,
-        once: bool,
-    ) -> M:
-        """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
-        deadline, call = Deadline(timeout), partial(self._connection.call, method, once=once)
-        for _ in range(_TIMED_TRIES):
-            with suppress(Overtaken):
-                return await call(request(sent_us=now_us()), reply, timeout=deadline.left())
-        return await call(request(sent_us=None), reply, timeout=deadline.left())
-
     async def _ask(
         self,
         method: str,
@@ -404,17 +386,3 @@ class AsyncClient:
         await stream._start()
         self._streams.add(stream)
         return stream
-
-
-async def _repeated(call: Callable[..., Awaitable[M]], timeout: float | None, *final: type[Error]) -> M:
-    """Repeats a call that a restart has cut off. That may yet take effect, so only `final` refusals stand."""
-    deadline = Deadline(timeout)
-    try:
-        return await call(timeout=deadline.left(), once=True)
-    except OutcomeUnknown as doubt:
-        try:
-            return await call(timeout=deadline.left(), once=False)
-        except Error as refusal:
-            if isinstance(refusal, final):
-                raise
-            raise OutcomeUnknown(f"{doubt}; its repeat ended so: {refusal}") from refusal

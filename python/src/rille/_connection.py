@@ -6,6 +6,7 @@ import os
 import time
 import weakref
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 from urllib.parse import quote
@@ -13,8 +14,9 @@ from urllib.parse import quote
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import REFUSALS, Invalid, NodeDown, OutcomeUnknown, TooLarge
+from ._errors import REFUSALS, Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, TooLarge
 from ._transport import Transport
+from ._writes import now_us
 
 _SOCKET = "rille.sock"
 _MAX_REQUEST_BYTES = 17 << 20
@@ -29,6 +31,8 @@ _NOT_SENT = "failed to connect to all addresses"
 _ADDRESS_BYTES = 107
 # A timeout of more seconds than this is none. gRPC would overflow, and end the call at once.
 _FOR_EVER = 1e8
+# After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up.
+_TIMED_TRIES = 3
 
 T = TypeVar("T")
 M = TypeVar("M", bound=Message)
@@ -128,6 +132,22 @@ class Connection:
         answer = await self.retry(lambda: self.transport.call(method, sent, deadline.left()), deadline, once)
         return reply.FromString(answer)
 
+    async def call_in_order(
+        self,
+        method: str,
+        request: Callable[..., Message | bytes],
+        reply: type[M],
+        *,
+        timeout: float | None = None,
+        once: bool,
+    ) -> M:
+        """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
+        deadline, call = Deadline(timeout), partial(self.call, method, once=once)
+        for _ in range(_TIMED_TRIES):
+            with contextlib.suppress(Overtaken):
+                return await call(request(sent_us=now_us()), reply, timeout=deadline.left())
+        return await call(request(sent_us=None), reply, timeout=deadline.left())
+
     async def retry(self, attempt: Callable[[], Awaitable[T]], deadline: Deadline, once: bool = False) -> T:
         """Tries again while the node is down and patience lasts."""
         down_since = time.monotonic()
@@ -159,3 +179,17 @@ class Connection:
         self.closed = True
         if not self.is_inherited():
             await self.transport.close()
+
+
+async def repeated(call: Callable[..., Awaitable[M]], timeout: float | None, *final: type[Error]) -> M:
+    """Repeats a call that a restart has cut off. That may yet take effect, so only `final` refusals stand."""
+    deadline = Deadline(timeout)
+    try:
+        return await call(timeout=deadline.left(), once=True)
+    except OutcomeUnknown as doubt:
+        try:
+            return await call(timeout=deadline.left(), once=False)
+        except Error as refusal:
+            if isinstance(refusal, final):
+                raise
+            raise OutcomeUnknown(f"{doubt}; its repeat ended so: {refusal}") from refusal

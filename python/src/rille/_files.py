@@ -8,10 +8,11 @@ import secrets
 import stat
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from . import rille_pb2 as proto
-from ._connection import Connection, Deadline
+from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid
 
 # The most of a file that one call carries.
@@ -53,7 +54,9 @@ async def send(connection: Connection, path: Path, file: proto.Transfer) -> prot
                     reread += len(read(reread))
                 if reread < file.size:
                     last, data = data, b""
-            file = await connection.call("SendFile", proto.FilePiece(file=file, data=data), proto.Transfer)
+            piece = partial(proto.FilePiece, file=file, data=data)
+            give = partial(connection.call_in_order, "SendFile", piece, proto.Transfer)
+            file = await (repeated(give, None) if file.bytes + len(data) == file.size else give(once=False))
             if file.state != proto.Transfer.STATE_UPLOADING:
                 return file
 

@@ -79,7 +79,7 @@ class ResumingStream(ABC, Generic[Item]):
     async def _receive(self, deadline: Deadline) -> bool:
         """Waits for one message. Returns False at the end."""
         if self._connection.is_inherited():
-            raise Invalid("this stream is from before a fork; open another")
+            raise Invalid("this stream is from before a fork")
         try:
             message = await self._connection.retry(lambda: self._read(deadline), deadline)
         except (Invalid, ValueError):

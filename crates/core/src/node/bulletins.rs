@@ -86,15 +86,18 @@ impl Node {
         hears.sort_by_key(|(_, loss)| *loss);
         let unlisted = hears.drain(MOST_LINKS.min(hears.len())..).len() as u8;
 
-        let mut owed = BTreeMap::new();
-        self.bulk
-            .debts(&self.store)
-            .for_each(|(kind, node, bytes)| *owed.entry((kind, node)).or_insert(0) += bytes);
-        let most =
-            |kind| owed.range((kind, NodeId(0))..=(kind, NodeId(u8::MAX))).map(|(_, bytes)| *bytes).max();
-        let kinds = self.schema.team.type_ids();
-        let mut waiting: Vec<_> = kinds
-            .filter_map(|kind| Some((Bulletin::type_mark(&self.schema[kind].name), most(kind)?)))
+        let (team, mut owed, mut most) = (&self.schema.team, BTreeMap::new(), BTreeMap::new());
+        for (kind, node, bytes) in self.bulk.debts(&self.store) {
+            if let Some(def) = team.types.get(kind.index()) {
+                *owed.entry((team.declared_name(def), node)).or_insert(0_u64) += bytes;
+            }
+        }
+        for ((name, _), bytes) in owed {
+            most.entry(name).and_modify(|most: &mut u64| *most = bytes.max(*most)).or_insert(bytes);
+        }
+        let mut waiting: Vec<_> = team
+            .types_without_lanes()
+            .filter_map(|def| Some((Bulletin::type_mark(&def.name), *most.get(def.name.as_str())?)))
             .collect();
         waiting.retain(|(_, bytes)| *bytes > 0);
         waiting.sort_by_key(|(_, bytes)| Reverse(*bytes));

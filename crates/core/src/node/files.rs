@@ -21,6 +21,12 @@ impl Node {
         self.store.may_be_promoted(self.store.teammates())
     }
 
+    /// Whether this node knows of more records of a bulk stream than it is past.
+    pub fn awaits_records(&self, origin: NodeId, kind: TypeId) -> bool {
+        let mut runs = self.store.runs_of(kind).filter(|(_, run)| run.name.origin == origin);
+        runs.any(|(no, run)| run.prefix() < self.store.known_end(no))
+    }
+
     /// Says how many bytes of each type have yet to be written for each recipient, so that status counts them as owed.
     pub fn set_unwritten(&mut self, unwritten: Vec<(TypeId, NodeId, u64)>) {
         self.bulk.unwritten = unwritten;

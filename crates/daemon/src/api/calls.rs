@@ -266,8 +266,8 @@ impl node_server::Node for Calls {
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {
         let proto::AcknowledgeRequest { cursor, token, sent_us } = request.into_inner();
-        let mut token = token.unwrap_or_default();
-        strangers::take_marks(&self.shared, &mut token);
+        let token = token.unwrap_or_default();
+        strangers::defer(&self.shared, token.marks.iter().map(|mark| &mark.origin))?;
         self.set_cursor(&cursor, Some(token), sent_us).await
     }
 
@@ -440,7 +440,7 @@ impl node_server::Node for Calls {
 
     async fn reload_keys(&self, _: Request<Empty>) -> Reply<Empty> {
         let refuse = |error| replies::refusal(Refusal::Invalid(format!("{error:#}")));
-        self.shared.set_keys(crate::read_keys(self.shared.dir()).map_err(refuse)?)?;
+        self.shared.set_keys(crate::keys::read_unrevoked_keys(self.shared.dir()).map_err(refuse)?)?;
         Ok(Empty {}.into())
     }
 

@@ -26,4 +26,5 @@ mod writes;
 
 pub use self::connections::Server;
 pub use self::listener::listen;
+pub use self::order::{Order, Subject};
 pub use replies::refusal;

@@ -1,4 +1,4 @@
-//! Keeps a call about a task, a key, a cursor or a role from running after one that was made later.
+//! Keeps a call about a task, a key, a cursor, a file or a role from running after one that was made later.
 //!
 //! The node reads its connections in any order, as after a pause. A release that had timed out would then undo a later
 //! claim, and a write a later write. So an overtaken call goes back to its client, which sends it again only if it still
@@ -73,7 +73,7 @@ impl Order {
     ) -> Result<(), Status> {
         match self.begin(subjects, sent_us.or(called_us)) {
             Err(_) if sent_us.is_some() => Err(Status::already_exists(
-                "a later call on the same key, cursor or role has come first; send this one again",
+                "a later call on the same key, cursor, file or role has come first; send this one again",
             )),
             _ => Ok(()),
         }

@@ -28,7 +28,7 @@ pub fn defer<'a>(shared: &Shared, names: impl IntoIterator<Item = &'a String>) -
 }
 
 /// Takes their marks out of a token.
-pub fn take_marks(shared: &Shared, token: &mut proto::Token) -> Vec<proto::Mark> {
+fn take_marks(shared: &Shared, token: &mut proto::Token) -> Vec<proto::Mark> {
     token.marks.extract_if(.., |mark| may_join(shared, &mark.origin)).collect()
 }
 

@@ -11,11 +11,13 @@ use tonic::{Result, Status};
 use super::Call;
 use super::notes::{FileId, Manifest, Source, id_text};
 use super::worker::Worker;
-use crate::api::refusal;
+use crate::api::{Subject, refusal};
 
 impl Worker {
     pub fn answer(&mut self, call: Call) {
         match call {
+            Call::Send(_, answer) if answer.is_closed() => {}
+            Call::Remove(_, answer) if answer.is_closed() => {}
             Call::Send(piece, answer) => self.take_or_wait(piece, answer),
             Call::Receive(request, answer) => self.waiting.push((request, answer)),
             Call::Remove(request, answer) => drop(answer.send(self.remove(&request))),
@@ -51,12 +53,15 @@ impl Worker {
         })
     }
 
-    pub fn take_piece(&mut self, FilePiece { file, data }: FilePiece) -> Result<Transfer> {
+    pub fn take_piece(&mut self, FilePiece { file, data, sent_us }: FilePiece) -> Result<Transfer> {
         let mut file = file.unwrap_or_default();
         self.check(&file.kind, &file.name)?;
         // The answer to the last piece was lost.
         if let Some(known) = self.list_one(file.id) {
             return Ok(known);
+        }
+        if file.bytes.saturating_add(data.len() as u64) == file.size {
+            self.order.admit(&[Subject::of((&file.kind, &file.name))], sent_us, None)?;
         }
         if !self.uploads.0.contains_key(&file.id) {
             file.id = self.begin_upload(&file)?;
@@ -146,7 +151,7 @@ impl Worker {
         let is_sound = |file: &Transfer| self.shelf.checksum(file.id).is_ok_and(|found| found == sha256);
         match last.and_then(|id| self.list_one(id)).filter(|it| is_same(it) && is_awaited(it) && is_sound(it))
         {
-            Some(last) => Ok(last.id),
+            Some(last) => self.sender.renew(&self.shelf, last.id, manifest).map(|()| last.id),
             None => self.sender.add(&self.shelf, id, manifest).map(|()| id),
         }
     }
@@ -186,6 +191,12 @@ impl Worker {
         match file.state() {
             _ if is_peek && is_known => Ok(Some(FilePiece { file: Some(file), ..Default::default() })),
             State::Whole => {
+                // A damaged copy can still be fetched again.
+                if self.catalog.source(file.id) == Some(Source::Kept)
+                    && !self.receiver.ensure_checked(&self.shelf, file.id)
+                {
+                    return Ok(None);
+                }
                 if request.offset == 0 {
                     self.hand_over(file.id).map_err(disk_failure)?;
                 }
@@ -194,7 +205,7 @@ impl Worker {
                     .shelf
                     .read(file.id, request.offset, length)
                     .map_err(|error| disk_failure(error.into()))?;
-                Ok(Some(FilePiece { file: Some(file), data: data.into() }))
+                Ok(Some(FilePiece { file: Some(file), data: data.into(), sent_us: None }))
             }
             State::Lost => Err(Status::invalid_argument(format!(
                 "{} no longer has a sound copy of {name:?}; have it sent again",
@@ -212,6 +223,7 @@ impl Worker {
 
     fn remove(&mut self, request: &FileRequest) -> Result<()> {
         self.check(&request.kind, &request.name)?;
+        self.order.admit(&[Subject::of((&request.kind, &request.name))], request.sent_us, None)?;
         let mut files = self.named(request);
         if files.is_empty() && self.manifest(request.id).is_none() {
             return Err(Status::invalid_argument(format!(

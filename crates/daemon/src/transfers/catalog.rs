@@ -49,8 +49,8 @@ impl Catalog {
         if record.key == CANCELLED {
             self.cancelled_ms = self.cancelled_ms.max(postcard::from_bytes(&record.payload).ok()?);
         }
-        // A recipient's note of 0.6.0 lacks the last flag. What is left over is ignored.
-        let note = postcard::from_bytes(&[&record.payload[..], &[0]].concat()).ok()?;
+        // A recipient's note of 0.6.0 lacks the last two flags. What is left over is ignored.
+        let note = postcard::from_bytes(&[&record.payload[..], &[0; 2]].concat()).ok()?;
         let id = parse_id(&record.key)?;
         if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
             let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
@@ -118,6 +118,18 @@ impl Catalog {
     /// Those for which the origin keeps a file. An observer is one only if the type's `to` names it.
     pub fn awaited<'a>(&'a self, file: &'a Manifest) -> impl Iterator<Item = &'a str> + use<'a> {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
+    }
+
+    /// The unretired voters and members that may carry chunks of a lost file, since they have yet to answer its loss.
+    pub fn unheard_since_loss(&self, id: FileId) -> impl Iterator<Item = &str> {
+        let origin = self.manifests.get(&id).map(|(manifest, _)| manifest.origin.as_str());
+        let keepers = (self.team.everyone() & self.roles.keepers()).iter();
+        keepers.map(|node| self.team.nodes[node.index()].as_str()).filter(move |node| {
+            self.source(id) == Some(Source::Lost)
+                && Some(*node) != origin
+                && !self.retired.contains(*node)
+                && !self.progress(id, node).is_some_and(|it| it.knows_of_loss)
+        })
     }
 
     /// The teammates that a file is for, whatever their roles.

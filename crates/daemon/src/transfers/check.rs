@@ -11,19 +11,21 @@ pub fn damaged_files(dir: &NodeDir) -> Result<Vec<(String, Option<String>)>> {
     let (shelf, mut damaged) = (Shelf(dir.files()), Vec::new());
     let unreadable = || format!("cannot read {}", dir.files().display());
     for id in shelf.ids().with_context(unreadable)? {
-        if !shelf.has_state(id)? || !shelf.has_bytes(id)? {
+        if !shelf.has_state(id)? {
             continue;
         }
         let manifest = match shelf.state(id).with_context(unreadable)? {
-            Some(Saved::Outgoing(file)) => file.manifest,
-            Some(Saved::Incoming(file)) if file.stage == Stage::Whole => file.manifest,
-            Some(Saved::Incoming(_)) => continue,
+            Some(Saved::Outgoing(file)) if !file.is_cancelled => file.manifest,
+            Some(Saved::Incoming(file)) if file.stage == Stage::Whole && shelf.has_bytes(id)? => {
+                file.manifest
+            }
+            Some(_) => continue,
             None => {
                 damaged.push((id_text(id), None));
                 continue;
             }
         };
-        if shelf.checksum(id).with_context(unreadable)? != manifest.sha256 {
+        if !shelf.has_bytes(id)? || shelf.checksum(id).with_context(unreadable)? != manifest.sha256 {
             damaged.push((id_text(id), Some(manifest.name)));
         }
     }

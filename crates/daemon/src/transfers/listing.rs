@@ -107,20 +107,14 @@ impl Worker {
             };
             (state, manifest.size)
         } else {
-            // The chunks of a delivered file may still be on their way, until its origin's last marker comes. Only recipients get that.
-            let is_gone = source == Some(Source::Lost)
-                || source == Some(Source::Delivered) && !catalog.is_for_me(manifest)
-                || catalog.retired.contains(&manifest.origin);
             match (self.receiver.files.get(&id), told(&catalog.me)) {
-                (Some(file), _) if is_gone && !file.stage.is_done() && file.bytes() < manifest.size => {
-                    (State::Lost, file.bytes())
-                }
                 (Some(file), _) => (file.stage.state(), file.bytes()),
                 (None, _) if !catalog.is_for_me(manifest) => return None,
                 (None, removed @ (State::Removed, _)) => removed,
                 (None, _) if source == Some(Source::Cancelled) => return None,
                 (None, _) if source == Some(Source::Delivered) => (State::Delivered, 0),
-                (None, _) => (if is_gone { State::Lost } else { unheard }, 0),
+                (None, _) if source == Some(Source::Lost) && manifest.offered => (State::Lost, 0),
+                (None, _) => (unheard, 0),
             }
         };
         let Manifest { kind, name, origin, size, sha256, offered, carry, .. } = manifest.clone();

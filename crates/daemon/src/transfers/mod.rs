@@ -17,6 +17,7 @@ mod check;
 mod listing;
 mod names;
 mod notes;
+mod orphans;
 mod receiver;
 mod repair;
 mod report;

@@ -19,7 +19,7 @@ pub enum Note {
     Progress(Progress),
 }
 
-/// What never changes about a file.
+/// What a file is. Only its time and epoch change, if it is sent again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub kind: String,
@@ -74,6 +74,8 @@ pub struct Progress {
     pub ask: Option<Ask>,
     /// Whether it was removed before any program had read it.
     pub is_dropped_unread: bool,
+    /// Whether its writer knows that the origin has lost the file. Nodes that are no recipients say that too.
+    pub knows_of_loss: bool,
 }
 
 impl Progress {

@@ -37,6 +37,9 @@ pub struct Incoming {
     is_unsaved: bool,
     #[serde(skip)]
     is_being_checked: bool,
+    /// Whether this boot has checked it.
+    #[serde(skip)]
+    is_checked: bool,
     /// When the origin was last told, or the file was taken on.
     #[serde(skip, default = "Instant::now")]
     told_at: Instant,
@@ -64,6 +67,7 @@ impl Incoming {
             is_cancelled: false,
             is_unsaved: true,
             is_being_checked: false,
+            is_checked: false,
             told_at: Instant::now(),
             is_told: false,
             is_forgotten: false,
@@ -86,7 +90,7 @@ impl Incoming {
             (stage, RangeSet::new(), None, true, false);
     }
 
-    fn find_room(&mut self, shelf: &Shelf, id: FileId) {
+    pub fn find_room(&mut self, shelf: &Shelf, id: FileId) {
         match shelf.make(id, self.manifest.size) {
             Ok(_) => self.start_again(Stage::Receiving),
             Err(error) => self.give_up_room(shelf, id, error),
@@ -110,6 +114,16 @@ impl Incoming {
         let _ = shelf.open(id).and_then(|file| file.set_len(0));
     }
 
+    /// Starts a check, unless one is under way.
+    fn check(&mut self, shelf: &Shelf, id: FileId, checks: &mut Checks) {
+        if !std::mem::replace(&mut self.is_being_checked, true) {
+            let shelf = shelf.clone();
+            checks.spawn_blocking(move || {
+                (id, shelf.open(id).and_then(|bytes| bytes.sync_data()).and_then(|()| shelf.checksum(id)))
+            });
+        }
+    }
+
     fn save(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
         if self.stage == Stage::Receiving
             && let Err(error) = shelf.open(id).and_then(|file| file.sync_data())
@@ -120,18 +134,25 @@ impl Incoming {
     }
 }
 
+/// Each gives a file, and the checksum of its bytes.
+type Checks = JoinSet<(FileId, io::Result<[u8; 32]>)>;
+
 #[derive(Default)]
 pub struct Receiver {
     pub files: BTreeMap<FileId, Incoming>,
-    /// Each gives a file, and the checksum of its bytes.
-    checks: JoinSet<(FileId, io::Result<[u8; 32]>)>,
+    checks: Checks,
 }
 
 impl Receiver {
     /// Takes on a file that is sent to this node unasked, unless it has had it. Drops one that is cancelled.
     pub fn note_manifest(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
+        if let Some(((manifest, _), file)) = catalog.manifests.get(&id).zip(self.files.get_mut(&id))
+            && manifest.sent_ms > file.manifest.sent_ms
+        {
+            (file.manifest, file.is_superseded, file.is_unsaved) = (manifest.clone(), false, true);
+        }
         match catalog.manifests.get(&id) {
-            Some((_, Source::Kept)) => self.expect(catalog, shelf, id),
+            Some((_, Source::Kept | Source::Lost)) => self.expect(catalog, shelf, id),
             Some((_, Source::Cancelled)) => {
                 self.drop_unless_whole(shelf, id)?;
                 self.files
@@ -183,8 +204,8 @@ impl Receiver {
         origin: &str,
         payload: &[u8],
     ) {
-        // The chunks of a file that its origin no longer has may all be on their way.
-        if piece != Piece::End && matches!(catalog.source(id), Some(Source::Lost | Source::Delivered)) {
+        // The chunks of a delivered file may all be on their way.
+        if piece != Piece::End && catalog.source(id) == Some(Source::Delivered) {
             self.expect(catalog, shelf, id);
         }
         let Some(file) = self.files.get_mut(&id) else { return };
@@ -226,16 +247,28 @@ impl Receiver {
     pub fn note_handed_over(&mut self, shelf: &Shelf, id: FileId) {
         if let Some(file) = self.files.get_mut(&id).filter(|file| !file.is_handed_over) {
             (file.is_handed_over, file.is_unsaved) = (true, true);
-            // Taking files is what frees a full disk. The next tick tries again.
-            let _ = file.save(shelf, id);
+            // The next tick tries again.
+            let _ = shelf.amend_incoming(id, |saved| saved.is_handed_over = true);
         }
     }
 
     /// Durably takes a file's name from it.
     pub fn supersede(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
-        let Some(file) = self.files.get_mut(&id).filter(|file| !file.is_superseded) else { return Ok(()) };
-        file.is_superseded = true;
-        file.save(shelf, id).inspect_err(|_| file.is_superseded = false)
+        if let Some(file) = self.files.get_mut(&id).filter(|file| !file.is_superseded) {
+            shelf.amend_incoming(id, |saved| saved.is_superseded = true)?;
+            file.is_superseded = true;
+        }
+        Ok(())
+    }
+
+    /// Ends a file for good, so that no chunk of it is taken any more.
+    pub fn give_up(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        if let Some(file) = self.files.get_mut(&id) {
+            let lost = Incoming { stage: Stage::Lost, held: RangeSet::new(), ask: None, ..file.clone() };
+            shelf.save(id, &Saved::Incoming(lost))?;
+            file.empty(shelf, id, Stage::Lost);
+        }
+        Ok(())
     }
 
     fn drop_unless_whole(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
@@ -252,15 +285,16 @@ impl Receiver {
 
     /// Frees a file's bytes, or declines it.
     pub fn remove(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) -> Result<()> {
-        if !self.files.contains_key(&id) {
-            self.begin(shelf, id, manifest);
+        let known = self.files.get(&id).cloned().unwrap_or_else(|| Incoming::new(manifest));
+        // A whole file's state is saved, and without its bytes it means the same.
+        let was_whole = known.stage == Stage::Whole;
+        let mut file = Incoming { stage: Stage::Removed, ask: None, is_unsaved: false, ..known };
+        if !was_whole && !shelf.amend_incoming(id, |saved| saved.stage = Stage::Removed)? {
+            file.save(shelf, id)?;
         }
         shelf.remove_bytes(id)?;
-        let file = self.files.get_mut(&id).expect("it was there, or has just been begun");
-        // A whole file's state is saved, and without its bytes it means the same. So this works on a full disk too.
-        let was_whole = file.stage == Stage::Whole;
-        (file.stage, file.ask, file.is_unsaved) = (Stage::Removed, None, false);
-        if was_whole { Ok(()) } else { file.save(shelf, id) }
+        self.files.insert(id, file);
+        Ok(())
     }
 
     /// Starts the checks that are due, and writes the notes.
@@ -289,20 +323,10 @@ impl Receiver {
                 bytes: file.bytes(),
                 ask: file.ask.clone(),
                 is_dropped_unread: file.stage == Stage::Removed && !file.is_handed_over,
+                knows_of_loss: catalog.source(id) == Some(Source::Lost),
             };
             if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
-                if !std::mem::replace(&mut file.is_being_checked, true) {
-                    let shelf = shelf.clone();
-                    self.checks.spawn_blocking(move || {
-                        (
-                            id,
-                            shelf
-                                .open(id)
-                                .and_then(|bytes| bytes.sync_data())
-                                .and_then(|()| shelf.checksum(id)),
-                        )
-                    });
-                }
+                file.check(shelf, id, &mut self.checks);
                 continue;
             }
             let told = catalog.progress(id, &catalog.me);
@@ -321,6 +345,12 @@ impl Receiver {
         self.files.extract_if(.., has_ended).try_for_each(|(id, _)| shelf.remove_all(id))
     }
 
+    /// Whether a whole file has been checked in this boot, which may run on a backup. If not, that begins.
+    pub fn ensure_checked(&mut self, shelf: &Shelf, id: FileId) -> bool {
+        let unchecked = self.files.get_mut(&id).filter(|file| !file.is_checked);
+        unchecked.map(|file| file.check(shelf, id, &mut self.checks)).is_none()
+    }
+
     /// Returns once a check has ended.
     pub async fn checked(&mut self) -> (FileId, io::Result<[u8; 32]>) {
         match self.checks.join_next().await {
@@ -330,9 +360,16 @@ impl Receiver {
     }
 
     pub fn finish_check(&mut self, shelf: &Shelf, id: FileId, found: io::Result<[u8; 32]>) -> Result<()> {
-        let is_waiting = |file: &&mut Incoming| file.is_being_checked && file.stage == Stage::Receiving;
-        let Some(file) = self.files.get_mut(&id).filter(is_waiting) else { return Ok(()) };
-        file.is_being_checked = false;
+        let Some(file) = self.files.get_mut(&id).filter(|file| file.is_being_checked) else { return Ok(()) };
+        (file.is_being_checked, file.is_checked) = (false, true);
+        if file.stage == Stage::Whole && found.as_ref().is_ok_and(|found| *found != file.manifest.sha256) {
+            file.start_again(Stage::Receiving);
+        }
+        // The bytes have been dropped meanwhile, and so has any marker.
+        if file.stage != Stage::Receiving || file.bytes() < file.manifest.size {
+            file.is_told = false;
+            return Ok(());
+        }
         match found {
             Ok(found) if found == file.manifest.sha256 => {
                 let whole = Incoming { stage: Stage::Whole, ask: None, is_unsaved: false, ..file.clone() };

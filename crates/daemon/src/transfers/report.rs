@@ -25,6 +25,13 @@ impl Worker {
             no_room.map(|file| &file.manifest).map(|file| {
                 format!("The file {:?} from {:?} waits for room on this disk. Remove other files, or decline it.", file.name, file.origin)
             }),
+            self.orphans().find_map(|(id, file)| {
+                let node = catalog.unheard_since_loss(id).find(|node| *node != catalog.me)?;
+                Some(format!(
+                    "The file {:?} is gone from its origin, and {node:?} may carry the rest. Bring that one into range, or retire it, or decline the file.",
+                    file.manifest.name
+                ))
+            }),
             self.last_failure.as_ref().map(|cause| format!("Files are held up: {cause}.")),
         ];
         problems.into_iter().flatten().collect()

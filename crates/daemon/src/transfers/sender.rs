@@ -43,21 +43,27 @@ pub struct Outgoing {
     is_marked: bool,
     #[serde(skip)]
     is_unsaved: bool,
-    #[serde(skip)]
     pub is_cancelled: bool,
 }
 
 impl Outgoing {
+    fn new(manifest: Manifest) -> Self {
+        let queue =
+            Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
+        let is_marked = manifest.offered && manifest.epoch.is_none();
+        Self { is_marked, manifest, pass: 0, queue, is_unsaved: false, is_cancelled: false }
+    }
+
     /// Saves the epoch of its note before a later file gets one. If the log is lost, a file without an epoch counts as the last.
     fn take_epoch(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
-        if let Some((told, _)) =
-            catalog.manifests.get(&id).filter(|(told, _)| told.epoch != self.manifest.epoch)
+        if let Some((manifest, _)) = catalog.manifests.get(&id)
+            && manifest.sent_ms >= self.manifest.sent_ms
+            && *manifest != self.manifest
         {
-            let manifest = Manifest { epoch: told.epoch, ..self.manifest.clone() };
             if !self.is_cancelled {
                 shelf.save(id, &Saved::Outgoing(Self { manifest: manifest.clone(), ..self.clone() }))?;
             }
-            self.manifest = manifest;
+            self.manifest = manifest.clone();
         }
         Ok(())
     }
@@ -109,29 +115,32 @@ impl Refused {
 impl Sender {
     /// Takes on a file whose bytes are fsynced.
     pub fn add(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
-        let queue =
-            Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
-        let file = Outgoing {
-            is_marked: manifest.offered && manifest.epoch.is_none(),
-            manifest,
-            pass: 0,
-            queue,
-            is_unsaved: false,
-            is_cancelled: false,
-        };
+        self.keep(shelf, id, Outgoing::new(manifest))
+    }
+
+    fn keep(&mut self, shelf: &Shelf, id: FileId, file: Outgoing) -> Result<()> {
         shelf.save(id, &Saved::Outgoing(file.clone()))?;
         self.files.insert(id, file);
         Ok(())
     }
 
+    /// Gives a file that is sent again its new time, since a teammate may have sent another of its name meanwhile.
+    pub fn renew(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+        self.keep(shelf, id, Outgoing { manifest, ..self.files[&id].clone() })
+    }
+
     /// Durably cancels a file, also one that has ended: its recipients may have yet to take it by its name.
     pub fn cancel(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
-        shelf.remove_bytes(id)?;
-        if !self.files.contains_key(&id) {
-            self.add(shelf, id, manifest)?;
-        }
-        self.files.entry(id).and_modify(|file| file.is_cancelled = true);
-        Ok(())
+        let Some(file) = self.files.get_mut(&id) else {
+            return self.keep(shelf, id, Outgoing { is_cancelled: true, ..Outgoing::new(manifest) });
+        };
+        shelf.amend(id, |saved| {
+            if let Saved::Outgoing(saved) = saved {
+                saved.is_cancelled = true
+            }
+        })?;
+        file.is_cancelled = true;
+        shelf.remove_bytes(id)
     }
 
     /// A recipient has written a note. It may have missed the marker, or have come since.
@@ -189,8 +198,15 @@ impl Sender {
                 () if is_delivered => Source::Delivered,
                 () => Source::Kept,
             };
-            if catalog.manifests.get(&id).is_none_or(|(_, told)| *told != source) {
-                catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await?;
+            let is_told =
+                |(manifest, told): &(Manifest, Source)| *told == source && *manifest == file.manifest;
+            if !catalog.manifests.get(&id).is_some_and(is_told) {
+                let written = catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await;
+                if is_delivered && matches!(written, Err(Error::DiskFull(_))) {
+                    // The copy may be what takes the note's room.
+                    shelf.open(id)?.set_len(0)?;
+                }
+                written?;
                 file.take_epoch(catalog, shelf, id)?;
             }
             if file.is_cancelled || is_delivered {

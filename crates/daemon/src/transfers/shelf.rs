@@ -1,7 +1,7 @@
 //! The folder `files/`: each file's bytes, and beside them what this node has still to do about it.
 //!
 //! A state is saved after the bytes that it speaks of are fsynced. Bytes without a state are an upload that a crash has cut
-//! off, and a state without bytes is a file that was removed.
+//! off, and a whole incoming file without bytes has been removed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -104,9 +104,28 @@ impl Shelf {
     }
 
     pub fn save(&self, id: FileId, saved: &Saved) -> Result<()> {
-        let state = encode(saved);
-        let checked = [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat();
-        create_dir(&self.0, 0o700).and_then(|()| replace_file(&self.state_path(id), checked, 0o600))
+        create_dir(&self.0, 0o700).and_then(|()| replace_file(&self.state_path(id), checked(saved), 0o600))
+    }
+
+    /// Changes a flag or the stage of a saved state in place, since taking and cancelling files is what frees a full disk.
+    /// Returns whether there is one.
+    pub fn amend(&self, id: FileId, change: impl FnOnce(&mut Saved)) -> Result<bool> {
+        let Some(mut saved) = self.has_state(id)?.then(|| self.state(id)).transpose()?.flatten() else {
+            return Ok(false);
+        };
+        change(&mut saved);
+        let file = File::options().write(true).open(self.state_path(id))?;
+        file.write_all_at(&checked(&saved), 0)?;
+        file.sync_data()?;
+        Ok(true)
+    }
+
+    pub fn amend_incoming(&self, id: FileId, change: impl FnOnce(&mut Incoming)) -> Result<bool> {
+        self.amend(id, |saved| {
+            if let Saved::Incoming(file) = saved {
+                change(file)
+            }
+        })
     }
 
     /// Durably, since a file that comes back after a power cut would be handed over or sent again.
@@ -135,9 +154,14 @@ fn remove(path: PathBuf) -> Result<bool> {
     }
 }
 
+fn checked(saved: &Saved) -> Vec<u8> {
+    let state = encode(saved);
+    [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat()
+}
+
 fn decode(checked: &[u8]) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
-    // A state of 0.6.0 lacks the last two flags of an incoming file. What is left over is ignored.
+    // A state of 0.6.0 lacks the last flags. What is left over is ignored.
     postcard::from_bytes(&[state, &[0; 2]].concat())
         .ok()
         .filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))

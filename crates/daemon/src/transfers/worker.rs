@@ -1,6 +1,6 @@
 //! The thread's loop.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use super::sender::Sender;
 use super::shelf::{Saved, Shelf, UNSYNCED_BYTES};
 use super::uploads::Uploads;
 use super::{Answer, Call};
+use crate::api::Order;
 use crate::shared::Shared;
 
 /// How often progress is saved, and how long a failed step waits before it is tried again.
@@ -34,6 +35,10 @@ pub struct Worker {
     /// The files whose states are damaged, until their manifests are here.
     pub damaged: BTreeSet<FileId>,
     pub room_waits: Vec<RoomWait>,
+    /// For each orphan of which no more is expected: its bytes, and since when.
+    pub still: BTreeMap<FileId, (u64, std::time::Instant)>,
+    /// Of the calls that change what a name stands for.
+    pub order: Order,
     /// The calls for files that are not whole yet.
     pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
     /// The bytes of chunks that the cursor has not passed, if there are any events.
@@ -76,6 +81,8 @@ impl Worker {
             receiver,
             uploads,
             damaged: BTreeSet::new(),
+            still: BTreeMap::new(),
+            order: Order::default(),
             room_waits,
             waiting,
             unacknowledged,
@@ -136,13 +143,14 @@ impl Worker {
                     tracing::warn!("the state of files/{} is damaged", id_text(id));
                     self.damaged.insert(id);
                 }
-                Some(Saved::Outgoing(file)) => {
-                    self.sender.files.entry(id).or_insert(file).is_cancelled = !has_bytes
-                }
+                Some(Saved::Outgoing(file)) => drop(self.sender.files.insert(id, file)),
                 Some(Saved::Incoming(mut file)) => {
-                    if !has_bytes && file.stage != Stage::NoRoom {
-                        file.is_handed_over |= file.stage == Stage::Whole;
-                        file.stage = Stage::Removed;
+                    match file.stage {
+                        Stage::Whole if !has_bytes => {
+                            (file.stage, file.is_handed_over) = (Stage::Removed, true)
+                        }
+                        Stage::Receiving if !has_bytes => file.find_room(&self.shelf, id),
+                        _ => {}
                     }
                     self.receiver.files.insert(id, file);
                 }
@@ -232,7 +240,11 @@ impl Worker {
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
-        if self.sender.is_busy() || !self.waiting.is_empty() || has_failed || self.catalog.is_relay() {
+        let may_have_new_role = has_failed || self.catalog.is_relay() || self.orphans().next().is_some();
+        let retired = self.shared.with_boot(|boot, _| boot.node.retired()).unwrap_or_default();
+        let is_retired = retired.contains(self.shared.identity.me);
+        let has_retirement = retired.len() != self.catalog.retired.len();
+        if self.sender.is_busy() || !self.waiting.is_empty() || may_have_new_role || has_retirement {
             self.refresh(self.catalog.is_relay()).await?;
         }
         self.seek_room();
@@ -241,6 +253,7 @@ impl Worker {
             .and(acknowledged)
             .and(self.sender.save(&self.shelf))
             .and(self.sender.tidy(&mut self.catalog).await)
+            .and(if is_retired { Ok(()) } else { self.settle_orphans().await })
     }
 
     async fn acknowledge(&mut self, chunks: &Subscription) -> Result<()> {

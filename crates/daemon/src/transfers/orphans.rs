@@ -1,0 +1,69 @@
+//! Gives up the files of which their origin will send no more, once teammates have brought all that they carry.
+//!
+//! Invariant: a file that a recipient has called lost never arrives there.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::notes::{FileId, Manifest, Note, Progress, Source, Stage};
+use super::receiver::Incoming;
+use super::worker::Worker;
+
+/// How long a file must stand still after the last teammate's answer, which may pass the word of what that one holds.
+const QUIET: Duration = Duration::from_secs(5);
+
+impl Worker {
+    /// Those that lack bytes which no pass and no last marker will follow.
+    pub fn orphans(&self) -> impl Iterator<Item = (FileId, &Incoming)> {
+        let files = self.receiver.files.iter().map(|(id, file)| (*id, file));
+        files
+            .filter(|(id, Incoming { manifest, stage, .. })| {
+                let source = self.catalog.source(*id);
+                let is_left = source == Some(Source::Lost)
+                    || source == Some(Source::Delivered) && !self.catalog.is_for_me(manifest)
+                    || self.catalog.retired.contains(&manifest.origin);
+                is_left && matches!(stage, Stage::Receiving | Stage::NoRoom)
+            })
+            .filter(|(_, file)| file.bytes() < file.manifest.size)
+    }
+
+    /// At each tick: answers the losses that are new here, and gives up what cannot come.
+    pub async fn settle_orphans(&mut self) -> Result<()> {
+        let still = self.orphans().filter(|(id, _)| self.catalog.unheard_since_loss(*id).next().is_none());
+        let since = |(id, file): (FileId, &Incoming)| {
+            let known = self.still.get(&id).filter(|(bytes, _)| *bytes == file.bytes());
+            (id, known.copied().unwrap_or((file.bytes(), Instant::now())))
+        };
+        self.still = still.filter(|(_, file)| !self.awaits_chunks(&file.manifest)).map(since).collect();
+        for (id, _) in self.still.iter().filter(|(_, (_, since))| since.elapsed() >= QUIET) {
+            self.receiver.give_up(&self.shelf, *id)?;
+        }
+
+        let catalog = &mut self.catalog;
+        let is_new = |id: &FileId| catalog.unheard_since_loss(*id).any(|node| node == catalog.me);
+        for id in catalog.manifests.keys().copied().filter(is_new).collect::<Vec<_>>() {
+            // A log that is behind may have yet to regain this node's last note.
+            if catalog.read(id).await.is_some() {
+                let blank = Progress {
+                    stage: Stage::Receiving,
+                    bytes: 0,
+                    ask: None,
+                    is_dropped_unread: false,
+                    knows_of_loss: false,
+                };
+                let own = catalog.progress(id, &catalog.me).cloned().unwrap_or(blank);
+                catalog.write(id, Note::Progress(Progress { knows_of_loss: true, ..own })).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the node knows of records in a file's stream that have neither come nor become a gap.
+    fn awaits_chunks(&self, file: &Manifest) -> bool {
+        let team = &self.catalog.team;
+        let stream = team.node_id(&file.origin).zip(team.type_id(&file.lane()));
+        let awaits = |(origin, lane)| self.shared.with_boot(|boot, _| boot.node.awaits_records(origin, lane));
+        self.catalog.is_for_me(file) && stream.is_some_and(|stream| awaits(stream).unwrap_or(true))
+    }
+}

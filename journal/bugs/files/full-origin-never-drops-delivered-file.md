@@ -1,0 +1,13 @@
+# A full origin kept a delivered file
+
+**Found by** a model tester.
+
+**How it showed.** It kept 65 MB and refused writes.
+
+**Cause.** The note "delivered" needed room, and came before the removal of the copy.
+
+**Fix.** If that note lacks room, the copy is emptied first.
+
+**Cost.** None.
+
+**Test.** `full-origin-never-drops-delivered-file`. The tester saw it fail on 6bbf6871, before the fix.
