@@ -4,6 +4,7 @@ The coroutines of `BlockingTransport` block instead of suspending, so they run w
 """
 
 import asyncio
+import os
 import queue
 import threading
 import time
@@ -15,6 +16,12 @@ from typing import Any, Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message
+
+from ._errors import Invalid
+
+# Or gRPC would start its threads again in each child of `fork`, where they take bytes out of the parent's
+# sockets, and now and then crash.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
 _SERVICE = "/rille.v1.Node/"
 _OPTIONS = [
@@ -29,6 +36,20 @@ _OPTIONS = [
 ]
 
 T = TypeVar("T")
+
+
+@cache
+def _first_user() -> int:
+    return os.getpid()
+
+
+def _check_process() -> None:
+    """gRPC's threads are in the process that has used it first."""
+    if _first_user() != os.getpid():
+        raise Invalid(
+            "this process is a fork of one that has called a node, so it cannot; "
+            'start it with multiprocessing\'s "spawn" or "forkserver"'
+        )
 
 
 class Stream(Protocol):
@@ -87,6 +108,7 @@ class AsyncioTransport:
     @cached_property
     def _channel(self) -> grpc.aio.Channel:
         # Made at first use, because a channel belongs to the event loop that is running then.
+        _check_process()
         channel = grpc.aio.insecure_channel(self._target, _OPTIONS)
         self._on_abandon = weakref.finalize(self, _close_abandoned, asyncio.get_running_loop(), channel)
         return channel
@@ -144,43 +166,53 @@ class _AsyncioStream:
             self._reading.cancel()
 
 
+_Methods = Callable[[str], "grpc.UnaryUnaryMultiCallable[bytes, bytes]"]
+
+
 class BlockingTransport:
     def __init__(self, target: str) -> None:
         self._target = target
         self._callers: list[int] = []
-        self._open_channel()
+        self._opened: tuple[grpc.Channel, _Methods] | None = None
 
-    def _open_channel(self) -> None:
-        self._channel = grpc.insecure_channel(self._target, _OPTIONS)
-        self._method: Callable[[str], grpc.UnaryUnaryMultiCallable[bytes, bytes]] = cache(
-            self._channel.unary_unary
-        )
+    def _open(self) -> "tuple[grpc.Channel, _Methods]":
+        # Made at first use, so that a program may fork until then.
+        if not (opened := self._opened):
+            _check_process()
+            channel = grpc.insecure_channel(self._target, _OPTIONS)
+            opened = self._opened = self._opened or (channel, cache(channel.unary_unary))
+        return opened
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
         self._callers.append(caller := threading.get_ident())
         try:
-            return self._method(_SERVICE + method)(request, timeout=timeout)
+            _, methods = self._open()
+            return methods(_SERVICE + method)(request, timeout=timeout)
         finally:
             self._callers.remove(caller)
 
     def stream(self, method: str, request: Message) -> Stream:
-        call: grpc.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
+        channel, _ = self._open()
+        call: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(_SERVICE + method)
         return _BlockingStream(call(request.SerializeToString()))
 
     def note_failure(self) -> None:
         # With no call in progress, grpcio 1.66 takes seconds to reconnect a failed channel. A new one
         # connects at once. The old one is not closed, because other threads may have calls on it.
-        self._open_channel()
+        self._opened = None
+        self._open()
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
 
     async def close(self) -> None:
+        if not (opened := self._opened):
+            return
         # Closing waits for the channel's calls, and a signal handler may have interrupted one.
         if threading.get_ident() in self._callers:
-            threading.Thread(target=self._channel.close, name="rille-close", daemon=True).start()
+            threading.Thread(target=opened[0].close, name="rille-close", daemon=True).start()
         else:
-            self._channel.close()
+            opened[0].close()
 
 
 class _BlockingStream:
