@@ -39,9 +39,11 @@ pub struct Change {
 pub struct Latches {
     places: BTreeMap<usize, Latch>,
     turns: u64,
+    /// The topic's newest message, if its publisher has left before others. Those may have crashed long before.
+    withdrawn: Option<Latch>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Latch {
     /// `None` if the state directory does not have it.
     position: Option<Position>,
@@ -67,7 +69,7 @@ impl Latches {
     /// An earlier run of the bridge has `saved` these positions, and the node has `stored` these messages.
     pub fn new(saved: &Positions, stored: BTreeMap<usize, Bytes>) -> Self {
         let latch = |(place, message)| (place, Latch { message, ..Latch::default() });
-        let mut latches = Self { places: stored.into_iter().map(latch).collect(), turns: 0 };
+        let mut latches = Self { places: stored.into_iter().map(latch).collect(), turns: 0, withdrawn: None };
         for position in saved.iter() {
             // A withdrawn message may have been the newest.
             latches.turns += 1;
@@ -121,13 +123,24 @@ impl Latches {
             latch.is_alive = alive.iter().any(|&publisher| latch.is_of(publisher));
         }
         let is_deserted = !self.places.values().any(|latch| latch.is_alive);
+        let is_newest = |latch: &Latch| latch.turn == self.turns.max(1) && !latch.message.is_empty();
+        let mut changes = Vec::new();
+        if !is_deserted {
+            let leaving = self.places.values().find(|latch| is_newest(latch) && !latch.is_alive);
+            self.withdrawn = leaving.cloned().or(self.withdrawn.take()).filter(is_newest);
+        } else if let Some(latch) = self.withdrawn.take().filter(is_newest)
+            && let Some(&place) = self.places.keys().next()
+        {
+            changes.push(latch.written_to(0, Some(place)));
+            self.places.insert(0, latch);
+        }
         let newest = self.places.values().map(|latch| latch.turn).max();
         let gone = |_: &_, latch: &mut Latch| !(latch.is_alive || is_deserted && Some(latch.turn) == newest);
         let vacate = |(place, latch): (usize, Latch)| {
             let position = latch.position.map(|position| Position { place: None, ..position });
             Change { place, position, ..Change::default() }
         };
-        let mut changes: Vec<_> = self.places.extract_if(.., gone).map(vacate).collect();
+        changes.extend(self.places.extract_if(.., gone).map(vacate));
         // A publisher that was started again beside its predecessor gets the topic's own name.
         if !self.places.contains_key(&0)
             && let Some((place, latch)) = self
@@ -181,7 +194,7 @@ mod tests {
         for mut latches in three() {
             assert_eq!(retain(&mut latches, b"abc"), [""; 0]);
             assert_eq!(retain(&mut latches, b"bc"), ["0="]);
-            assert_eq!(retain(&mut latches, b""), ["1="]);
+            assert_eq!(retain(&mut latches, b""), ["0=camera", "1=", "2="]);
         }
     }
 

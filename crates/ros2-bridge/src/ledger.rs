@@ -147,7 +147,14 @@ impl<'a> Ledger<'a> {
         });
         self.store().await;
         let write = async {
-            writer.send(records).await?;
+            // Teammates publish the places in the order of their versions.
+            let places = (0..latches::MAX_PUBLISHERS).filter(|_| self.route.has_latches());
+            writer
+                .send_above(
+                    records,
+                    &Vec::from_iter(places.map(|place| latches::key(&self.route.topic, place))),
+                )
+                .await?;
             receipts.next().await.unwrap_or_else(|| Err(Error::OutcomeUnknown("the node has stopped".into())))
         };
         let outcome = write.await.map(drop);

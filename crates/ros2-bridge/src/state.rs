@@ -47,7 +47,7 @@ impl State {
     /// Whether it has spooled messages that no bridge is saving.
     pub fn has_idle_spool(&self) -> bool {
         let is_idle = |spool: &Path| File::open(spool).is_ok_and(|it| it.try_lock().is_ok());
-        entries(&self.0).any(|it| entries(&it).next().is_some() && is_idle(&it))
+        entries(&self.0).any(|it| has_entries(&it) && is_idle(&it))
     }
 
     pub fn take_over(&self, other: &Self) -> Result<()> {
@@ -64,6 +64,10 @@ impl State {
     pub fn file_of_type(&self, topic: &str, kind: &str, extension: &str) -> StateFile {
         self.file(topic, &format!("{:08x}.{extension}", crc32fast::hash(kind.as_bytes())))
     }
+}
+
+pub fn has_entries(directory: &Path) -> bool {
+    entries(directory).next().is_some()
 }
 
 fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> {
