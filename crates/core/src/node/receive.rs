@@ -133,11 +133,11 @@ impl Node {
             bulk.new_session(&cx, from);
         }
         bulk.follow_links(&cx);
+        self.urgent.dating.sight(now, &mut self.store, envelope, items);
         if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
             self.take_greeting(now, from, echo.greeting);
-            self.urgent.take_echo(self.links[radio].session(from));
+            self.urgent.take_echo(from, self.links[radio].session(from));
         }
-        self.urgent.dating.sight(now, &mut self.store, envelope);
         let mut full = None;
         for item in items {
             match item {

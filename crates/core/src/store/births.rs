@@ -136,10 +136,11 @@ impl Store {
         self.births.notes.insert(kind, kept);
     }
 
-    /// Has every noted record expire sooner.
+    /// Has every record that is noted on the present clock expire sooner.
     pub fn age_births(&mut self, by: Duration) {
         for (kind, mut notes) in std::mem::take(&mut self.births.notes) {
-            for note in &mut notes {
+            let clock = self.births.clock;
+            for note in notes.iter_mut().filter(|note| Some(note.clock) == clock) {
                 (note.born, note.expires) = ((Time(note.born) - by).0, (Time(note.expires) - by).0);
                 self.save_note(kind, note);
             }

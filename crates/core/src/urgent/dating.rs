@@ -6,26 +6,24 @@
 //! that they know, of their own earlier boots too. So any chain of overlapping uptimes will do. A clock that has sighted
 //! nobody is dated *loosely*, by the end of the one before it.
 //!
-//! Invariant: a date is never later than the true moment. Each step from one clock to another takes off the most that they can drift.
+//! Invariant: a date is never later than the true moment. Each step from one clock to another takes off the most that they can drift,
+//! and the error of each [suspend](super::suspends) on the way. So every reading comes with its clock's count of those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rille_types::{BootId, NodeId, Time};
+use rille_types::{BootId, NodeId, PerNode, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Session;
-use crate::link::clock::Anchor;
+use crate::link::clock::{Anchor, SUSPEND_ERROR};
 use crate::store::{Section, Store};
-use crate::wire::Envelope;
+use crate::wire::{ClockState, Draft, Envelope, Item, PastItem};
 
 /// A sighting, and the clock's reading, get a commit when they are this old. A date loses a thousandth of a sighting's age.
 const RENEWAL_GAP: Duration = Duration::from_secs(60);
 /// A commit that is made anyway saves the reading when it is this old. A loose date loses all of that age.
 const READING_GAP: Duration = Duration::from_secs(2);
-/// A boot whose writes fail is not on its own disk, so nobody can date it later. A sighting that has stood for this long
-/// therefore stays beside that of a new boot.
-const LEAST_STANDING: Duration = Duration::from_secs(2);
 /// A date is replaced by one that is later by this many microseconds. Each time its records are read again.
 const LEAST_GAIN: i64 = 1_000_000;
 /// The clocks that are kept without living records, at 35 bytes for each teammate. They are four days of a rover that sleeps every 90 minutes.
@@ -44,6 +42,9 @@ pub(super) struct Date {
     pub ours: i64,
     /// Whether no teammate can do much better.
     pub is_tight: bool,
+    /// How often each of the two had been suspended by then. The disk has that behind the fields of format 4.
+    #[serde(skip)]
+    pub suspends: [u32; 2],
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,11 +53,15 @@ struct OwnClock {
     /// Its first and its last known reading.
     began: i64,
     ended: i64,
+    /// How often it had been suspended by the last.
+    #[serde(skip)]
+    suspends: u32,
     /// Oldest first, each with the reading at which its stamps were zero.
     boots: Vec<(BootId, i64)>,
     /// Its date on a later clock, by that one's name. It outlasts the teammate that gave it.
     saved: Option<(u64, Date)>,
-    /// Its date on the stamps of each teammate's last boot, and with `true` of one before that. Each has an entry of its own.
+    /// Its date on the stamps of each teammate's last boot that is on its own disk, and with `true` of the last that was not yet.
+    /// If that one's writes fail, nobody can date it later. Each has an entry of its own.
     #[serde(skip)]
     sightings: BTreeMap<(NodeId, bool), (BootId, Date)>,
 }
@@ -72,28 +77,36 @@ pub struct Dating {
     /// The dates of boots' stamps on the present clock, as teammates have given them, the last given last.
     known: VecDeque<(BootId, Date)>,
     has_learned: bool,
+    /// Whether this boot has made a commit.
+    is_saved: bool,
+    /// How often the present clock has been suspended, and each teammate's by its last frame.
+    suspends: u32,
+    heard_suspends: PerNode<u32>,
 }
 
 impl Date {
-    /// That of a session's stamps on the present clock.
-    pub fn of(session: &Session) -> Self {
-        let Anchor { theirs, ours } = session.anchor;
-        Self { theirs, ours, is_tight: session.slack_micros() < LEAST_GAIN }
-    }
-
-    fn earliest(&self, theirs: i64) -> i64 {
+    /// The earliest that a reading of the first clock can have been on the second, after so many `suspends` of each.
+    fn earliest(&self, theirs: i64, suspends: [u32; 2]) -> i64 {
+        let crossed = [0, 1].map(|side| i64::from(suspends[side].abs_diff(self.suspends[side])));
         Anchor { theirs: self.theirs, ours: self.ours }.earliest(theirs)
+            - (crossed[0] + crossed[1]) * SUSPEND_ERROR.as_micros() as i64
     }
 
     /// The same on a third clock, on which `next` dates the second.
     pub fn then(self, next: Self) -> Self {
-        Self { ours: next.earliest(self.ours), is_tight: self.is_tight && next.is_tight, ..self }
+        Self {
+            theirs: self.theirs,
+            ours: next.earliest(self.ours, [self.suspends[1], next.suspends[1]]),
+            is_tight: self.is_tight && next.is_tight,
+            suspends: [self.suspends[0], next.suspends[1]],
+        }
     }
 
     /// The better of the two at the reading `at`, unless `old` is about as good.
-    fn improves(self, old: Option<Self>, at: i64) -> Option<Self> {
+    fn improves(self, old: Option<Self>, at: i64, suspends: [u32; 2]) -> Option<Self> {
         let Some(old) = old else { return Some(self) };
-        let (gain, is_tight) = (self.earliest(at) - old.earliest(at), self.is_tight || old.is_tight);
+        let gain = self.earliest(at, suspends) - old.earliest(at, suspends);
+        let is_tight = self.is_tight || old.is_tight;
         (gain > LEAST_GAIN || is_tight != old.is_tight)
             .then_some(Self { is_tight, ..if gain > 0 { self } else { old } })
     }
@@ -102,19 +115,32 @@ impl Date {
 impl OwnClock {
     /// Its key is its name, and those of its sightings add the node.
     fn save(&self, store: &mut Store, number: u32) {
-        store.save(Section::UrgentClocks, &self.name.to_be_bytes(), &(number, self));
+        let saved_suspends = self.saved.map_or([0; 2], |(_, date)| date.suspends);
+        store.save(
+            Section::UrgentClocks,
+            &self.name.to_be_bytes(),
+            &(number, self, self.suspends, saved_suspends),
+        );
+    }
+
+    fn load(store: &Store, key: &[u8]) -> Option<(u32, Self)> {
+        let ((number, clock), (suspends, saved_suspends)): ((u32, Self), _) =
+            store.load_extended(Section::UrgentClocks, key)?;
+        let saved = clock.saved.map(|(name, date)| (name, Date { suspends: saved_suspends, ..date }));
+        Some((number, Self { suspends, saved, ..clock }))
     }
 
     fn set_sighting(&mut self, store: &mut Store, slot: (NodeId, bool), sighting: (BootId, Date)) {
         let key = [&self.name.to_be_bytes()[..], &[slot.0.0], if slot.1 { &[0] } else { &[] }].concat();
-        store.save(Section::UrgentClocks, &key, &sighting);
+        store.save(Section::UrgentClocks, &key, &(sighting, sighting.1.suspends));
         self.sightings.insert(slot, sighting);
     }
 
     /// Its dates on the stamps of its own boots and of those that it has sighted.
     fn ties(&self) -> impl Iterator<Item = (BootId, Date)> {
-        let own =
-            self.boots.iter().map(|&(boot, born)| (boot, Date { theirs: born, ours: 0, is_tight: true }));
+        let own = self.boots.iter().map(|&(boot, born)| {
+            (boot, Date { theirs: born, ours: 0, is_tight: true, suspends: [self.suspends; 2] })
+        });
         own.chain(self.sightings.values().copied())
     }
 }
@@ -127,12 +153,15 @@ impl Dating {
             store.section(Section::UrgentClocks).filter_map(|(key, _)| Some((key, key.split_first_chunk()?)))
         };
         let clocks = entries().filter(|(_, (_, node))| node.is_empty());
-        dating.clocks = clocks.filter_map(|(key, _)| store.load(Section::UrgentClocks, key)).collect();
+        dating.clocks = clocks.filter_map(|(key, _)| OwnClock::load(store, key)).collect();
         for (key, (name, node)) in entries() {
             let clock = dating.clocks.values_mut().find(|clock| clock.name.to_be_bytes() == *name);
             if let ([node, former @ ..], Some(clock)) = (node, clock) {
                 let slot = (NodeId(*node), !former.is_empty());
-                clock.sightings.extend(store.load(Section::UrgentClocks, key).map(|it| (slot, it)));
+                let sighting = store.load_extended(Section::UrgentClocks, key);
+                clock.sightings.extend(
+                    sighting.map(|((boot, date), suspends)| (slot, (boot, Date { suspends, ..date }))),
+                );
             }
         }
         store.load_births(now, name, |name| dating.clocks.values().any(|clock| clock.name == name));
@@ -148,7 +177,7 @@ impl Dating {
         let clock = self.clocks.entry(number).or_insert(OwnClock { name, began: now, ..OwnClock::default() });
         clock.boots.drain(..clock.boots.len().saturating_sub(MOST_CLOCK_BOOTS - 1));
         clock.boots.push((store.boot, now));
-        clock.ended = now;
+        (clock.ended, self.suspends) = (now, clock.suspends);
         clock.save(store, number);
         let oldest = number.saturating_sub(MOST_CLOCKS as u32 - 1);
         self.clocks.retain(|number, clock| *number >= oldest || store.has_births_on(clock.name));
@@ -158,7 +187,8 @@ impl Dating {
         for key in stale.map(|(key, _)| key.to_vec()).collect::<Vec<_>>() {
             store.delete(Section::UrgentClocks, &key);
         }
-        self.dates.insert(number, Date { theirs: now, ours: now, is_tight: true });
+        self.dates
+            .insert(number, Date { theirs: now, ours: now, is_tight: true, suspends: [self.suspends; 2] });
         (self.present, self.has_learned) = (Some(number), true);
         self.redate(store);
     }
@@ -168,26 +198,63 @@ impl Dating {
         assert!(self.clocks.keys().next_back() == Some(&present));
         let began = self.clocks[&present].began;
         for (number, date) in self.dates.range(..present) {
-            assert!(date.earliest(self.clocks[number].ended) <= began, "clock {number} is dated too late");
+            let OwnClock { ended, suspends, .. } = self.clocks[number];
+            assert!(date.earliest(ended, [suspends, 0]) <= began, "clock {number} is dated too late");
         }
     }
 
     /// Notes a fresh frame of a teammate.
-    pub fn sight(&mut self, now: Time, store: &mut Store, Envelope { sender, boot, stamp }: Envelope) {
+    pub fn sight(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        Envelope { sender, boot, stamp }: Envelope,
+        items: &[Item],
+    ) {
+        let state = items.iter().find_map(|item| match item {
+            Item::Past(PastItem::Clock(state)) => Some(*state),
+            _ => None,
+        });
+        let ClockState { is_unsaved, suspends: theirs } = state.unwrap_or_default();
+        self.heard_suspends[sender] = theirs;
+        let suspends = [self.suspends, theirs];
         let Some((_, clock)) = self.present_clock() else { return };
-        let is_recent =
-            |(old, date): &(BootId, Date)| *old == boot && now < Time(date.theirs as u64) + RENEWAL_GAP;
-        let last = clock.sightings.get(&(sender, false)).copied();
-        if !last.as_ref().is_some_and(is_recent) {
-            let stays = |(old, date): &(BootId, Date)| {
-                *old != boot && now >= Time(date.theirs as u64) + LEAST_STANDING
-            };
-            if let Some(former) = last.filter(stays) {
-                clock.set_sighting(store, (sender, true), former);
-            }
-            let sighting = (boot, Date { theirs: now.0 as i64, ours: stamp.0 as i64, is_tight: true });
-            clock.set_sighting(store, (sender, false), sighting);
+        let is_recent = |(old, date): &(BootId, Date)| {
+            (*old, date.suspends) == (boot, suspends) && now < Time(date.theirs as u64) + RENEWAL_GAP
+        };
+        if !clock.sightings.get(&(sender, is_unsaved)).is_some_and(is_recent) {
+            let date = Date { theirs: now.0 as i64, ours: stamp.0 as i64, is_tight: true, suspends };
+            clock.set_sighting(store, (sender, is_unsaved), (boot, date));
         }
+    }
+
+    /// Adds what a teammate must know to [sight](Self::sight) this frame.
+    pub fn fill_state(&self, store: &Store, draft: &mut Draft) {
+        let state = ClockState { is_unsaved: !self.is_saved, suspends: self.suspends };
+        if state != ClockState::default() && store.schema.ids().any(|kind| store.schema.is_lasting(kind)) {
+            draft.push(&Item::Past(PastItem::Clock(state)));
+        }
+    }
+
+    pub(super) fn note_commit(&mut self) {
+        self.is_saved = true;
+    }
+
+    /// Stages that the present clock has been suspended once more.
+    pub(super) fn count_suspend(&mut self, now: Time, store: &mut Store) {
+        self.suspends += 1;
+        let (now, suspends) = (now.0 as i64, self.suspends);
+        let Some((number, clock)) = self.present_clock() else { return };
+        (clock.ended, clock.suspends) = (now, suspends);
+        clock.save(store, number);
+        self.dates.insert(number, Date { theirs: now, ours: now, is_tight: true, suspends: [suspends; 2] });
+    }
+
+    /// The date of a teammate's stamps on the present clock.
+    pub(super) fn of_session(&self, node: NodeId, session: &Session) -> Date {
+        let (Anchor { theirs, ours }, suspends) =
+            (session.anchor, [self.heard_suspends[node], self.suspends]);
+        Date { theirs, ours, is_tight: session.slack_micros() < LEAST_GAIN, suspends }
     }
 
     /// Stages that the clock has run until now, if that is worth a commit or one `is_committing` anyway.
@@ -206,7 +273,9 @@ impl Dating {
     /// Takes a date of a boot's stamps on the present clock.
     pub(super) fn learn(&mut self, boot: BootId, date: Date) {
         let old = self.known(boot);
-        if let Some(date) = date.improves(old, old.map_or(0, |old| old.theirs).max(date.theirs)) {
+        let (at, suspends) =
+            old.map_or((0, 0), |old| (old.theirs, old.suspends[0])).max((date.theirs, date.suspends[0]));
+        if let Some(date) = date.improves(old, at, [suspends, self.suspends]) {
             self.known.retain(|(other, _)| *other != boot);
             self.known.drain(..self.known.len().saturating_sub(MOST_KNOWN - 1));
             self.known.push_back((boot, date));
@@ -245,22 +314,27 @@ impl Dating {
     /// A clock's best date if that is worth taking, and whether a teammate has told it.
     fn better_date(&self, number: u32) -> Option<(Date, bool)> {
         let clock = &self.clocks[&number];
-        let after_last =
-            self.clocks.range(..number).next_back().map(|(number, last)| {
-                (*number, Date { theirs: clock.began, ours: last.ended, is_tight: false })
-            });
+        let after_last = self.clocks.range(..number).next_back().map(|(number, last)| {
+            (
+                *number,
+                Date { theirs: clock.began, ours: last.ended, is_tight: false, suspends: [0, last.suspends] },
+            )
+        });
         let by_boots = clock.ties().filter_map(|(boot, tie)| Some((tie.then(self.known(boot)?), true)));
         let by_clocks = self.saved(clock).into_iter().chain(after_last);
         let by_clocks =
             by_clocks.filter_map(|(other, tie)| Some((tie.then(*self.dates.get(&other)?), false)));
         let (old, all) = (self.dates.get(&number).copied(), by_boots.chain(by_clocks));
-        all.filter_map(|(date, is_told)| Some((date.improves(old, clock.ended)?, is_told)))
-            .max_by_key(|(date, _)| date.earliest(clock.ended))
+        let suspends = [clock.suspends, self.suspends];
+        all.filter_map(|(date, is_told)| Some((date.improves(old, clock.ended, suspends)?, is_told)))
+            .max_by_key(|(date, _)| date.earliest(clock.ended, suspends))
     }
 
-    /// The earliest that it can have been on the present clock when an earlier one read `time`, and whether that is final.
+    /// The earliest that it can have been on the present clock when an earlier one read `time`, as reckoned after its last suspend, and whether that is final.
     pub fn earliest(&self, name: u64, time: i64) -> Option<(i64, bool)> {
-        self.dates.get(&self.number(name)?).map(|date| (date.earliest(time), date.is_tight))
+        let number = self.number(name)?;
+        let suspends = [self.clocks[&number].suspends, self.suspends];
+        self.dates.get(&number).map(|date| (date.earliest(time, suspends), date.is_tight))
     }
 
     fn number(&self, name: u64) -> Option<u32> {

@@ -134,10 +134,11 @@ impl Urgent {
                     (*most, *nodes) = ((*most).max(hops.min(DATE_HOPS) - 1), *nodes | beyond);
                 }
             }
-            PastItem::Date { boot, its_millis, own_millis, is_tight } => {
-                let date = Date { theirs: its_millis * 1000, ours: own_millis * 1000, is_tight };
-                self.dating.learn(boot, date.then(Date::of(session)));
+            PastItem::Date { boot, its_millis, own_millis, is_tight, suspends } => {
+                let date = Date { theirs: its_millis * 1000, ours: own_millis * 1000, is_tight, suspends };
+                self.dating.learn(boot, date.then(self.dating.of_session(from, session)));
             }
+            PastItem::Clock(_) => {}
             PastItem::Hole(feed) => {
                 // A node that has just met its teammates may yet date what is missing.
                 let has_met = now > session.heard_since + PATIENCE;
@@ -179,12 +180,12 @@ impl Urgent {
     }
 
     fn tell_date(&mut self, boot: BootId, node: NodeId) {
-        let Some(Date { theirs, ours, is_tight }) = self.dating.of_boot(boot) else { return };
+        let Some(Date { theirs, ours, is_tight, suspends }) = self.dating.of_boot(boot) else { return };
         let (its_millis, own_millis) =
             (theirs.div_euclid(1000) + 1, (ours - self.born.0 as i64).div_euclid(1000));
         self.inquiries
             .unsent
-            .entry(PastItem::Date { boot, its_millis, own_millis, is_tight })
+            .entry(PastItem::Date { boot, its_millis, own_millis, is_tight, suspends })
             .or_default()
             .insert(node);
     }

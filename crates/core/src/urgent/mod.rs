@@ -302,6 +302,7 @@ impl Urgent {
             staged.posts.iter_mut().for_each(|post| suspends::age(&mut post.record));
         }
         self.flags.is_unsaved = false;
+        self.dating.note_commit();
         self.level.posted += staged.posts.len();
         self.rivals.settle(now);
         staged.posts.into_iter().for_each(|post| self.post(now, post));

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{BootId, DEADLINE, Time, TypeId};
+use rille_types::{BootId, DEADLINE, NodeId, Time, TypeId};
 
 use super::Urgent;
-use super::dating::Date;
+
 use super::feed::Feed;
 use crate::link::Session;
 use crate::store::Store;
@@ -106,9 +106,9 @@ impl Urgent {
     }
 
     /// Takes the date of a teammate's boot from its echo.
-    pub fn take_echo(&mut self, session: &Session) {
+    pub fn take_echo(&mut self, from: NodeId, session: &Session) {
         self.undated = None;
-        self.dating.learn(session.boot, Date::of(session));
+        self.dating.learn(session.boot, self.dating.of_session(from, session));
     }
 
     /// Begins to [publish](super::revival) the records that a frame has dated.

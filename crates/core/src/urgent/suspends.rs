@@ -56,6 +56,7 @@ impl Urgent {
         (self.suspends.total, self.suspends.ended) = (total, now);
         store.save(Section::UrgentBoots, KEY, &(self.suspends.clock, total));
         store.age_births(SUSPEND_ERROR);
+        self.dating.count_suspend(now, store);
         for part in self.feeds.iter_mut().flat_map(|feed| &mut feed.parts) {
             part.born -= SUSPEND_ERROR.as_micros() as i64;
             part.expires = part.expires - SUSPEND_ERROR;

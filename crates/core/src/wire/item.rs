@@ -359,7 +359,7 @@ impl<'a> Item<'a> {
                 boot: input.boot()?,
                 seq: input.varint()?,
             },
-            ItemKind::Hole | ItemKind::Date | ItemKind::AskDate => {
+            ItemKind::Hole | ItemKind::Date | ItemKind::AskDate | ItemKind::ClockState => {
                 Self::Past(PastItem::decode(input, kind, flags[0])?)
             }
             ItemKind::Summary => Self::Summary(Summary::decode(input, said, flags)?),

@@ -10,13 +10,34 @@ use crate::codec::{Put, Take};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PastItem {
     /// When a boot's stamps read `its_millis`, the sender's read `own_millis` at least. Either may be before its start.
-    Date { boot: BootId, its_millis: i64, own_millis: i64, is_tight: bool },
+    /// Their clocks had had so many `suspends` by then.
+    Date {
+        boot: BootId,
+        its_millis: i64,
+        own_millis: i64,
+        is_tight: bool,
+        suspends: [u32; 2],
+    },
     /// `node` has all that the sender can give of that feed's stream, and the sender all that the other `nodes` could.
-    Drained { feed: FeedName, node: NodeId, nodes: NodeSet },
+    Drained {
+        feed: FeedName,
+        node: NodeId,
+        nodes: NodeSet,
+    },
     /// The sender has parts of a feed behind a hole that nobody fills.
     Hole(FeedName),
     /// With the number of times that it may yet be passed on.
     AskDate(BootId, u8),
+    Clock(ClockState),
+}
+
+/// What the stamp of this frame is worth after its boot's end. A frame without one means the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClockState {
+    /// Whether the sender's boot has yet to reach its disk.
+    pub is_unsaved: bool,
+    /// How often its clock has been suspended.
+    pub suspends: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,12 +61,17 @@ impl FeedName {
 impl PastItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match *self {
-            Self::Date { boot, its_millis, own_millis, is_tight } => {
+            Self::Date { boot, its_millis, own_millis, is_tight, suspends } => {
                 out.push(ItemKind::Date.tag(&[is_tight]));
                 out.extend(boot.0);
                 for millis in [its_millis, own_millis] {
                     out.put_varint(millis.unsigned_abs() * 2 + u64::from(millis < 0));
                 }
+                suspends.into_iter().for_each(|count| out.put_varint(count.into()));
+            }
+            Self::Clock(ClockState { is_unsaved, suspends }) => {
+                out.push(ItemKind::ClockState.tag(&[]));
+                out.put_varint(u64::from(suspends) * 2 + u64::from(is_unsaved));
             }
             Self::Drained { feed, node, nodes } => {
                 out.extend([ItemKind::Hole.tag(&[true]), node.0]);
@@ -71,7 +97,12 @@ impl PastItem {
                 its_millis: take_signed_millis(input)?,
                 own_millis: take_signed_millis(input)?,
                 is_tight: flag,
+                suspends: [input.varint()?.try_into().ok()?, input.varint()?.try_into().ok()?],
             },
+            ItemKind::ClockState => {
+                let word = input.varint()?;
+                Self::Clock(ClockState { is_unsaved: word % 2 == 1, suspends: (word / 2).try_into().ok()? })
+            }
             ItemKind::Hole if flag => Self::Drained {
                 node: take_node(input)?,
                 feed: FeedName::decode(input)?,

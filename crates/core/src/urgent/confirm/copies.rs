@@ -123,7 +123,7 @@ impl ConfirmedCopies {
 
     /// Allows for a [suspend](crate::urgent::suspends).
     pub fn age(&mut self, store: &mut Store) {
-        for note in &mut self.notes {
+        for note in self.notes.iter_mut().filter(|note| note.clock == self.clock) {
             note.life = note.life.saturating_sub(SUSPEND_ERROR);
         }
         self.save(store);

@@ -284,3 +284,25 @@ fn a_date_comes_through_relays_that_never_met_the_boot() {
         assert_eq!(team.history(1, kind), [Some(b"steep".into())], "{broadcast}");
     }
 }
+
+#[test]
+fn boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has() {
+    // A sighting is renewed after a minute.
+    for (uptime, boots, seconds) in [(1, 1, 1), (61, 1, 1), (62, 1, 1), (10, 2, 3), (10, 5, 3)] {
+        let (mut team, kind) = team(2, true, Policy::All, 600);
+        team.restart(0);
+        team.run(uptime);
+        team.stuck_disks = vec![1];
+        for _ in 0..boots {
+            team.restart_process(1);
+            team.run(seconds);
+        }
+        team.group(&[]);
+        team.write(0, kind, "", b"steep");
+        team.restart(0);
+        team.restart_process(1);
+        team.stuck_disks.clear();
+        meet(&mut team, [0, 1]);
+        assert_eq!(team.history(1, kind), records(["steep"]), "{uptime} {boots}");
+    }
+}

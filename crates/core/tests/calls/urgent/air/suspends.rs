@@ -68,17 +68,62 @@ fn a_write_on_its_way_to_the_disk_loses_it_and_a_later_one_does_not() {
     assert_eq!(around_last_second(&mut team, 1, kind, born), [2, 1]);
 }
 
-/// An open bug.
+/// Node 0 loses power, and node 2 dates its record by node 1's clock, whose process may have restarted.
 #[test]
-#[should_panic(expected = "it has kept its last second")]
 fn a_record_that_a_suspended_teammate_dates_loses_a_second() {
-    let (mut team, kind) = team(2, true, Policy::All, 20);
-    team.group(&[]);
-    let born = team.now;
-    team.write(0, kind, "", b"steep");
-    team.restart(0);
-    team.run(4);
-    suspend(&mut team, 1);
-    team.group(&[0, 1]);
-    assert_eq!(around_last_second(&mut team, 1, kind, born)[1], 0, "it has kept its last second");
+    for case in 0..16 {
+        let [is_before, is_early, restarts, is_direct] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let (mut team, kind) = team(3, true, Policy::All, 20);
+        team.group(&[0, 1]);
+        team.restart(0);
+        // Those from before the origin last heard it take nothing.
+        for count in (1..=20).filter(|_| is_before) {
+            team.nodes[1].follow_suspends(team.now, Duration::from_millis(100) * count);
+        }
+        team.run(3);
+        team.group(&[]);
+        let born = team.now;
+        team.write(0, kind, "", b"steep");
+        team.restart(0);
+        if !is_early {
+            team.run(4);
+        }
+        suspend(&mut team, 1);
+        team.run(1);
+        if restarts {
+            team.restart_process(1);
+            suspend(&mut team, 1);
+        }
+        team.restart(2);
+        if is_direct {
+            team.group(&[0, 1])
+        } else {
+            team.group(&[0, 1, 2])
+        }
+        team.cut = if is_direct { Vec::new() } else { vec![(0, 1), (1, 0)] };
+        assert_eq!(around_last_second(&mut team, 0, kind, born), [1, 0], "case {case}");
+    }
+}
+
+#[test]
+fn a_confirmed_copy_loses_it_once_across_its_holders_restart() {
+    for has_power_cut in [false, true] {
+        let (mut team, kind) = team(3, true, Policy::All, 20);
+        team.group(&[0, 1]);
+        let born = team.now;
+        let receipt = team.write(0, kind, "", b"steep");
+        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(2);
+        suspend(&mut team, 1);
+        team.run(3);
+        if has_power_cut {
+            team.restart(1);
+        } else {
+            team.restart_process(1);
+            suspend(&mut team, 1);
+        }
+        team.replace_disk(0, rille_log::SimDisk::new(9));
+        team.group(&[0, 1, 2]);
+        assert_eq!(around_last_second(&mut team, 1, kind, born), [1, 0], "{has_power_cut}");
+    }
 }
