@@ -10,6 +10,13 @@ A listener loosens an anchor by a second if it dates a frame after its arrival, 
 
 **Cost.** Each suspend takes a second of the life of the records that its node holds.
 
-**What remains.** A record that is already in a client, or a write that is still there. And a date across a power cut that rests on a clock which was suspended, unless the allowance for drift covers it.
+**What remains.** A record that is already in a client, or a write that is still there.
+
+**Dates across a power cut** had the same error if a clock on their way was suspended. Each reading now has its clock's count of suspends, and a date loses a second for each that it crosses.
+Taking off all of a clock's suspends would be simpler, but costs a laptop that has had a hundred 100 s. A host that has been suspended sends the count, in 2 bytes a frame.
+A suspend that follows both a record and its node's last sighting of a teammate counts twice after a power cut.
+
+**Why the second stays lost.** A node holds a record of 20 s, and its clock says that a suspend took 3 s. In one history that is exact, and in the other it took 4 s.
+Its disk and clock are the same in both, and at 19.5 s by that clock the record lives only in the first. A teammate's clock could tell them apart. Nothing asks it yet.
 
 **Tests.** `suspends.rs`, each seen to fail without the fix. The listener's rule has no test, since the tests' nodes share a clock.

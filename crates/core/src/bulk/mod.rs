@@ -428,7 +428,11 @@ impl Bulk {
             _ if listeners.is_empty() => (Time::NEVER, Time::NEVER),
             // Every item about the run waits for it, claim messages too.
             true => (Time::ZERO, Time::ZERO),
-            false if self.matching.has_backlog(listeners) || self.wants.is_due(listeners) => {
+            false
+                if self.matching.has_backlog(listeners)
+                    || self.wants.is_due(listeners)
+                    || !(self.probes.left_out & listeners).is_empty() =>
+            {
                 (Time::ZERO, self.teller.due(outlet).1)
             }
             false => self.teller.due(outlet),

@@ -1,6 +1,6 @@
 //! Takes applications' writes: checks them, gives them identities, and feeds them to commits.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -114,6 +114,10 @@ impl Accepted {
         self.urgent.iter().filter_map(|(_, coder, _)| coder.clone())
     }
 
+    fn kinds(&self) -> impl Iterator<Item = TypeId> {
+        self.receipts.iter().map(|receipt| receipt.id.kind)
+    }
+
     fn unstaged(&self) -> usize {
         self.encoded.len() - self.staged
     }
@@ -157,22 +161,39 @@ impl Writer {
         !self.queue.is_empty()
     }
 
+    /// For each type, the place in the queue before which its writes keep a time-sensitive record of a small write waiting.
+    /// Short commits would only make that later.
+    fn pressed_kinds(&self) -> BTreeMap<TypeId, usize> {
+        let mut pressed = BTreeMap::new();
+        for (place, write) in self.queue.iter().enumerate().skip(1).rev() {
+            let is_urgent = !write.urgent.is_empty() && write.encoded.len() <= SMALL_WRITE_BYTES;
+            if is_urgent || !pressed.is_empty() && write.kinds().any(|kind| pressed.contains_key(&kind)) {
+                write.kinds().for_each(|kind| _ = pressed.entry(kind).or_insert(place));
+            }
+        }
+        pressed
+    }
+
     /// Stages a commit's worth, each run in order. Returns the writes that this completes.
     pub fn stage(&mut self, store: &mut Store, is_urgent_active: bool) -> Vec<Accepted> {
         self.queue.iter_mut().for_each(|write| write.needs_short_commits |= is_urgent_active);
         let is_short = self.queue.iter().any(|write| write.needs_short_commits);
         let mut left = if is_short { SHORT_COMMIT_BYTES } else { QUIET_COMMIT_BYTES };
         let (mut held_up, mut complete) = (Vec::new(), Vec::new());
-        for mut write in std::mem::take(&mut self.queue) {
-            if !write.receipts.iter().any(|receipt| held_up.contains(&receipt.id.kind)) {
-                let allowed = if write.unstaged() <= SMALL_WRITE_BYTES { SMALL_WRITE_BYTES } else { left };
+        let pressed = self.pressed_kinds();
+        for (place, mut write) in std::mem::take(&mut self.queue).into_iter().enumerate() {
+            if !write.kinds().any(|kind| held_up.contains(&kind)) {
+                let is_pressed =
+                    !pressed.is_empty() && write.kinds().any(|kind| pressed.get(&kind) > Some(&place));
+                let allowed =
+                    if write.unstaged() <= SMALL_WRITE_BYTES || is_pressed { write.unstaged() } else { left };
                 left = left.saturating_sub(write.stage(store, allowed));
             }
             if write.places.is_empty() {
                 // The log has its own copy now.
                 complete.push(Accepted { encoded: Vec::new(), staged: 0, ..write });
             } else {
-                held_up.extend(write.receipts.iter().map(|receipt| receipt.id.kind));
+                held_up.extend(write.kinds());
                 held_up.sort_unstable();
                 held_up.dedup();
                 self.queue.push_back(write);

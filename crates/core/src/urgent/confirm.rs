@@ -5,10 +5,11 @@
 
 mod copies;
 mod far;
+mod lapsed;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use rille_log::work::counted;
@@ -16,6 +17,7 @@ use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 
 pub use self::copies::ConfirmedCopies;
 use self::far::FarQuestion;
+use self::lapsed::LapsedRecords;
 use self::placement::{OpenParts, Placement};
 use super::feed::{Feed, Held};
 use super::sweep::Sweeper;
@@ -30,6 +32,10 @@ use crate::{CallId, Notice, Receipt, Record, RecordId};
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
+/// So many of the newest waits are asked about in each round. They fit the room that a frame keeps for questions.
+const FIRST_ASKED: usize = 2;
+/// A wait outlasts its last question by this much, since a slow disk or a long queue can hold up the answer.
+const ANSWER_TIME: Duration = Duration::from_secs(4);
 /// After this long a question goes by every radio, this often. The best one may have failed, which takes seconds to show.
 const DETOUR_GAP: Duration = ms(400);
 /// Records that have had no room are not measured again for this long.
@@ -43,6 +49,10 @@ pub struct Confirmations {
     /// When the last round of questions began, and the neighbours that it has yet to reach.
     asked_at: Time,
     unasked: NodeSet,
+    /// The wait whose question did not fit the last frame.
+    next_asked: Option<CallId>,
+    /// The teammates whose disks count, as of the last sweep.
+    keepers: NodeSet,
     /// For each radio, when questions last went by it to a node whose usual way is another.
     detours: BTreeMap<(usize, NodeId), Time>,
     pub(super) staged: Vec<Save>,
@@ -51,6 +61,7 @@ pub struct Confirmations {
     /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
     logged: BTreeMap<(TypeId, NodeId, BootId, String), LoggedPart>,
     sweeper: Sweeper<(TypeId, NodeId, BootId, String)>,
+    pub(super) lapsed: LapsedRecords,
 }
 
 #[derive(Default)]
@@ -91,17 +102,29 @@ struct Wait {
     /// The first parts of the records asked about: this one, or newer versions of it.
     asked: Vec<u64>,
     far: FarQuestion,
+    /// Until when an answer may be on its way.
+    answered_by: Time,
+    /// Whether it has nothing left to ask about, and waits only for that.
+    is_over: bool,
 }
 
 impl Confirmations {
-    pub(super) fn sweep(&mut self, now: Time) {
+    fn has_questions(&self) -> bool {
+        self.waits.values().rev().any(|wait| !wait.is_over)
+    }
+
+    pub(super) fn sweep(&mut self, now: Time, store: &Store) {
+        self.keepers = store.keeping_teammates();
+        self.lapsed.sweep(now);
         self.sweeper.retain(&mut self.logged, |_, logged| now < logged.until);
         self.saved.retain(|(save, at)| save.detour.is_none() || now < *at + DETOUR_GAP * 2);
     }
 
     /// When the questions are next put to any of `listeners` whose usual way is another radio.
     fn detour_due(&self, links: &Links, listeners: NodeSet) -> Time {
-        let Some((_, oldest)) = self.waits.first_key_value() else { return Time::NEVER };
+        let Some(oldest) = self.waits.values().next().filter(|_| self.has_questions()) else {
+            return Time::NEVER;
+        };
         let last =
             |node| self.detours.get(&(links.radio, node)).map_or(oldest.began, |at| oldest.began.max(*at));
         (listeners - links.talkers()).iter().map(|node| last(node) + DETOUR_GAP).min().unwrap_or(Time::NEVER)
@@ -111,7 +134,7 @@ impl Confirmations {
     ///
     /// Without broadcast each neighbour costs two frames. So one is asked at first, and all if it gives no answer.
     fn take_turn_to_ask(&mut self, now: Time, listeners: NodeSet, neighbours: NodeSet) -> bool {
-        if self.waits.is_empty() {
+        if !self.has_questions() {
             self.unasked = NodeSet::EMPTY;
         } else if now >= self.asked_at + ASK_GAP && !listeners.is_empty() {
             let is_unanswered = self.waits.values().any(|wait| !wait.asked.is_empty());
@@ -129,8 +152,10 @@ impl Urgent {
         let is_live = self.is_answerable(now, &receipt);
         if is_live {
             let ends = self.expires(receipt.id.kind, now.0 as i64);
-            let (asked, far) = Default::default();
-            self.confirmations.waits.insert(call, Wait { receipt, named, ends, began: now, asked, far });
+            let (asked, far, answered_by, is_over) = Default::default();
+            self.confirmations
+                .waits
+                .insert(call, Wait { receipt, named, ends, began: now, asked, far, answered_by, is_over });
         }
         is_live
     }
@@ -186,9 +211,8 @@ impl Urgent {
     pub fn expire_waits(&mut self, now: Time, readers: NodeSet, mut notify: impl FnMut(Notice)) {
         let mut waits = std::mem::take(&mut self.confirmations.waits);
         let has_ended = |_: &CallId, wait: &mut Wait| {
-            wait.named.is_some_and(|node| !readers.contains(node))
-                || !wait.far.is_under_way(now)
-                    && (wait.ends <= now || !self.is_answerable(now, &wait.receipt))
+            wait.is_over = wait.ends <= now || !self.is_answerable(now, &wait.receipt);
+            wait.named.is_some_and(|node| !readers.contains(node)) || wait.is_over && wait.answered_by <= now
         };
         waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Unconfirmed(call)));
         self.confirmations.waits = waits;
@@ -198,9 +222,9 @@ impl Urgent {
     pub(super) fn confirmations_due(&self, links: &Links, audience: NodeSet) -> Time {
         let neighbours = audience & links.neighbours;
         let listeners = neighbours & links.talkers();
-        let Confirmations { waits, asked_at, unasked, saved, .. } = &self.confirmations;
+        let Confirmations { asked_at, unasked, saved, .. } = &self.confirmations;
         let question = match () {
-            () if waits.is_empty() || listeners.is_empty() => Time::NEVER,
+            () if !self.confirmations.has_questions() || listeners.is_empty() => Time::NEVER,
             () if (*unasked & listeners).is_empty() => *asked_at + ASK_GAP,
             () => *asked_at,
         };
@@ -239,21 +263,32 @@ impl Urgent {
         }
     }
 
+    /// Waits that get no answer pile up until they fill the frame. So the newest go first, and the others take turns.
     fn fill_questions(&mut self, now: Time, neighbours: NodeSet, draft: &mut Draft) {
         let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
-        // Only a neighbour can answer, and the waits for absent nodes pile up until they would fill the frame.
-        for wait in waits.values_mut().filter(|wait| wait.named.is_none_or(|node| neighbours.contains(node)))
-        {
-            let receipt = &wait.receipt;
-            let (kind, Some(seq)) = (receipt.id.kind, self.asked_about(now, receipt)) else { continue };
-            if asked.insert((kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
-                break;
+        let has_keeper = !(neighbours & self.confirmations.keepers).is_empty();
+        let mut has_no_room = |(call, wait): (&CallId, &mut Wait)| {
+            let is_near = wait.named.is_none_or(|node| neighbours.contains(node));
+            let (kind, seq) = (wait.receipt.id.kind, is_near.then(|| self.asked_about(now, &wait.receipt))??);
+            if !asked.contains(&(kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
+                return Some(*call);
+            }
+            asked.insert((kind, seq));
+            if wait.named.is_some() || has_keeper {
+                wait.answered_by = wait.answered_by.max(now.min(wait.ends) + ANSWER_TIME);
             }
             if wait.asked.last() != Some(&seq) {
                 wait.asked.push(seq);
             }
-        }
-        self.confirmations.waits = waits;
+            None
+        };
+        let first = self.confirmations.next_asked.map_or(Bound::Unbounded, Bound::Included);
+        let left_out = match waits.iter_mut().rev().take(FIRST_ASKED).rev().find_map(&mut has_no_room) {
+            Some(_) => self.confirmations.next_asked,
+            None => (waits.range_mut((first, Bound::Unbounded)).find_map(&mut has_no_room))
+                .or_else(|| waits.range_mut(..self.confirmations.next_asked?).find_map(&mut has_no_room)),
+        };
+        (self.confirmations.waits, self.confirmations.next_asked) = (waits, left_out);
     }
 
     /// Takes a neighbour's question about its record that starts with part `seq`.

@@ -42,8 +42,9 @@ pub struct Feed {
     pub is_own: bool,
     /// Whether it is of the youngest boot of its origin that has written to it, as far as this node knows.
     pub is_current: bool,
-    /// Whether its boot itself has sent this node a part.
+    /// Whether its boot itself has sent this node a part, and whether the last came from another node.
     pub has_spoken: bool,
+    pub is_relayed: bool,
     /// Whether its records live long enough to outlast a power cut, and whether a later boot's feed has them all as survivors.
     /// It is then only acknowledged, since a neighbour may have more of it.
     pub is_lasting: bool,
@@ -178,6 +179,7 @@ impl Feed {
             is_own,
             is_current: false,
             has_spoken: false,
+            is_relayed: false,
             is_lasting: schema.is_lasting(kind),
             has_survived: false,
             heir: None,

@@ -318,10 +318,11 @@ impl Urgent {
         self.sweep_board(now, store);
         self.load.sweep(now);
         self.level.sweep(now);
-        self.confirmations.sweep(now);
+        self.confirmations.sweep(now, store);
         self.reports.forget(store.retired);
         self.thinning.values_mut().for_each(|thinning| thinning.sweep(now));
         for feed in &mut self.feeds {
+            self.confirmations.lapsed.take_from(now, feed);
             feed.sweep(now);
         }
         // An empty feed is kept a while, so that a late copy of one of its parts is known for what it is.

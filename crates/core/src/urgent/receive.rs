@@ -75,6 +75,7 @@ impl Urgent {
         }
         self.questions[links.radio].has_news |= part.relayed.is_none();
         feed.has_spoken |= part.relayed.is_none();
+        feed.is_relayed = part.relayed.is_some();
         feed.note_sent(part.seq, links, listeners, now);
         if part.relayed.is_some() {
             feed.note_relayed(part.seq, listeners, now);

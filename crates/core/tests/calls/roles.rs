@@ -526,9 +526,7 @@ fn each_version_of_a_busy_key_is_replicated_through_guests_that_pass_on_only_som
     assert_each_version_is_replicated(10);
 }
 
-/// An open bug, which `docs/known-issues.md` lists.
 #[test]
-#[should_panic(expected = "Unconfirmed")]
 fn a_brief_pose_is_replicated_through_three_guests() {
     assert_each_version_is_replicated(2);
 }

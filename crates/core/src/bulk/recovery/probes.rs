@@ -43,6 +43,8 @@ pub struct Probes {
     unlogged: Vec<Kept>,
     /// The others, which wait for a commit.
     logged: LoggedProbes,
+    /// The neighbours whose last frame had no room for one about a time-sensitive record.
+    pub(in crate::bulk) left_out: NodeSet,
 }
 
 #[derive(Default)]
@@ -162,12 +164,15 @@ impl Probes {
     }
 
     pub(in crate::bulk) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
+        self.left_out -= listeners;
         for kept in self.kept.iter_mut().filter(|kept| !(kept.untold(cx) & listeners).is_empty()) {
             let life_ticks =
                 if kept.is_carried { (kept.until - cx.now).as_millis() as u64 / TICK_MS } else { 0 };
             if draft.push(&Item::Probe { probe: kept.probe.clone(), life_ticks }) {
                 kept.told = [kept.told[0] | listeners, kept.told[1] | (kept.told[0] & listeners)];
                 kept.told_at = cx.now;
+            } else if kept.probe.is_living() {
+                self.left_out |= kept.untold(cx) & listeners;
             }
         }
     }
@@ -262,13 +267,19 @@ impl Bulk {
                     self.send_answer(cx, Probe { answer, following, ..probe }, life);
                 }
             }
-            _ if probe.is_living() && !probe.targets().iter().any(|node| is_nearer(cx, node, from)) => {}
+            _ if probe.is_living() && !may_be_on_way(cx, &probe, from) => {}
             _ if life_ticks > 0 && probe.origin != me => {
                 self.keep_probe(cx, Kept::new(cx.now, probe, life), Some(from))
             }
             _ => {}
         }
     }
+}
+
+/// Whether this node may bring a probe nearer. Distances are wrong for long after a move, so it may if it reaches anybody else.
+fn may_be_on_way(cx: &Context, probe: &Probe, from: NodeId) -> bool {
+    probe.targets().iter().any(|node| is_nearer(cx, node, from))
+        || cx.links.neighbours.iter().any(|node| node != from && !cx.links.are_linked(from, node))
 }
 
 /// `None` if this node cannot tell yet.

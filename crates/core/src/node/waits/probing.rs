@@ -114,7 +114,7 @@ impl Node {
             let nearest = by_distance.iter().copied().find(|node| recipients.contains(*node));
             nearest.filter(|_| has_guests && (recipients & self.links.neighbours).is_empty())
         };
-        for probe in self.urgent.far_probes(now, most, far, keeper) {
+        for probe in self.urgent.far_probes(now, most, far, keeper, |node| self.links.hops_to(now, node)) {
             let is_to_guest = !keepers.covers(probe.nodes);
             let (bulk, cx) = self.bulk(now);
             bulk.send_probe(&cx, Probe { is_to_guest, ..probe });

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 
-use super::Wait;
+use super::{ANSWER_TIME, Wait};
 use crate::store::Store;
 use crate::urgent::Urgent;
 use crate::wire::{Probe, ShortKey, Subject};
@@ -20,6 +20,8 @@ use crate::{CallId, Notice};
 /// within 3 s for the same.
 const FIRST_GAP: Duration = Duration::from_secs(4);
 const LONGEST_GAP: Duration = Duration::from_secs(16);
+/// A probe and its answer take this long together for each hop between idle nodes.
+const HOP_TIME: Duration = Duration::from_secs(2);
 
 /// The last probe for a wait.
 #[derive(Default)]
@@ -29,26 +31,20 @@ pub(super) struct FarQuestion {
     gap: Duration,
 }
 
-impl FarQuestion {
-    /// Whether its answer may still come. That can take longer than the record lives.
-    pub(super) fn is_under_way(&self, now: Time) -> bool {
-        self.subject.is_some() && now < self.due - self.gap + FIRST_GAP
-    }
-}
-
 impl Urgent {
     pub fn has_waits(&self) -> bool {
         !self.confirmations.waits.is_empty()
     }
 
     /// At most `most` probes that are due. `keeper` gives the node to ask about a type, if no neighbour will do.
-    /// `far` has the nodes that only relays reach.
+    /// `far` has the nodes that only relays reach, and `hops` their distances.
     pub fn far_probes(
         &mut self,
         now: Time,
         most: usize,
         far: NodeSet,
         keeper: impl Fn(TypeId) -> Option<NodeId>,
+        hops: impl Fn(NodeId) -> u8,
     ) -> Vec<Probe> {
         let keepers: Vec<_> = self.schema.ids().map(keeper).collect();
         let is_due = |(_, wait): &(&CallId, &Wait)| {
@@ -63,11 +59,11 @@ impl Urgent {
         due.sort_unstable();
         due.into_iter()
             .take(most)
-            .filter_map(|(_, Reverse(call), node)| self.far_probe(now, call, node))
+            .filter_map(|(_, Reverse(call), node)| self.far_probe(now, call, node, hops(node)))
             .collect()
     }
 
-    fn far_probe(&mut self, now: Time, call: CallId, node: NodeId) -> Option<Probe> {
+    fn far_probe(&mut self, now: Time, call: CallId, node: NodeId, hops: u8) -> Option<Probe> {
         let (receipt, boot) = (&self.confirmations.waits[&call].receipt, self.boot);
         let (kind, first) = (receipt.id.kind, self.stand_in(now, receipt)?);
         // Only some versions of a busy key are relayed, so any later one must do.
@@ -77,7 +73,12 @@ impl Urgent {
             }
             _ => Subject::Living { boot, key: ShortKey::of(""), number: first },
         };
-        let far = &mut self.confirmations.waits.get_mut(&call)?.far;
+        // A node beyond the type's limit gets no record, and gives no answer.
+        let hops =
+            u32::from(hops.min(self.limits(kind).hops.unwrap_or(self.schema.team.nodes.len() as u8 - 1)));
+        let Wait { far, answered_by, .. } = self.confirmations.waits.get_mut(&call)?;
+
+        *answered_by = (now + ANSWER_TIME.max(HOP_TIME * hops)).max(*answered_by);
         let gap = (far.gap * 2).clamp(FIRST_GAP, LONGEST_GAP);
         *far = FarQuestion { subject: Some(subject.clone()), due: now + gap, gap };
         Some(Probe {
@@ -94,14 +95,20 @@ impl Urgent {
     /// Logs the record that a probe asks about. Returns false if that is not here yet.
     pub fn log_probed(&mut self, now: Time, store: &mut Store, probe: &Probe) -> bool {
         let Subject::Living { boot, ref key, number } = probe.subject else { return false };
-        let Ok(index) = self.find_feed(probe.kind, probe.origin, boot) else { return false };
+        let Ok(index) = self.find_feed(probe.kind, probe.origin, boot) else {
+            return self.confirmations.lapsed.log(store, probe);
+        };
         let first = match &self.feeds[index] {
             feed if feed.is_latest => {
-                feed.newest_named(key).filter(|(version, _)| *version >= number).map(|(_, first)| first)
+                let newest = feed.newest_named(key).filter(|(version, _)| *version >= number);
+                newest.map(|(_, first)| first).filter(|first| feed.record_at(*first).is_some())
             }
-            _ => Some(number),
+            feed => Some(number).filter(|_| feed.position(number + 1) > 0),
         };
-        first.is_some_and(|first| self.log_asked(now, store, index, first))
+        match first {
+            Some(first) => self.log_asked(now, store, index, first),
+            None => self.confirmations.lapsed.log(store, probe),
+        }
     }
 
     /// Takes a node's yes. It counts for a wait that names no node if that `is_keeper`.

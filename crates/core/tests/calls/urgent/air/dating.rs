@@ -290,6 +290,8 @@ fn boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has() {
     // A sighting is renewed after a minute.
     for (uptime, boots, seconds) in [(1, 1, 1), (61, 1, 1), (62, 1, 1), (10, 2, 3), (10, 5, 3)] {
         let (mut team, kind) = team(2, true, Policy::All, 600);
+        // The clock before is too old to date anything.
+        team.now += Duration::from_secs(700);
         team.restart(0);
         team.run(uptime);
         team.stuck_disks = vec![1];

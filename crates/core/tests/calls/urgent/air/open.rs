@@ -62,9 +62,3 @@ fn an_old_record_waits_for_the_undated_ones_that_an_absent_teammate_holds() {
     let given = events.into_iter().map(|event| event.record.map(|record| record.payload.to_vec()));
     assert!(given.eq(all), "a gap stands for a living record");
 }
-
-#[test]
-#[should_panic(expected = "the answer is not whether the pose has arrived")]
-fn a_pose_is_confirmed_over_several_idle_relays() {
-    super::relays::confirm_far_poses(&[(true, 4), (true, 5), (true, 6), (false, 5)]);
-}

@@ -141,8 +141,13 @@ fn a_far_node_confirms_a_pose_though_its_answer_outlasts_that() {
     confirm_far_poses(&[(true, 3), (false, 3)]);
 }
 
+#[test]
+fn a_pose_is_confirmed_over_several_idle_relays() {
+    confirm_far_poses(&[(true, 4), (true, 5), (true, 6), (false, 5)]);
+}
+
 /// Demands that the last node of each line confirms just the poses that reach it, with a commit that takes as long as they live.
-pub fn confirm_far_poses(lines: &[(bool, usize)]) {
+fn confirm_far_poses(lines: &[(bool, usize)]) {
     for &(broadcast, size) in lines {
         let (mut team, kind) = team(size, broadcast, Policy::Latest, 2);
         team.line_up();

@@ -106,24 +106,18 @@ fn a_record_that_a_suspended_teammate_dates_loses_a_second() {
 }
 
 #[test]
-fn a_confirmed_copy_loses_it_once_across_its_holders_restart() {
-    for has_power_cut in [false, true] {
-        let (mut team, kind) = team(3, true, Policy::All, 20);
-        team.group(&[0, 1]);
-        let born = team.now;
-        let receipt = team.write(0, kind, "", b"steep");
-        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
-        team.run(2);
+fn a_confirmed_copy_loses_it_once_across_its_holders_restarts() {
+    let (mut team, kind) = team(2, true, Policy::All, 20);
+    let born = team.now;
+    let receipt = team.write(0, kind, "", b"steep");
+    team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(2);
+    team.group(&[]);
+    // A commit notes the suspend only after some seconds.
+    for seconds in [1, 6, 1] {
         suspend(&mut team, 1);
-        team.run(3);
-        if has_power_cut {
-            team.restart(1);
-        } else {
-            team.restart_process(1);
-            suspend(&mut team, 1);
-        }
-        team.replace_disk(0, rille_log::SimDisk::new(9));
-        team.group(&[0, 1, 2]);
-        assert_eq!(around_last_second(&mut team, 1, kind, born), [1, 0], "{has_power_cut}");
+        team.run(seconds);
+        team.restart_process(1);
     }
+    assert_eq!(around_last_second(&mut team, 1, kind, born), [1, 0]);
 }

@@ -42,3 +42,34 @@ fn waits_for_an_absent_node_keep_none_for_a_neighbour_from_being_asked() {
     team.run(2);
     assert_eq!(team.answers(0), [Notice::Replicated(wait)]);
 }
+
+#[test]
+fn a_neighbour_whose_commit_outlasts_a_pose_still_confirms_it() {
+    for (broadcast, stuck_seconds) in [(false, 4), (true, 4), (true, 7)] {
+        let (mut team, kind) = team(2, broadcast, Policy::Latest, 2);
+        let receipt = team.write(0, kind, "pose", b"here");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.stuck_disks = vec![1];
+        team.run(stuck_seconds);
+        team.stuck_disks.clear();
+        team.run(1);
+        let answer = if stuck_seconds < 6 { Notice::Replicated } else { Notice::Unconfirmed };
+        assert_eq!(team.answers(0), [answer(call)]);
+    }
+}
+
+#[test]
+fn a_large_write_ends_at_once_when_a_pose_waits_behind_it() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 2);
+    team.write(0, kind, "pose", b"here");
+    team.call_write(0, crate::team::NONE, &[("", &noise(0, 15 << 20))]).unwrap();
+    team.step();
+    let write = |kind| rille_core::Write { kind, key: "pose".into(), payload: "there".into(), after: 0 };
+    team.nodes[0].write(team.now, team.wall_ms, vec![write(kind), write(crate::team::NONE)]).unwrap();
+    team.call_write(0, kind, &[("arm", b"stowed")]).unwrap();
+    team.step();
+    assert_eq!(
+        ["pose", "arm"].map(|key| team.get(0, kind, key))[..],
+        crate::team::records(["there", "stowed"])
+    );
+}
