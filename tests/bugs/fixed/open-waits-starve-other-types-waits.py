@@ -8,6 +8,7 @@ import asyncio
 import time
 
 import rille
+
 from record_lab import CONTROL, kind, team, until, verdict
 
 alert = kind("alert", "all", "time-sensitive", expiry="600s")
@@ -26,7 +27,10 @@ async def main():
         await asyncio.sleep(0.012)
     began = time.monotonic()
     answer = await rover.confirm(await rover.write("warning", "", b"x"))
-    verdict(answer.name == "RECEIVED", f"the warning's wait says {answer.name} after {time.monotonic() - began:.1f} s")
+    verdict(
+        answer.name == "RECEIVED",
+        f"the warning's wait says {answer.name} after {time.monotonic() - began:.1f} s",
+    )
 
 
 asyncio.run(main())
