@@ -52,12 +52,13 @@ impl Client {
             timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
             called_us: called.as_micros() as u64,
             given_up_us: called.saturating_add(saving).as_micros().try_into().ok(),
+            sent_us: None,
         };
         check_size(command)?;
         let silence = || Error::OutcomeUnknown(format!("{to} has not replied in time"));
-        let send = self
-            .connection
-            .call(Repeat::Never, |mut node| async move { node.send_command(command.clone()).await });
+        let send = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
+            node.send_command(NewCommand { sent_us, ..command.clone() }).await
+        });
         let sent = &tokio::time::timeout(saving, send).await.map_err(|_| silence())??;
 
         let mut connection = self.connection.clone();

@@ -24,6 +24,7 @@ _VERDICT = 0.2
 Saved = TypeVar("Saved")
 Saving = Coroutine[Any, Any, Receipt]
 Write = Callable[[str, str, Payload], Saving]
+InOrder = Callable[..., Coroutine[Any, Any, proto.SentCommand]]
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,9 @@ class Request(Generic[Saved]):
     """Saves the reply, as `write` does. With an `AsyncClient`, await it."""
 
 
-async def call(connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None) -> bytes:
+async def call(
+    connection: Connection, in_order: InOrder, kind: str, to: str, payload: Payload, timeout: float | None
+) -> bytes:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
@@ -48,8 +51,14 @@ async def call(connection: Connection, kind: str, to: str, payload: Payload, tim
     if saving is not None:
         command.given_up_us = command.called_us + int(saving * 1e6)
     silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
+
+    def stamped(sent_us: int | None) -> proto.NewCommand:
+        request = proto.NewCommand(sent_us=sent_us)
+        request.MergeFrom(command)
+        return request
+
     try:
-        sent = await connection.call("SendCommand", command, proto.SentCommand, timeout=saving, once=True)
+        sent = await in_order("SendCommand", stamped, proto.SentCommand, timeout=saving, once=True)
     except TimeoutError:
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:

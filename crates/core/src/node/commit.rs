@@ -116,6 +116,7 @@ impl Node {
     /// Has the next commit start at once, and save what would otherwise wait. The driver calls this before it stops.
     pub fn flush(&mut self, now: Time) {
         self.store.save_acks();
+        self.store.save_known_ends(self.store.teammates());
         self.note_clean_stop();
         if self.urgent.prepare_to_stop() || self.store.has_uncommitted() {
             self.commits.within(now, Duration::ZERO);

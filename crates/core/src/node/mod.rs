@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use rille_claims::Fingerprint;
 use rille_log::{Disk, Log, RunNo};
-use rille_types::{BootId, NodeId, Team, TeamKeys, Time};
+use rille_types::{BootId, NodeId, NodeSet, Team, TeamKeys, Time};
 
 use self::admission::Admission;
 use self::claims::ClaimsHost;
@@ -364,6 +364,9 @@ impl Node {
         self.urgent.expire_waits(now, readers, |notice| self.notices.push_back(notice));
         if self.ticks % REPORT_TICKS == 1 {
             let owed = self.bulk.owed(&self.store);
+            // A neighbour's records are about to come, so their lengths are seldom worth a commit.
+            let coming = if self.ticks % SLOW_TICKS == 1 { NodeSet::EMPTY } else { self.links.neighbours };
+            self.store.save_known_ends(self.store.teammates() - coming);
             self.renew_bulletin(now);
             self.urgent.reports.set_waiting(now, &owed);
             self.bulk.measure_progress(now, &self.store, &self.links, |node| owed[node] != [0; 2]);

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Result, Status};
 
+use super::order::Subject;
 use super::streams::Subscriber;
 use super::writes::Writer;
 use super::{replies, requests};
@@ -51,7 +52,8 @@ impl Commands {
 
     /// Returns once the command is saved.
     pub async fn send(&self, writer: &Writer, command: proto::NewCommand) -> Result<proto::SentCommand> {
-        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us, given_up_us } = command;
+        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us, given_up_us, sent_us } =
+            command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
         let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
         let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
@@ -81,8 +83,9 @@ impl Commands {
         let after = Some(replies::token(team, after.map_err(replies::refusal)?));
         let key = rille_commands::command_key(&to, limit.min(expiry));
         let records = vec![proto::NewRecord { kind: type_name, key, payload, after: 0 }];
-        let write = proto::WriteRequest { records, called_us: Some(called_us), ..Default::default() };
-        let receipt = writer.write_decoded(write).await?.receipts.pop();
+        let write =
+            proto::WriteRequest { records, called_us: Some(called_us), sent_us, ..Default::default() };
+        let receipt = writer.write_decoded(write, Subject::of((kind, addressee))).await?.receipts.pop();
         let deadline_us = called_us.saturating_add(limit.as_micros() as u64);
         Ok(proto::SentCommand { receipt, to, deadline_us, after })
     }

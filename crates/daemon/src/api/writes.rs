@@ -55,12 +55,13 @@ impl Writer {
         let missing = || Status::invalid_argument("the call has no request");
         let (request, admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
         heed_cancellation(request.sent_us).await;
-        self.saved(self.submit(self.shared.boot_id()?, request, admission).await).await
+        self.saved(self.submit(self.shared.boot_id()?, request, admission, None).await).await
     }
 
-    /// The same for a request that the daemon has made of another call.
-    pub async fn write_decoded(&self, request: WriteRequest) -> Result<WriteReply> {
-        self.saved(self.submit(self.shared.boot_id()?, request, Admission::default()).await).await
+    /// The same for a request that the daemon has made of another call, which keeps its order among those on `subject`.
+    pub async fn write_decoded(&self, request: WriteRequest, subject: Subject) -> Result<WriteReply> {
+        self.saved(self.submit(self.shared.boot_id()?, request, Admission::default(), Some(subject)).await)
+            .await
     }
 
     /// Returns once the deletion is saved.
@@ -108,7 +109,7 @@ impl Writer {
         while let Some(next) = requests.next_decoded().await.transpose() {
             let (records, submitted) = match next {
                 Ok((request, admission)) => {
-                    (requests::record_count(&request), self.submit(boot, request, admission).await)
+                    (requests::record_count(&request), self.submit(boot, request, admission, None).await)
                 }
                 Err(refusal) if requests.can_go_on() => (0, Err(refusal)),
                 Err(error) => return Err(error),
@@ -120,7 +121,13 @@ impl Writer {
     }
 
     /// The admission ends with the commit, before any wait for a client that may never read.
-    async fn submit(&self, boot: BootId, request: WriteRequest, admission: Admission) -> Submitted {
+    async fn submit(
+        &self,
+        boot: BootId,
+        request: WriteRequest,
+        admission: Admission,
+        subject: Option<Subject>,
+    ) -> Submitted {
         let count = requests::record_count(&request);
         if count > MAX_BATCH_RECORDS {
             return Err(Status::out_of_range(format!(
@@ -131,8 +138,12 @@ impl Writer {
         let records = requests::writes(self.shared.team(), request)?;
         let born_us = self.birth(&records, called_us.or(sent_us))?;
         let has_value = |record: &&Write| self.shared.team().types[record.kind.index()].policy != Policy::All;
-        let keys: Vec<_> =
-            records.iter().filter(has_value).map(|record| Subject::of((record.kind, &record.key))).collect();
+        let keys: Vec<_> = records
+            .iter()
+            .filter(has_value)
+            .map(|record| Subject::of((record.kind, &record.key)))
+            .chain(subject)
+            .collect();
         let mut batch = Batch::new(self.shared.team(), records);
         if batch.to_compress().next().is_some() {
             self.shared.with_same_boot(boot, |boot, now| boot.node.find_bases(now, &mut batch))?;
@@ -242,9 +253,11 @@ mod tests {
                 called_us: Some(Reading::now().boot_time),
                 ..Default::default()
             };
-            let submitted =
-                tokio::time::timeout(Duration::ZERO, writer.submit(boot, request, Admission::default()))
-                    .await;
+            let submitted = tokio::time::timeout(
+                Duration::ZERO,
+                writer.submit(boot, request, Admission::default(), None),
+            )
+            .await;
             assert_eq!(submitted.is_ok(), passes, "{kinds:?}");
         }
     }

@@ -15,8 +15,28 @@ const OLD_UPTIME: &[u8] = &[];
 
 pub struct FaultWatch {
     last: Option<LastFault>,
-    /// The disk's incarnation and whether it was behind, when this boot last looked.
-    seen: (u64, bool),
+    /// At the last look. `None` if the start has shown a fault that is yet to be noted.
+    seen: Option<FaultSigns>,
+}
+
+#[derive(Clone, Copy)]
+struct FaultSigns {
+    incarnation: u64,
+    /// This begins a moment before the new incarnation.
+    is_held: bool,
+    is_catching_up: bool,
+}
+
+impl FaultSigns {
+    fn of(store: &Store) -> Self {
+        let is_held = matches!(store.hold_stage(), Some(Stage::Behind | Stage::Copying(_)));
+        Self { incarnation: store.incarnation(), is_held, is_catching_up: store.is_behind() }
+    }
+
+    /// Catching up outlasts restarts, and begins further incarnations. Those are no further fault.
+    fn show_fault_since(self, before: Self) -> bool {
+        !before.is_held && (self.is_held || self.incarnation != before.incarnation && !before.is_catching_up)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +50,8 @@ struct LastFault {
 
 impl FaultWatch {
     pub fn load(store: &Store) -> Self {
-        Self { last: store.load(Section::Commands, KEY), seen: (store.incarnation(), false) }
+        let seen = (store.first_stage() != Some(Stage::Behind)).then(|| FaultSigns::of(store));
+        Self { last: store.load(Section::Commands, KEY), seen }
     }
 }
 
@@ -65,11 +86,8 @@ impl Node {
 
     /// Stages a fault that has just been noticed. No commit may have the fault without this.
     fn watch_command_faults(&mut self, now: Time) {
-        // The new incarnation begins only at the next poll.
-        let is_behind = matches!(self.store.hold_stage(), Some(Stage::Behind | Stage::Copying(_)));
-        let incarnation = self.store.incarnation();
-        let seen = std::mem::replace(&mut self.commands.faults.seen, (incarnation, is_behind));
-        let is_new = seen.0 != incarnation || is_behind && !seen.1;
+        let signs @ FaultSigns { incarnation, .. } = FaultSigns::of(&self.store);
+        let is_new = self.commands.faults.seen.replace(signs).is_none_or(|seen| signs.show_fault_since(seen));
         if !is_new && (incarnation == 0 || self.commands.faults.last.is_some()) {
             return;
         }
