@@ -71,6 +71,8 @@ pub struct Claims {
     /// The same as the disk had it.
     pub(crate) sent_before: Option<Position>,
     pub(crate) snapshot_wanted: bool,
+    /// The bytes of messages after which one is sent unasked.
+    pub(crate) until_snapshot: u64,
     pub(crate) next_snapshot: Time,
     pub(crate) views_before: BTreeMap<String, TaskView>,
     pub(crate) outputs: VecDeque<Output>,
@@ -126,6 +128,7 @@ impl Claims {
             sent: None,
             sent_before: None,
             snapshot_wanted: false,
+            until_snapshot: 0,
             next_snapshot: Time::ZERO,
             views_before: BTreeMap::new(),
             outputs: VecDeque::new(),

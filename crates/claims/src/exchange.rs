@@ -11,6 +11,9 @@ use crate::{Capacity, Claims, Output, Roster};
 
 /// Snapshots are large and one serves every listener, so requests that come close together share one.
 const SNAPSHOT_GAP: Duration = Duration::from_secs(2);
+/// A node also sends one unasked, after this many bytes of messages or four times its last snapshot's. So the end of its stream
+/// stands by itself, and older messages need not be kept for an absent teammate.
+pub const SNAPSHOT_SPACING: u64 = 8 << 10;
 
 impl Claims {
     pub(crate) fn hear(&mut self, from: NodeId, boot: BootId, message: Message) {
@@ -163,10 +166,16 @@ impl Claims {
 
         // The position goes first. If a crash keeps only some of these outputs, the next boot then names a message
         // that nobody has, and its teammates ask for a snapshot instead of missing what it believes it has said.
-        if let Some(message) = &message {
+        let bytes = message.as_ref().map(encode);
+        if let Some((message, size)) = message.zip(bytes.as_ref().map(|bytes| bytes.len() as u64)) {
+            self.until_snapshot = match snapshot {
+                true => SNAPSHOT_SPACING.max(size * 4),
+                false => self.until_snapshot.saturating_sub(size),
+            };
+            self.snapshot_wanted |= self.until_snapshot == 0;
             let position = Position { boot: self.config.boot, number: message.link.number() };
             self.sent = Some(position);
-            self.outputs.push_back(Key::Sent.save(&position));
+            self.outputs.push_back(Key::Sent.save(&(position, self.until_snapshot)));
         }
         self.tasks.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
@@ -175,7 +184,7 @@ impl Claims {
         // A disk that has a roster also has what the rosters before it decided.
         self.save_roster();
         self.peers.save(&mut self.outputs);
-        self.outputs.extend(message.map(|message| Output::Broadcast(encode(&message))));
+        self.outputs.extend(bytes.map(Output::Broadcast));
     }
 
     fn next_link(&mut self, snapshot: bool) -> Link {

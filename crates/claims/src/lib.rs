@@ -49,6 +49,7 @@ pub use api::{
 pub use capacity::Capacity;
 pub use claims::Claims;
 pub use copies::Fingerprint;
+pub use exchange::SNAPSHOT_SPACING;
 pub use recovery::Handover;
 pub use roll_call::Sighting;
 pub use roster::{Change, Newcomer, Roster};

@@ -7,12 +7,12 @@ use crate::peers::Head;
 use crate::register::Register;
 use crate::roster::Roster;
 use crate::wire::{decode, encode};
-use crate::{Claims, Output};
+use crate::{Claims, Output, SNAPSHOT_SPACING};
 
 /// Names an entry of the saved state.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Key {
-    /// The position of this node's last message.
+    /// The position of this node's last message, followed by the bytes until its next snapshot. Up to 0.6.0 there was no such number.
     Sent,
     /// A task's register.
     Task(String),
@@ -60,7 +60,10 @@ impl Claims {
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
     pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
         match decode(key)? {
-            Key::Sent => self.sent = Some(decode(value)?),
+            Key::Sent => {
+                let (position, left) = decode(value).or_else(|| Some((decode(value)?, SNAPSHOT_SPACING)))?;
+                (self.sent, self.until_snapshot) = (Some(position), left);
+            }
             Key::Task(task) => {
                 let fits = |register: &Register| {
                     register.facts().all(|fact| fact.fits(&self.config, NodeId::PLACES))

@@ -252,10 +252,14 @@ fn wipe_after_long_history(team: &mut Script) {
         }
     }
     team.run(60);
+    while !team.nodes[0].status(team.now).pending_claims.is_empty() {
+        team.run(5);
+    }
     team.replace_disk(2, rille_log::SimDisk::new(9));
     team.run(5);
     assert_eq!(answer(team, 2, Request::Mine), Some(Outcome::Mine(vec![("kept".into(), 1)])));
     let [read, history] = [2, 1].map(|node| team.nodes[node].counters().bulk_useful);
+    println!("read {read} of {history} bytes");
     assert!(history > 400_000);
     assert!(read < 110_000, "read too much: {read} of {history} bytes");
 }
@@ -266,10 +270,27 @@ fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
 }
 
 #[test]
-#[should_panic(expected = "read too much")]
-fn a_wiped_node_still_reads_the_history_that_is_kept_for_an_absent_one() {
+fn a_wiped_node_reads_no_long_history_while_a_teammate_is_absent() {
     let mut team = Script::new(5, None);
     team.run(3);
     team.in_range[4] = false;
     wipe_after_long_history(&mut team);
+}
+
+#[test]
+fn a_mule_that_has_pruned_a_long_history_still_brings_a_grant_in_one_tour() {
+    let mut team = Script::new(5, None);
+    team.run(3);
+    team.group(&[3, 4]);
+    let call = team.nodes[4].claim(team.now, Request::Claim("far".into())).unwrap();
+    team.run(3);
+    team.group(&[0, 1, 2, 3]);
+    for request in [Request::Claim, Request::Release].repeat(200) {
+        team.nodes[0].claim(team.now, request("a task with a long name ".repeat(10))).unwrap();
+    }
+    team.run(60);
+    team.group(&[3, 4]);
+    team.run(20);
+    assert!(team.notices[4].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
+    assert!(team.nodes[4].counters().bulk_useful * 2 < team.nodes[3].counters().bulk_useful);
 }

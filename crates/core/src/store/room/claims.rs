@@ -1,9 +1,9 @@
 //! Keeps claim messages from using up the room that claims need.
 //!
-//! A snapshot makes up for any of them, so a node that is short of room keeps only the newest for absent teammates. And
+//! A snapshot makes up for any of them, so a node keeps only the newest for absent teammates. And
 //! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
 
-use rille_claims::Capacity;
+use rille_claims::{Capacity, SNAPSHOT_SPACING};
 use rille_log::{Log, RunNo};
 use rille_types::{NodeId, NodeSet};
 
@@ -47,9 +47,12 @@ impl Store {
         if self.has_records(no) && self.may_be_promoted(to.unwrap_or(NodeSet::ANYBODY)) {
             return 0;
         }
-        let must_yield = self[no].name.kind == self.schema.claims && !self.has_room(Class::MissionCritical);
-        let old = must_yield
-            .then(|| self.acked_in_range(no).min(self[no].durable().saturating_sub(self.claims_window())));
+        // An entry's room is five times its size, so this much has a snapshot.
+        let enough = SNAPSHOT_SPACING * 3 / 2 + self.room.of_tasks;
+        let old = (self[no].name.kind == self.schema.claims).then(|| {
+            let kept = if self.has_room(Class::MissionCritical) { enough } else { self.claims_window() };
+            self.acked_in_range(no).min(self[no].durable().saturating_sub(kept))
+        });
         self.acked_by_all(no).max(old.unwrap_or(0)).max(self.passed_by_observer(no))
     }
 

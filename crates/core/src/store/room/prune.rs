@@ -17,7 +17,9 @@ pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// The most of that for the search for fragments, which mostly frees nothing.
 const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
 /// Up to this much of each node's claim messages stays. At 1 Mbps, eight of them are read sooner than the gap is noticed.
-const CLAIMS_STEP_BYTES: u64 = 32 << 10;
+const FIRST_CLAIMS_STEP_BYTES: u64 = 32 << 10;
+/// Once there is a gap anyway, this much does.
+const CLAIMS_STEP_BYTES: u64 = 4 << 10;
 /// Finding that a value is current takes about as long as reading this much.
 const LOOK_UP_BYTES: u64 = 512;
 
@@ -51,7 +53,8 @@ impl Store {
 
     /// Whether a run of chunks or claim messages has a whole step of bytes that are owed to nobody.
     fn is_spent(&self, no: RunNo) -> bool {
-        let step = if self[no].name.kind == self.schema.claims { CLAIMS_STEP_BYTES } else { STEP_BYTES };
+        let claims_step = if self[no].pruned == 0 { FIRST_CLAIMS_STEP_BYTES } else { CLAIMS_STEP_BYTES };
+        let step = if self[no].name.kind == self.schema.claims { claims_step } else { STEP_BYTES };
         !self.is_carried(no) && self.unwanted_end(no, Pruning::Spent) >= self[no].pruned + step
     }
 
