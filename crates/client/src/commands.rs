@@ -86,7 +86,7 @@ impl Client {
     }
 
     async fn ask(&self, kind: &str, wait: Duration, peek: bool) -> Result<TakenCommand> {
-        let request = &TakeCommandRequest { kind: kind.into(), wait_us: wait.as_micros() as u64, peek };
+        let request = &TakeCommandRequest { kind: kind.into(), wait_us: wait.as_micros() as u64, peek, ..Default::default() };
         self.connection
             .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await })
             .await
@@ -125,8 +125,13 @@ pub struct Requests {
 impl Requests {
     /// The next command. Cancelling this call loses nothing, but taking one needs a call to the node, so a poll should allow 10 ms.
     pub async fn next(&mut self) -> Result<Request> {
+        let was_cancelled = self.is_taking();
         loop {
             if let Some(request) = self.advance().await? {
+                if was_cancelled {
+                    // Such a program would spend a whole poll on starting the next look.
+                    self.start_looking();
+                }
                 return Ok(request);
             }
         }
@@ -137,11 +142,7 @@ impl Requests {
     pub async fn advance(&mut self) -> Result<Option<Request>> {
         let (patient, kind) = (self.patient.clone(), self.kind.clone());
         match &mut self.stage {
-            Stage::Idle => {
-                let ((tell, ready), mut task) = (mpsc::channel(1), JoinSet::new());
-                task.spawn(look(patient, kind, tell));
-                self.stage = Stage::Looking { ready, _task: task };
-            }
+            Stage::Idle => self.start_looking(),
             Stage::Looking { ready, .. } => {
                 let news = ready.recv().await;
                 self.stage = Stage::Idle;
@@ -163,6 +164,12 @@ impl Requests {
             }
         }
         Ok(None)
+    }
+
+    fn start_looking(&mut self) {
+        let ((tell, ready), mut task) = (mpsc::channel(1), JoinSet::new());
+        task.spawn(look(self.patient.clone(), self.kind.clone(), tell));
+        self.stage = Stage::Looking { ready, _task: task };
     }
 
     /// Whether the next step needs only the node's answer.

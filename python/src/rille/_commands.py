@@ -1,6 +1,7 @@
 """Commands: requests to one robot, with a deadline and a reply."""
 
 import math
+import secrets
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,7 +25,6 @@ _VERDICT = 0.2
 Saved = TypeVar("Saved")
 Saving = Coroutine[Any, Any, Receipt]
 Write = Callable[[str, str, Payload], Saving]
-InOrder = Callable[..., Coroutine[Any, Any, proto.SentCommand]]
 
 
 @dataclass(frozen=True)
@@ -40,7 +40,7 @@ class Request(Generic[Saved]):
 
 
 async def call(
-    connection: Connection, in_order: InOrder, kind: str, to: str, payload: Payload, timeout: float | None
+    connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None
 ) -> bytes:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
@@ -58,7 +58,7 @@ async def call(
         return request
 
     try:
-        sent = await in_order("SendCommand", stamped, proto.SentCommand, timeout=saving, once=True)
+        sent = await connection.call_in_order("SendCommand", stamped, proto.SentCommand, timeout=saving, once=True)
     except TimeoutError:
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:
@@ -84,6 +84,7 @@ class AsyncRequests:
         self._connection = connection.separate()
         self._kind = kind
         self._write = write
+        self._ticket = secrets.randbits(62)
 
     async def next(self, timeout: float | None = None) -> Request[Saving] | None:
         """The next command, or None once this is closed. A `TimeoutError` loses none. A cancellation can."""
@@ -117,12 +118,16 @@ class AsyncRequests:
 
     async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
         """The node ends the wait, unless it is frozen. gRPC could drop a command that is on its way."""
-        request = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6)).SerializeToString()
+        message = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6), ticket=self._ticket)
         connection, left = self._connection, deadline.left()
         limit = Deadline(None if left is None else left + _GRACE)
+        if left is not None:
+            message.given_up_us = now_us() + int((left + _GRACE) * 1e6)
+        request = message.SerializeToString()
         answer = await connection.retry(
             lambda: connection.transport.call("TakeCommand", request, limit.left()), deadline
         )
+        self._ticket += 1
         return proto.TakenCommand.FromString(answer)
 
     def __aiter__(self) -> "AsyncRequests":

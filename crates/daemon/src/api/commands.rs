@@ -42,6 +42,8 @@ struct Served {
     boot: BootId,
     inbox: Inbox,
     readiness: watch::Receiver<()>,
+    /// The last command that was taken, if its request had a ticket.
+    last: Option<(u64, Command)>,
 }
 
 impl Commands {
@@ -128,7 +130,7 @@ impl Commands {
         let next = async {
             let mut turn = self.served[&kind].lock().await;
             let served = Served::current(&mut turn, &self.shared, kind)?;
-            let command = served.next(&self.shared, request.peek).await?;
+            let command = served.next(&self.shared, &request).await?;
             Ok::<_, Status>((command, served.inbox.round_trip()))
         };
         let found = timeout(wait, next).await.ok().transpose()?;
@@ -181,7 +183,7 @@ async fn interlude(shared: Arc<Shared>, turns: Arc<Turns>, appetite: Appetite, c
 async fn prepare(shared: &Shared, turns: &Turns, appetite: Appetite) -> Option<()> {
     loop {
         let mut turn = turns.lock().await;
-        let Served { boot, inbox, readiness } = turn.as_mut()?;
+        let Served { boot, inbox, readiness, .. } = turn.as_mut()?;
         let mut readiness = readiness.clone();
         readiness.mark_unchanged();
         let until = shared.with_same_boot(*boot, |boot, now| inbox.prepare(&mut boot.node, now, appetite));
@@ -211,14 +213,20 @@ impl Served {
         shared.give_input(|boot, now| {
             let inbox = Inbox::open(shared.team(), shared.identity.me, &mut boot.node, now, kind);
             let inbox = inbox.map_err(replies::refusal)?;
-            Ok(Self { boot: boot.id, readiness: boot.readiness_of(inbox.subscription()), inbox })
+            Ok(Self { boot: boot.id, readiness: boot.readiness_of(inbox.subscription()), inbox, last: None })
         })?
     }
 
-    /// Waits for a command, and takes it unless it only `peeks`. Cancelling this loses nothing.
-    async fn next(&mut self, shared: &Shared, peeks: bool) -> Result<Option<Command>> {
-        let advance = if peeks { Inbox::peek } else { Inbox::next };
+    /// Waits for a command, and takes it unless it only peeks. Cancelling this loses nothing.
+    async fn next(&mut self, shared: &Shared, request: &proto::TakeCommandRequest) -> Result<Option<Command>> {
+        let advance = if request.peek { Inbox::peek } else { Inbox::next };
+        if let Some((_, command)) = self.last.as_ref().filter(|last| Some(last.0) == request.ticket && !request.peek) {
+            return Ok(Some(command.clone()));
+        }
         loop {
+            if request.given_up_us.is_some_and(|at| Duration::from_micros(at) <= clock::now()) {
+                return Ok(None);
+            }
             let next = shared
                 .with_same_boot(self.boot, |boot, now| advance(&mut self.inbox, &mut boot.node, now))?;
             shared.wake_driver();
