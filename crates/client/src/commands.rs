@@ -86,7 +86,12 @@ impl Client {
     }
 
     async fn ask(&self, kind: &str, wait: Duration, peek: bool) -> Result<TakenCommand> {
-        let request = &TakeCommandRequest { kind: kind.into(), wait_us: wait.as_micros() as u64, peek, ..Default::default() };
+        let request = &TakeCommandRequest {
+            kind: kind.into(),
+            wait_us: wait.as_micros() as u64,
+            peek,
+            ..Default::default()
+        };
         self.connection
             .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await })
             .await

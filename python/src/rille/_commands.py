@@ -39,9 +39,7 @@ class Request(Generic[Saved]):
     """Saves the reply, as `write` does. With an `AsyncClient`, await it."""
 
 
-async def call(
-    connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None
-) -> bytes:
+async def call(connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None) -> bytes:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
@@ -58,7 +56,9 @@ async def call(
         return request
 
     try:
-        sent = await connection.call_in_order("SendCommand", stamped, proto.SentCommand, timeout=saving, once=True)
+        sent = await connection.call_in_order(
+            "SendCommand", stamped, proto.SentCommand, timeout=saving, once=True
+        )
     except TimeoutError:
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:

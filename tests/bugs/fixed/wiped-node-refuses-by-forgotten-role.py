@@ -3,6 +3,7 @@
 A relay has long been a member. A lander waits until that has a finding, and gets a new disk meanwhile.
 --serve: the member itself gets the new disk, while its program serves commands.  --control: the node only restarts.
 """
+# Variants: --serve
 
 import sys
 import time

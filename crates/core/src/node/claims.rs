@@ -22,6 +22,9 @@ use crate::store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks}
 use crate::subscription::{Floors, RunCursor, cursors};
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
+/// By then a neighbour has told a new boot of its runs.
+const TELLING_TIME: Duration = Duration::from_secs(10);
+
 pub struct ClaimsHost {
     pub machine: Claims,
     inbox: RunCursor,
@@ -325,6 +328,20 @@ impl Node {
 
     fn knows_of_growth(&self) -> bool {
         self.claims.machine.places() > self.schema.team.nodes.len() || self.introductions.heard.is_some()
+    }
+
+    /// Whether a node that this one takes for a relay may have had another role since, by a change that a disk fault has taken.
+    pub fn may_be_former_relay(&self, now: Time, node: NodeId) -> bool {
+        let has_had_fault = self.store.incarnation() != 0 || self.store.hold_stage() == Some(Stage::Behind);
+        // A relay never recovers. It knows its role once it has all the claim messages that a neighbour has told of.
+        let has_read_all = || {
+            self.links.neighbours.iter().any(|it| self.links.session(it).since + TELLING_TIME <= now)
+                && self.store.runs_of(self.schema.claims).all(|(_, run)| run.prefix() >= run.end)
+        };
+        self.store.roles().of(node) == Role::Relay
+            && has_had_fault
+            && self.claims.machine.may_lack_rosters()
+            && !(self.store.role() == Role::Relay && has_read_all())
     }
 
     /// Whether the team may have added nodes that this boot does not know.

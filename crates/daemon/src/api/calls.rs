@@ -236,6 +236,7 @@ impl node_server::Node for Calls {
         let receipt = requests::receipt(self.team(), receipt.unwrap_or_default())?;
         strangers::defer(&self.shared, [&node])?;
         let by = requests::node(self.team(), &node)?;
+        super::roles::settled(&self.shared, by).await?;
         self.wait(|node, now| node.wait_received(now, receipt, by)).await
     }
 
@@ -251,6 +252,7 @@ impl node_server::Node for Calls {
 
     async fn want(&self, request: Request<proto::WantRequest>) -> Reply<Self::WantStream> {
         let want = requests::want(self.team(), request.into_inner())?;
+        super::roles::settled(&self.shared, self.shared.identity.me).await?;
         wants::open(self.shared.clone(), self.turns.clone(), self.subscriber.outbox.clone(), want)
     }
 

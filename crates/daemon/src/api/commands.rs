@@ -17,7 +17,7 @@ use tonic::{Result, Status};
 use super::order::Subject;
 use super::streams::Subscriber;
 use super::writes::Writer;
-use super::{replies, requests};
+use super::{replies, requests, roles};
 use crate::shared::Shared;
 
 /// A take that waits less is a poll: it may end before the caller's node can answer a question.
@@ -70,6 +70,7 @@ impl Commands {
                 "the command has reached the node after its caller gave up",
             ));
         }
+        [me, addressee].into_iter().try_for_each(|party| roles::defer(&self.shared, party))?;
         let after = self.shared.give_input(|boot, now| {
             if boot.node.retired().contains(me) {
                 return Err(rille_core::Refusal::Retired);
@@ -120,6 +121,7 @@ impl Commands {
         let kind = requests::kind(team, &request.kind)?;
         let wait = Duration::from_micros(request.wait_us);
         if wait.is_zero() {
+            roles::defer(&self.shared, self.shared.identity.me)?;
             let check = async {
                 Served::current(&mut *self.served[&kind].lock().await, &self.shared, kind).map(drop)
             };
@@ -128,6 +130,7 @@ impl Commands {
         self.interludes.lock().expect("no holder panics").remove(&kind);
         let mut sequel = Sequel { commands: self, kind, closed, appetite: Appetite::Busy };
         let next = async {
+            roles::settled(&self.shared, self.shared.identity.me).await?;
             let mut turn = self.served[&kind].lock().await;
             let served = Served::current(&mut turn, &self.shared, kind)?;
             let command = served.next(&self.shared, &request).await?;
@@ -218,9 +221,15 @@ impl Served {
     }
 
     /// Waits for a command, and takes it unless it only peeks. Cancelling this loses nothing.
-    async fn next(&mut self, shared: &Shared, request: &proto::TakeCommandRequest) -> Result<Option<Command>> {
+    async fn next(
+        &mut self,
+        shared: &Shared,
+        request: &proto::TakeCommandRequest,
+    ) -> Result<Option<Command>> {
         let advance = if request.peek { Inbox::peek } else { Inbox::next };
-        if let Some((_, command)) = self.last.as_ref().filter(|last| Some(last.0) == request.ticket && !request.peek) {
+        if let Some((_, command)) =
+            self.last.as_ref().filter(|last| Some(last.0) == request.ticket && !request.peek)
+        {
             return Ok(Some(command.clone()));
         }
         loop {
@@ -231,7 +240,10 @@ impl Served {
                 .with_same_boot(self.boot, |boot, now| advance(&mut self.inbox, &mut boot.node, now))?;
             shared.wake_driver();
             match next {
-                Ok(Next::Taken(command)) => return Ok(Some(command)),
+                Ok(Next::Taken(command)) => {
+                    self.last = request.ticket.map(|ticket| (ticket, command.clone()));
+                    return Ok(Some(command));
+                }
                 Ok(Next::Ready) => return Ok(None),
                 Ok(Next::Wait(until)) => wait(shared, &mut self.readiness, until).await?,
                 Err(refusal) => return Err(replies::refusal(refusal)),

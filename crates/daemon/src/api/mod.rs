@@ -16,6 +16,7 @@ mod outbox;
 mod packing;
 mod replies;
 mod requests;
+mod roles;
 mod status;
 mod strangers;
 mod streams;

@@ -1,0 +1,33 @@
+//! A node that has lost its disk goes by the roles of its team file, until it has heard of the team's changes.
+
+use std::time::Duration;
+
+use rille_core::Refusal;
+use rille_types::NodeId;
+use tonic::{Code, Result};
+
+use super::replies;
+use crate::shared::Shared;
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Has a call try again later that would be refused because `node` is a relay, while that may be out of date.
+pub fn defer(shared: &Shared, node: NodeId) -> Result<()> {
+    if !shared.with_boot(|boot, now| boot.node.may_be_former_relay(now, node))? {
+        return Ok(());
+    }
+    let name = &shared.team().nodes[node.index()];
+    let cause =
+        format!("this node has had a disk fault, and has yet to hear whether {name:?} is still a relay");
+    Err(replies::refusal(Refusal::CatchingUp(cause)))
+}
+
+/// Waits for that instead, for a call that outlasts restarts.
+pub async fn settled(shared: &Shared, node: NodeId) -> Result<()> {
+    loop {
+        match defer(shared, node) {
+            Err(refusal) if refusal.code() == Code::Aborted => tokio::time::sleep(PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
