@@ -80,6 +80,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [bounded-steps](bounded-steps.md) | What keeps a step of that thread from growing with the data? | Its work is counted, and the simulator has a limit. |
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |
+| [commands-handshake-outside-streams](commands-handshake-outside-streams.md) | How does a robot ask for its commands? | By a window, in an item that replaces the last one and waits behind nothing. |
 | [commands](commands.md) | What keeps a command from coming twice? | A cursor, and a test of how far back the disk remembers. |
 | [key-change](key-change.md) | Which key seals a frame during a change? | The old one only for a listener that lacks the new. |
 | [team-view](team-view.md) | How does an operator see far nodes? | By bulletins that spread only while somebody asks. |

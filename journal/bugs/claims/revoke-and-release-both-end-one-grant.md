@@ -6,8 +6,8 @@
 
 **Cause.** A job answers from what it has proposed. Both propose the same value, so neither can tell whose was chosen.
 
-**Fix.** None tried yet. The design: a free value names the ballot that first freed it. A job that finds another's answers as if it had come second, and one that finds a later grant says that the outcome is unknown. That changes the saved and sent values, and the models.
+**Fix.** A value keeps its last four revocations, each with its node, through later grants. Naming only the ballot that freed the task was considered: a release that a quick claim overtakes would then end as unknown, which is common.
 
-**Cost.** None.
+**Cost.** A task that has ever been revoked is claimed without an intent, in four trips for three, and its facts are up to ten bytes longer while its fencing numbers are small. A call that four later revocations overtake ends as unknown.
 
-**Test.** `revoke-and-release-both-end-one-grant`, which is expected to fail.
+**Tests.** `of_calls_that_race_to_end_a_grant_exactly_one_is_told_that_it_has` was seen to fail with the old answer. The oracle has the rule too. `revoke-and-release-both-end-one-grant` held in ten runs of ten.

@@ -6,8 +6,8 @@
 
 **Cause.** The caller gets the robot's whole living stream again before it sees a new question.
 
-**Fix.** None tried yet. Questions and answers should not share a stream with replies: as `latest` values of a hidden type they would overtake.
+**Fix.** [The handshake](../../commands-handshake-outside-streams.md) now travels outside every stream.
 
-**Cost.** None.
+**Cost.** A new item in frames.
 
-**Test.** `callers-restart-drops-later-commands`, which is expected to fail.
+**Test.** `callers-restart-drops-later-commands` was an expected failure, and held in ten runs of ten.

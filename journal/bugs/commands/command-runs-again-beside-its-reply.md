@@ -6,8 +6,9 @@
 
 **Cause.** A release to another boot counted only while that command was being asked for.
 
-**Fix.** It is kept, and rules out a later question. With no teammate to bring it, the command still runs again. Dropping all commands from before a fault that the robot knows of would end that, and would lose those that wait.
+**Fix.** At first it was kept, and ruled out a later question. With no teammate to bring it, the command still ran again. [The handshake](../../commands-handshake-outside-streams.md) now tells the caller which commands
+are older than the robot's fault, and a caller that has restarted since sending them releases none of those.
 
-**Cost.** None measured by itself.
+**Cost.** A command is dropped that waits through both its robot's disk fault and its caller's restart. 0.6.0 dropped it at the fault alone.
 
-**Test.** `command-runs-again-beside-its-reply` failed before the fix, and held in ten runs of ten after it. `--alone` is expected to fail.
+**Test.** `command-runs-again-beside-its-reply --alone` was an expected failure, and held in ten runs of ten.

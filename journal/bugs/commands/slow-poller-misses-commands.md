@@ -14,3 +14,7 @@ Taking in the background, as 0.6.0 did, was rejected: a program that will poll a
 A call that ends before the node answers, as a Rust one that is cancelled at once, still needs a second poll (`--held`).
 
 **Test.** `slow-poller-misses-commands`, also with `--python`. Each fails without its fix, and held in ten runs of ten.
+
+**Why `--held` stays open.** A call that the node cannot answer can return only a command that is already in the program's memory. The node cannot tell that program's exit before its next poll from a hand-over.
+So lending commands ahead, even with a recall for other servers, would lose one whenever a poller ends, to save a poll while the node is frozen. It was designed and not built.
+A Rust program whose calls are cancelled at once now starts its next look with each hand-over, which by the code saves one of three polls.

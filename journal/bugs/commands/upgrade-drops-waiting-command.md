@@ -6,8 +6,8 @@
 
 **Cause.** 0.6.0 noted no boot as one whose commands may be released, so they pass for those from before a disk fault.
 
-**Fix.** None tried. The upgrade could enter the boots of the node's own living commands. The changelog says to let commands end first.
+**Fix.** [The handshake](../../commands-handshake-outside-streams.md) takes those boots from the stream's lineage, which 0.6.0 has too.
 
 **Cost.** None.
 
-**Test.** `upgrade-drops-waiting-command`, which is expected to fail.
+**Test.** `upgrade-drops-waiting-command` was an expected failure, and held in ten runs of ten.
