@@ -9,6 +9,7 @@ import contextlib
 import signal
 
 import rille
+
 from record_lab import CONTROL, kind, team, verdict
 
 radio, (lander, rover) = team(2, [kind("command", "all", "time-sensitive", expiry="60s")])

@@ -11,6 +11,7 @@ import threading
 import time
 
 import rille
+
 from clients_lab import CONTROL, team
 from lab import until, verdict
 

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import rille
+
 from record_lab import CONTROL, kind, team, until, verdict
 
 types = [kind("finding", "all", "key"), kind("command", "all", "time-sensitive", expiry="60s")]
