@@ -26,6 +26,16 @@ The caller takes its boots from the stream's lineage, which 0.6.0 has too, so an
 
 **Cost.** The trips and fsyncs are as before. A Python program that polls has all new commands released for 10 s after an empty poll, so a crash then loses those.
 
+On real processes, one run of 20 s each at a load of 40 to 60, every command ran and was answered on both versions. Seconds from the call to the hand-over, as median and worst:
+
+| radio | 0.6.0, without a handshake | now |
+| --- | --- | --- |
+| Eight nodes, 1 Mbps, 10% loss, backlogs | 0.04, 0.21 | 0.12, 0.49 |
+| A line of four, 20% loss, backlogs | 0.17, 0.71 | 0.73, 2.63 |
+| A line of five, 10% loss (80 and 108 kB of air) | 0.34, 1.25 | 0.65, 2.36 |
+| A line of three, 50 kbps, 10% loss | 0.17, 2.34 | 0.49, 2.42 |
+| Three nodes, 50 kbps, 10% loss, backlogs | 0.05, 0.29 | 0.22, 0.56 |
+
 **What is left.** Two histories. In one, a command waits, and both machines restart. In the other, both disks are imaged while it waits, it runs unheard by others, and both images are put back unannounced.
 Disks and frames are the same, and the first must run the command. `a_command_does_not_come_again_when_both_disks_go_back_unnoticed` stays an expected failure.
 Releasing an earlier boot's commands only while the calling program still waits would narrow that, but a caller's sleep would then drop them.

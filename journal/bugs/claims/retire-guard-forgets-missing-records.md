@@ -10,4 +10,4 @@
 
 **Cost.** One table entry for each stream that has lacked bytes then.
 
-**Test.** The tester saw `retire-guard-forgets-missing-records` fail.
+**Test.** The tester saw `retire-guard-forgets-missing-records` fail, and it held in ten runs of ten.
