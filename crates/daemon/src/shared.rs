@@ -128,6 +128,7 @@ impl Shared {
             };
             Node::open(config, Arc::new(disk), self.clock.now()).with_context(cannot_open)
         })?;
+        std::thread::sleep(node.start_delay(self.clock.wall_ms()));
         let mut boot = Boot::new(boot, node);
         boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());
         boot.above = Above::open(&self.dir).ok();

@@ -138,7 +138,7 @@ impl Log {
         Seal::new(next, Snapshot { entries, tail: next.number })
     }
 
-    /// After an error this `Log` must be dropped; opening it again never shows the failed commit as durable.
+    /// After an error this `Log` must be dropped; opening it again shows the failed commit only if it is durable, and failed to end a [`Lease`](crate::Lease).
     pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
         let Committed { commit: Commit(commit), outcome } = outcome;
         for name in outcome? {

@@ -62,6 +62,7 @@ impl Log {
             seal: None,
             stepped: false,
             old_witnesses: Vec::new(),
+            old_lease: None,
             stamp: None,
         });
         log.refresh_room();

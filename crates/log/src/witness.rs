@@ -153,6 +153,7 @@ impl Log {
             witness.write_at(0, &above).ok();
         }
         writer.stamp = Stamp::new(disk, stamp_of(&file))?;
+        crate::lease::make_files(disk);
         witness.sync().and_then(|()| disk.sync_names())?;
         let changed = disk.times(&file)?.changed;
         writer.old_witnesses = kept;
@@ -211,7 +212,7 @@ fn remove_stamps(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// A missing file is no error: another process may just have voided it.
-fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+pub(crate) fn unless_gone<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     outcome
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }

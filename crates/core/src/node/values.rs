@@ -48,6 +48,11 @@ impl Node {
         Ok(rille_log::mark_restored(&*disk)?)
     }
 
+    /// How long the driver should wait before it takes calls, so that no write counts as later than it is. That is up to a second, after a crash and `chown -R`.
+    pub fn start_delay(&self, wall_ms: u64) -> Duration {
+        self.store.lead_of_bound(wall_ms)
+    }
+
     /// Sends `latest` writes and answers reads, without waiting any longer for teammates that are not behind. Returns
     /// whether the node was waiting.
     pub fn resume(&mut self, now: Time) -> bool {

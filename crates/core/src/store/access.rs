@@ -144,6 +144,7 @@ impl Store {
         table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
+        self.renew_limits();
         self.begin_hold_commit();
         self.values.begin_commit();
         self.early.begin_commit();

@@ -78,6 +78,7 @@ pub struct Store {
     pub values: ValueTable,
     pub early: early::Early,
     hold: Option<Hold>,
+    bounds: values::bound::PastBounds,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
     /// The format that this boot has found.

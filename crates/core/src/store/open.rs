@@ -12,6 +12,7 @@ use super::room::Room;
 use super::runs::Runs;
 use super::table::{self, Identity, StoredRun, StoredType};
 use super::values::ValueTable;
+use super::values::bound::PastBounds;
 use super::values::ceiling::Ceiling;
 use super::values::clock::VersionClock;
 use super::values::hold::Hold;
@@ -64,6 +65,7 @@ impl Store {
             values: ValueTable::new(schema.types.len()),
             early: Default::default(),
             hold: Hold::load(&log),
+            bounds: PastBounds::load(&log),
             first_stage: None,
             stored_format: stored_format.unwrap_or(table::FORMAT),
             chains: Default::default(),
@@ -104,6 +106,9 @@ impl Store {
         store.load_early();
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
+        if is_behind {
+            store.bound_past();
+        }
         store.load_overdraft();
         store.note_own_ancestry();
         Ok(store)

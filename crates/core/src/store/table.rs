@@ -27,6 +27,10 @@ pub const SHELVED: u8 = b's';
 pub const MISSED: u8 = b'l';
 /// The last boot's [witness](super::restore), or that the log is a backup.
 pub const WITNESS: u8 = b'b';
+/// A lease, and the [limits](super::values::bound) of the versions that are given out while it holds.
+pub const LIMITS: [u8; 2] = [WITNESS, 0];
+/// The limit that bounds the past, if the disk's last fault needed no epoch.
+pub const BOUND: [u8; 2] = [WITNESS, 1];
 /// Of shared time-sensitive types: the highest version given out or seen, and the one above which the next boot's clock starts.
 pub const CLOCK: u8 = b'V';
 /// The [ceiling](super::values::ceiling) of the time-sensitive versions that have been shown.

@@ -161,7 +161,11 @@ impl Urgent {
         // Later greetings start no epoch, or two robots that run one node would use them all up.
         if !matches!(stage, ValueStage::Ending | ValueStage::Ended) {
             let is_behind = store.take_first_greeting(from, greeting, greeting.top > top);
-            if stage == ValueStage::Behind || is_behind && (stage != ValueStage::NewLog || greeting.has_met) {
+            if store.is_past_bounded() {
+                ValueHold::stage_end(store);
+            } else if stage == ValueStage::Behind
+                || is_behind && (stage != ValueStage::NewLog || greeting.has_met)
+            {
                 held_from = Some(self.hold.first_version);
             }
             self.hold.stage = ValueStage::Ended;

@@ -18,6 +18,7 @@ mod deletion;
 mod deltas;
 mod disks;
 mod epochs;
+mod false_alarms;
 mod gaps;
 mod hearsay;
 mod histories;

@@ -18,7 +18,7 @@ pub use tail::{ROOM_FOR_SEAL, TailFile};
 
 use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SYNCED, SegmentName};
 use crate::witness::Stamp;
-use crate::{Disk, DiskFile, spare};
+use crate::{Disk, DiskFile, Lease, spare};
 
 /// Commits below this size have filler laid ahead of them. One that goes beyond the filler must record a new file size and
 /// sync its proof, which is about this many bytes more. For larger ones that is less than writing their room twice.
@@ -40,6 +40,8 @@ pub struct Writer {
     pub stepped: bool,
     /// The files to remove once the next commit has noted their [successor](crate::Witness).
     pub old_witnesses: Vec<String>,
+    /// The lease that ends with the next commit.
+    pub old_lease: Option<Lease>,
     pub stamp: Option<Stamp>,
 }
 
@@ -103,6 +105,9 @@ impl Writer {
         // So does syncing the proof, but for large commits, which may all do that.
         let has_stepped = has_synced_proof && plan.bytes.len() < SMALL_COMMIT;
         let may_step = may_step && !has_stepped;
+        if let Some(lease) = self.old_lease.take() {
+            lease.end(&*self.disk)?;
+        }
 
         // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
         // next seal or the next open, and a disk that is broken for good fails the next commit.

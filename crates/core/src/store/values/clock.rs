@@ -95,7 +95,7 @@ impl VersionClock {
         self.lowest_of(true)
     }
 
-    fn lowest_of(&self, has_floors: bool) -> u64 {
+    pub(super) fn lowest_of(&self, has_floors: bool) -> u64 {
         let lead = if has_floors { self.floored_lead } else { self.common_lead.0 };
         self.reading.max(lead.saturating_add(1))
     }

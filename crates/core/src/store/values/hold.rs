@@ -2,7 +2,7 @@
 //!
 //! A node that has lost its past cannot know which versions it has used. So every start begins a *hold*, which ends with
 //! a neighbour's [`Answer`]. If the node turns out to be behind, it starts a new epoch and copies the held writes into
-//! it. A node that has just been added copies them into the team's present epoch. Otherwise they are sent as they are.
+//! it, unless its past has a [bound](super::bound). A node that has just been added copies them into the team's present epoch. Otherwise they are sent as they are.
 //!
 //! Invariants:
 //! - No held byte is sent, so no teammate ever sees a version that is then replaced.
@@ -104,7 +104,7 @@ impl Store {
                 if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
                     self.set_stage(Stage::Behind);
                 }
-                self.fall_behind();
+                self.hold_as_behind();
             }
             Some(stage) if self.hold.is_none() => self.begin_hold(stage),
             _ => {}
@@ -113,9 +113,13 @@ impl Store {
 
     /// Notes a sign that this node has used versions which its disk does not know.
     pub(in crate::store) fn fall_behind(&mut self) {
-        if self.first_stage.is_some() {
-            return;
+        if self.first_stage.is_none() {
+            self.unbound_past();
+            self.hold_as_behind();
         }
+    }
+
+    fn hold_as_behind(&mut self) {
         if !matches!(self.hold_stage(), Some(Stage::Behind | Stage::Copying(_))) {
             self.begin_hold(Stage::Behind);
             let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
@@ -252,7 +256,7 @@ impl Store {
         self.versions.learn(Standing { epoch: greeting.epoch, met });
         self.suspect_past(has_more);
         let is_behind = self.hold_stage() == Some(Stage::Behind);
-        if is_behind && self.is_sound(from, greeting) {
+        if is_behind && !self.is_past_bounded() && self.is_sound(from, greeting) {
             self.start_epoch();
         }
         is_behind
@@ -266,6 +270,10 @@ impl Store {
     /// Turns a hold into that of a disk which is behind, if a teammate `has_more` of this node's versions than the disk has,
     /// or has met a node whose log is new.
     fn suspect_past(&mut self, has_more: bool) {
+        self.review_bound(self.wall_ms);
+        if has_more && matches!(self.hold_stage(), Some(Stage::Start | Stage::Behind)) {
+            self.unbound_past();
+        }
         let is_new = matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer));
         let has_met = self.versions.standing().met.contains(self.me);
         if is_new && (has_more || has_met) {
@@ -319,12 +327,14 @@ impl Store {
 
     /// Goes on from what is known by now, in a new epoch if the node has lost a past. Returns whether it was waiting.
     pub fn release_hold(&mut self) -> bool {
-        let start = match self.hold_stage() {
-            Some(Stage::Behind) => self.start_epoch(),
-            Some(Stage::Newcomer) => self.versions.at(0),
+        self.review_bound(self.wall_ms);
+        let stage = match self.hold_stage() {
+            Some(Stage::Behind) if self.is_past_bounded() => Stage::Ending,
+            Some(Stage::Behind) => Stage::Copying(self.start_epoch()),
+            Some(Stage::Newcomer) => Stage::Copying(self.versions.at(0)),
             _ => return false,
         };
-        self.set_stage(Stage::Copying(start));
+        self.set_stage(stage);
         true
     }
 

@@ -4,6 +4,7 @@
 //! - A bulk type's trees have exactly its entries in the table.
 //! - The table has nothing that a tombstone beside it removes.
 
+pub(super) mod bound;
 pub(super) mod ceiling;
 pub mod clock;
 pub(super) mod coarse;

@@ -173,7 +173,8 @@ impl Store {
         let pending = self.versions.pending(kind, key);
         let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
         let seen = known.fold(floor_of(after), u64::max);
-        let version = self.versions.at(wall_ms).max(seen + 1);
+        self.review_bound(wall_ms);
+        let version = self.versions.at(wall_ms).max(seen + 1).max(self.above_past());
         self.begin_write(kind, key, version);
         version
     }
@@ -190,6 +191,9 @@ impl Store {
 
     fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
         let stamp = self.clock.stamp((kind, self.has_floors(kind)), key, floor_of(after), wall);
+        if self.schema.is_urgent_latest(kind) {
+            self.bounds.given.urgent = self.bounds.given.urgent.max(stamp.version);
+        }
         if self.clock.is_far(stamp.version) {
             self.admit_lead(kind, key, stamp.version);
         }
@@ -227,6 +231,7 @@ impl Store {
         }
         if self.schema.is_bulk(kind) {
             self.versions.hear(self.me, version.into());
+            self.bounds.given.bulk = self.bounds.given.bulk.max(version);
             let no = self.own_run(kind);
             self.hold_from(no, self[no].end);
             self.note_fresh_write(no, self[no].end);

@@ -23,6 +23,10 @@ struct Page {
 pub struct SimFile {
     pub medium: Medium,
     pub size: u64,
+    /// How many files its disk had made before it.
+    pub number: u64,
+    /// Its modification time, if that has been set.
+    pub modified: Option<u64>,
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
     truncated_to: Option<u64>,
@@ -35,7 +39,14 @@ impl SimFile {
     /// A copy of what is durable.
     pub fn snapshot(&self) -> Self {
         let size = self.durable_size;
-        Self { medium: self.medium.clone(), size, durable_size: size, ..Self::default() }
+        Self {
+            medium: self.medium.clone(),
+            size,
+            durable_size: size,
+            number: self.number,
+            modified: self.modified,
+            ..Self::default()
+        }
     }
 
     pub fn read(&self, position: u64, out: &mut [u8]) {

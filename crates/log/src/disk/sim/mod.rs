@@ -69,6 +69,9 @@ struct State {
     copies: u64,
     /// How often they have been given an owner.
     touches: u64,
+    /// How many files have been made.
+    files_made: u64,
+    keeps_times: bool,
     fails_writes: bool,
     capacity: Option<u64>,
     most_files: Option<usize>,
@@ -159,6 +162,8 @@ impl SimDisk {
             boot: 0,
             copies: 0,
             touches: 0,
+            files_made: 0,
+            keeps_times: false,
             fails_writes: false,
             capacity,
             most_files: None,
@@ -200,6 +205,8 @@ impl SimDisk {
         let image = Self::holding(names, state.capacity, state.random.clone(), &state.archive);
         lock(&image.state).copies = state.copies;
         lock(&image.state).touches = state.touches;
+        lock(&image.state).files_made = state.files_made;
+        lock(&image.state).keeps_times = state.keeps_times;
         image
     }
 
@@ -213,6 +220,11 @@ impl SimDisk {
     /// Changes nothing but the files' times of change, as `chown -R` does.
     pub fn touch(&self) {
         lock(&self.state).touches += 1;
+    }
+
+    /// Lets modification times be set from now on, so that the log keeps a stamp.
+    pub fn keep_times(&self) {
+        lock(&self.state).keeps_times = true;
     }
 
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
@@ -355,7 +367,9 @@ impl Disk for SimDisk {
             return Err(ErrorKind::StorageFull.into());
         }
         state.archive_old_files();
-        let file = Arc::new(Mutex::default());
+        let file = Arc::new(Mutex::new(SimFile::default()));
+        lock(&file).number = state.files_made;
+        state.files_made += 1;
         state.change_names(NameChange { unlink: None, link: Some((name.to_owned(), file.clone())) });
         Ok(self.handle(&state, file))
     }
@@ -389,13 +403,12 @@ impl Disk for SimDisk {
 
     fn times(&self, name: &str) -> io::Result<FileTimes> {
         let state = lock(&self.state);
-        if name != "." {
-            state.file(name)?;
-        }
+        let file = if name == "." { Arc::default() } else { state.file(name)? };
+        let SimFile { number, modified, .. } = *lock(&file);
         Ok(FileTimes {
-            modified: state.copies,
+            modified: modified.unwrap_or(state.copies),
             changed: state.copies + state.touches,
-            born: Some(state.copies),
+            born: Some((state.copies << 32) + number),
         })
     }
 
@@ -403,8 +416,13 @@ impl Disk for SimDisk {
         Ok(Vec::new())
     }
 
-    fn set_modified(&self, _: &str, _: Duration) -> io::Result<()> {
-        Err(ErrorKind::Unsupported.into())
+    fn set_modified(&self, name: &str, time: Duration) -> io::Result<()> {
+        let state = lock(&self.state);
+        if !state.keeps_times {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        lock(&*state.file(name)?).modified = Some(time.as_nanos() as u64);
+        Ok(())
     }
 
     fn free_space(&self) -> io::Result<u64> {

@@ -1,0 +1,126 @@
+//! Spares the team an epoch if a disk that may be a backup knows a bound on all that it can have forgotten (P4).
+//!
+//! An epoch makes the writes of those who have heard of it beat later ones. But `chown -R` after a crash leaves the same files as a backup of the
+//! last boot that is copied over them. So the disk notes *limits* a little ahead of its clocks, under a [`Lease`]. If that still holds, its node
+//! has gone no further, and need only start above them.
+//!
+//! Invariants:
+//! - A commit that has a version above the limits ends their lease.
+//! - While the past is bounded, every new version is above the limits that bound it. It ceases to be only where an epoch follows.
+
+use std::time::Duration;
+
+use rille_log::{Lease, Log};
+use rille_types::{VERSIONS_PER_MS, epoch_of};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Stage, Store, table};
+
+/// How far the limits are ahead. A node that keeps writing takes one more fsync this often.
+const LEASE_MS: u64 = 1000;
+const LEASE_VERSIONS: u64 = LEASE_MS * VERSIONS_PER_MS;
+
+/// A version for the bulk `latest` types, and one for the time-sensitive ones, which may follow a teammate's faster clock.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct VersionLimits {
+    pub bulk: u64,
+    pub urgent: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct PastBound {
+    /// The limit of bulk versions. The clock has been put above the other.
+    top: u64,
+    /// Whether the log had never met a teammate, and so may stand in for one that has.
+    is_new: bool,
+}
+
+pub struct PastBounds {
+    /// What this boot has noted last.
+    noted: Option<(Lease, VersionLimits)>,
+    /// The highest versions given out that may be in no commit yet.
+    pub(super) given: VersionLimits,
+    past: Option<PastBound>,
+}
+
+impl PastBounds {
+    pub(in crate::store) fn load(log: &Log) -> Self {
+        Self { noted: None, given: VersionLimits::default(), past: table::load(log, &table::BOUND) }
+    }
+}
+
+impl Store {
+    /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
+    pub(in crate::store) fn renew_limits(&mut self) {
+        let PastBounds { noted, given, .. } = self.bounds;
+        if noted.is_none_or(|(_, limits)| given.bulk > limits.bulk || given.urgent > limits.urgent) {
+            let now = self.versions.at(self.wall_ms);
+            let limits = VersionLimits {
+                bulk: now.max(self.above_past()) + LEASE_VERSIONS,
+                urgent: now.max(self.clock.lowest_of(false)) + LEASE_VERSIONS,
+            };
+            let note = (self.log.next_lease(noted.map(|(lease, _)| lease)), limits);
+            table::save(&mut self.log, &table::LIMITS, &note);
+            self.bounds.noted = Some(note);
+        }
+        let bulk = if self.versions.has_pending_below(u64::MAX) { given.bulk } else { 0 };
+        self.bounds.given = VersionLimits { bulk, urgent: 0 };
+    }
+
+    /// Looks for a bound, when a boot begins behind. The last boot's hold and witness must still be there.
+    pub(in crate::store) fn bound_past(&mut self) {
+        let (owes_epoch, is_new) = match (self.hold_stage(), self.bounds.past) {
+            (None, _) => (false, false),
+            (Some(Stage::NewLog), _) => (false, true),
+            (Some(Stage::Behind), Some(past)) => (false, past.is_new),
+            _ => (true, false),
+        };
+        let noted = table::load::<(Lease, VersionLimits)>(&self.log, &table::LIMITS);
+        match noted.filter(|(lease, _)| !owes_epoch && self.is_of_last_boot() && self.log.has_lease(*lease)) {
+            Some((_, limits)) => {
+                let past = PastBound { top: limits.bulk, is_new };
+                table::save(&mut self.log, &table::BOUND, &past);
+                self.bounds.past = Some(past);
+                self.clock.outrank(limits.urgent);
+            }
+            None => self.unbound_past(),
+        }
+    }
+
+    /// The caller must see to it that the disk counts as behind.
+    pub(super) fn unbound_past(&mut self) {
+        if self.bounds.past.take().is_some() {
+            self.log.delete(&table::BOUND);
+        }
+    }
+
+    /// Whether the disk's last fault needs no epoch.
+    pub fn is_past_bounded(&self) -> bool {
+        self.bounds.past.is_some()
+    }
+
+    /// During the hold, gives the bound up for an epoch if the clock has gone back, since every key would get that lead. The same
+    /// goes if another log of this node may have run, as a team in a later epoch suggests.
+    pub(super) fn review_bound(&mut self, wall_ms: u64) {
+        let standing = self.versions.standing();
+        let is_void = |past: PastBound| {
+            past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS
+                || epoch_of(past.top) < standing.epoch
+                || past.is_new && standing.met.contains(self.me)
+        };
+        if self.hold_stage() == Some(Stage::Behind) && self.bounds.past.is_some_and(is_void) {
+            self.unbound_past();
+        }
+    }
+
+    /// The lowest version that a bulk write may get.
+    pub(super) fn above_past(&self) -> u64 {
+        self.bounds.past.map_or(0, |past| past.top + 1)
+    }
+
+    /// How long it is until the wall clock passes the bound, unless it has gone back.
+    pub fn lead_of_bound(&self, wall_ms: u64) -> Duration {
+        let lead = self.above_past().saturating_sub(self.versions.at(wall_ms)).div_ceil(VERSIONS_PER_MS);
+        Duration::from_millis(if lead <= 2 * LEASE_MS { lead } else { 0 })
+    }
+}

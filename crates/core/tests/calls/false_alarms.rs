@@ -1,0 +1,169 @@
+//! Which write wins after a crash and `chown -R`, and after the restores that leave the same signs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rille_core::{Node, Receipt};
+use rille_log::{Disk, SimDisk};
+use rille_types::{NodeId, Policy, TypeId, epoch_of};
+
+use crate::team::*;
+
+const TODAY_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+
+/// A team that has met, with a bulk and a time-sensitive type.
+fn met(size: usize) -> (Script, [TypeId; 2]) {
+    let mut team = Script::new(size, None);
+    let urgent = team.add_urgent_type(Policy::Latest, Duration::from_secs(3600));
+    for node in 0..size {
+        team.disks[node].keep_times();
+        team.restart(node);
+    }
+    team.wall_ms = TODAY_MS;
+    pass(&mut team, 7);
+    (team, [LATEST, urgent])
+}
+
+fn pass(team: &mut Script, seconds: u64) {
+    for _ in 0..seconds {
+        team.run(1);
+        team.wall_ms += 1000;
+    }
+}
+
+fn chown(team: &mut Script, node: usize) {
+    team.disks[node].touch();
+    team.restart_process(node);
+    team.wall_ms += team.nodes[node].start_delay(team.wall_ms).as_millis() as u64;
+}
+
+/// As `cp -a` does, which keeps the birth times of the files that are there.
+fn copy_over(team: &mut Script, node: usize, backup: &SimDisk) {
+    for name in backup.list().unwrap() {
+        let (from, disk) = (backup.open(&name).unwrap(), &team.disks[node]);
+        let mut bytes = vec![0; from.size().unwrap() as usize];
+        from.read_at(0, &mut bytes).unwrap();
+        let to = disk.open(&name).or_else(|_| disk.create(&name)).unwrap();
+        to.truncate(0).and_then(|()| to.write_at(0, &bytes)).and_then(|()| to.sync()).unwrap();
+    }
+    team.disks[node].sync_names().unwrap();
+    chown(team, node);
+}
+
+fn put(team: &mut Script, node: usize, kinds: [TypeId; 2], payload: &str) -> [Receipt; 2] {
+    kinds.map(|kind| team.write(node, kind, "key", payload.as_bytes()))
+}
+
+#[track_caller]
+fn assert_all_read(team: &mut Script, kinds: [TypeId; 2], payload: &str) {
+    team.in_range.fill(true);
+    pass(team, 20);
+    for (node, kind) in (0..team.nodes.len()).flat_map(|node| kinds.map(|kind| (node, kind))) {
+        let value = String::from_utf8(team.get(node, kind, "key").unwrap_or_default()).unwrap();
+        assert_eq!(value, payload, "{kind:?} on node {node}");
+    }
+}
+
+#[test]
+fn a_sleepers_later_write_wins_after_a_teammates_crash_and_chown() {
+    for is_held in [false, true] {
+        let (mut team, kinds) = met(3);
+        put(&mut team, 0, kinds, "first");
+        team.group(if is_held { &[] } else { &[0, 1] });
+        chown(&mut team, 0);
+        team.run(3);
+        put(&mut team, 0, kinds, "earlier");
+        team.wall_ms += 10;
+        put(&mut team, 2, kinds, "later");
+        pass(&mut team, 5);
+        team.restart_process(0);
+        assert_all_read(&mut team, kinds, "later");
+    }
+}
+
+#[test]
+fn with_right_clocks_the_last_write_wins_whoever_gets_chown() {
+    for seed in 0..12 {
+        let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
+        let (mut team, kinds) = met(4);
+        let mut last = 0;
+        for step in 0..25 {
+            let node = random.random_range(0..4);
+            match random.random_range(0..5) {
+                0 | 1 => chown(&mut team, node),
+                2 => team.in_range.fill_with(|| random.random()),
+                _ => {
+                    let [Receipt { version, .. }, _] = put(&mut team, node, kinds, &step.to_string());
+                    assert!(version > last && epoch_of(version) == 0, "seed {seed}, step {step}");
+                    last = version;
+                }
+            }
+            team.wall_ms += 1;
+            pass(&mut team, random.random_range(0..3));
+        }
+        pass(&mut team, 10);
+        put(&mut team, seed as usize % 4, kinds, "last");
+        assert_all_read(&mut team, kinds, "last");
+    }
+}
+
+#[test]
+fn a_write_beats_the_past_that_a_restore_like_chown_has_taken_with_any_clocks() {
+    // When the backup is taken and the lost value written, and what the clock says at the next start.
+    let hour = HOUR_MS;
+    let times =
+        [[0, 500, 500], [0, hour, 0], [0, hour, hour], [hour, hour + 500, 0], [hour, hour + 500, hour]];
+    for [backed_up, lost, started] in times {
+        let (mut team, kinds) = met(3);
+        let now = team.wall_ms;
+        team.group(&[0, 2]);
+        team.wall_ms = now + backed_up;
+        put(&mut team, 0, kinds, "first");
+        let backup = team.disks[0].snapshot();
+        team.wall_ms = now + lost;
+        put(&mut team, 0, kinds, "lost");
+        team.run(3);
+        team.group(&[0, 1]);
+        team.wall_ms = now + started;
+        copy_over(&mut team, 0, &backup);
+        team.run(5);
+        team.wall_ms = now;
+        team.restart_process(0);
+        put(&mut team, 0, kinds, "new");
+        team.run(3);
+        put(&mut team, 1, kinds, "reply");
+        assert_all_read(&mut team, kinds, "reply");
+    }
+}
+
+#[test]
+fn chown_does_not_spare_the_epoch_of_a_real_fault() {
+    let (mut team, kinds) = met(2);
+    team.group(&[]);
+    team.replace_disk(0, SimDisk::new(9));
+    pass(&mut team, 2);
+    chown(&mut team, 0);
+    team.group(&[0, 1]);
+    pass(&mut team, 5);
+    assert_eq!(put(&mut team, 0, kinds, "value").map(|receipt| epoch_of(receipt.version)), [1; 2]);
+}
+
+#[test]
+fn a_backup_of_an_earlier_boot_or_an_announced_one_starts_an_epoch() {
+    for is_announced in [false, true] {
+        let (mut team, kinds) = met(2);
+        let backup = team.disks[0].snapshot();
+        chown(&mut team, 0);
+        pass(&mut team, 5);
+        if is_announced {
+            Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
+            team.replace_disk(0, backup);
+        } else {
+            copy_over(&mut team, 0, &backup);
+        }
+        pass(&mut team, 5);
+        assert_eq!(put(&mut team, 0, kinds, "value").map(|receipt| epoch_of(receipt.version)), [1; 2]);
+    }
+}
