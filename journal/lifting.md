@@ -59,5 +59,5 @@ Clients send only their highest number as `after`, which loses the later time. T
 
 - Every fix for real faults gives up one of the two histories above. That is a choice of promise, and should be made first. If right clocks matter more, start no epoch when the clocks that meet after a fault agree,
   and agree with the highest version known of the past. That needs no copy, and numbers keep one order.
-- A mere suspicion needs no such choice, if the disk can bound its lost past: see the end of the bug's entry.
+- A mere suspicion needs no such choice, if the disk can bound its lost past: that is [built](version-limits.md).
 - The commit above has a random test of right clocks, `with_right_clocks_the_last_write_wins_and_no_reader_goes_back`, which any fix should pass.

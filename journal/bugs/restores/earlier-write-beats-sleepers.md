@@ -1,4 +1,4 @@
-# A write beats one that a sleeper makes later (open)
+# A write beats one that a sleeper makes later (open for real faults)
 
 **Found by** a model's reading of this journal, and shown on real processes by a model tester.
 
@@ -18,7 +18,11 @@ must be below the sleeper's, 20 s later. In the other it must be above a lost wr
 is too late: a reader may have gone back to the lost value, and a reply loses to the copy. The promise covers that case, and
 `tests/bugs/fixed/restore-like-chown-keeps-order.py` guards it. A prototype passed this bug's two scripts, and failed that one in both ways, so it was not kept.
 
-**Not built.** The disk could bound its lost past: renew the stamp, as for a new roster, before any version above a saved ceiling is sent. A log with its
-stamp then needs only to start above that ceiling, and no epoch. That costs a new file every few seconds, and does nothing for real faults.
+**Fix.** The disk [bounds its lost past](../../version-limits.md), so `chown -R` starts no epoch. Held time-sensitive values keep their versions too.
 
-**Tests,** expected to fail: `a_group_that_has_missed_a_fault_wins_by_its_time`, and in `tests/bugs/open`, `ledger-4-earlier-write-beats-sleepers.py` and `lone-write-not-lifted-after-meeting-sleeper.py`.
+**Cost.** One more fsync, of the directory, at most once a second while a node writes `latest` values, and in each commit of a key that is ahead of its clock. A start after a crash and `chown -R` waits up to a second.
+
+**Tests.** `false_alarms.rs`: two of its tests failed while the simulated disk could show no bound. `ledger-4-earlier-write-beats-sleepers`, `lone-write-not-lifted-after-meeting-sleeper`
+and `restore-like-chown-keeps-order` each held in ten runs of ten.
+
+**What is left.** A lost, damaged, restored, copied or moved disk still starts an epoch. So does `chown -R` with a clock that has gone back, on a newcomer that has met nobody, on a log of 0.6.0, or on a node that has missed an epoch.
