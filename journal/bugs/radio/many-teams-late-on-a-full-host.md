@@ -45,7 +45,8 @@ late just before its pair is parted counts for the whole parting.
 - Of the partings that begin in the two busy spells, 39, 11 and 5 are within 1.5 s below 48, 62 and 71 s.
 - `rille sim` of 6bbf6871 on those seeds has no late delivery in 2,318,896, and the slowest takes 381 ms.
 - Seed 9115 parts rover-3 from rover-2 at 11.7 s, for 56.4 s. On real processes of 6bbf6871 none is late, and the slowest takes 324 ms. With rover-3 stopped for 2.5 s
-  around that moment, there were 215 late deliveries, and the slowest that arrived took 2.6 s.
+  around that moment, there were 215 late deliveries, and the slowest that arrived took 2.6 s, so that stop had ended before the link did.
+  With a stop of 6 s, 180 were late, and the slowest that arrived took 58.7 s.
 
 So such figures need no stall, and nothing points to one. The three records themselves were not traced.
 
