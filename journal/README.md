@@ -25,6 +25,7 @@ replaced. Entries name files as they were then. `bugs/` has a file for each bug,
 | [values](values.md) | Which `latest` value wins after a disk fault? | Raised versions. Replaced by [epochs](epochs.md). |
 | [epochs](epochs.md) | The same. | A hold until a teammate has answered, and then a new epoch. |
 | [lifting](lifting.md) | How does a write that has missed a fault win by its time? | Whichever node found it beside an earlier one copied it into that one's epoch. Taken out again. |
+| [version-limits](version-limits.md) | How does `chown -R` after a crash start no epoch? | The disk notes limits for its versions, under a file's birth time. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
 | [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. An old value that is later than a new one is copied above it. |
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |

@@ -412,6 +412,11 @@ fn a_node_is_not_in_step_beside_a_neighbour_that_tells_no_digest() {
         (values.records.len(), values.in_step)
     };
     assert_eq!(read_after(&mut team, 15), (1, false));
+    team.stuck_disks = vec![1];
+    for _ in 0..5000 {
+        team.step();
+        assert_ne!(read_after(&mut team, 0), (1, true), "a late digest has put it in step");
+    }
     team.stuck_disks.clear();
     assert_eq!(read_after(&mut team, 10), (0, true));
 }

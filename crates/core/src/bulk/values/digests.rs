@@ -202,7 +202,8 @@ impl Bulk {
         if asks {
             told.askers.insert(from);
         }
-        told.awaited.remove(&from);
+        // An answer that differs buys no time beyond that for which it could be awaited.
+        let latest = told.awaited.remove(&from).unwrap_or(cx.now) + PATIENCE;
         told.arrived.remove(from);
         told.agreed.remove(from);
         told.agreed |= (told.digest == theirs).then_some(from).into_iter().collect();
@@ -217,10 +218,13 @@ impl Bulk {
             if ours == theirs || theirs == 0 {
                 self.matching.note_covered((kind, scope), from);
             } else if is_sought {
-                self.matching.note_differing(cx.now, (kind, scope), from);
+                if scope == Scope::Tombstones {
+                    self.matching.note_unmatched(cx.now, latest, (kind, scope), from);
+                }
+                self.matching.note_differing((kind, scope), from);
                 self.compare(cx, (kind, scope));
             } else if may_lack_successor {
-                self.matching.note_unmatched(cx.now, (kind, scope), from);
+                self.matching.note_unmatched(cx.now, latest, (kind, scope), from);
             }
         }
     }

@@ -170,16 +170,13 @@ impl Matching {
         }
     }
 
-    pub(super) fn note_differing(&mut self, now: Time, tree @ (_, scope): Tree, node: NodeId) {
+    pub(super) fn note_differing(&mut self, tree: Tree, node: NodeId) {
         self.trees.entry(tree).or_default().differing.insert(node);
-        if scope == Scope::Tombstones {
-            self.note_unmatched(now, tree, node);
-        }
     }
 
-    /// Notes that a node may have a deletion or a skipped value that this one lacks.
-    pub(super) fn note_unmatched(&mut self, now: Time, tree: Tree, node: NodeId) {
-        self.trees.entry(tree).or_default().unmatched.entry(node).or_insert(now + DELETION_GRACE);
+    /// Notes that a node may have a deletion or a skipped value that this one lacks. That counts from `latest` on, or sooner.
+    pub(super) fn note_unmatched(&mut self, now: Time, latest: Time, tree: Tree, node: NodeId) {
+        self.trees.entry(tree).or_default().unmatched.entry(node).or_insert(latest.min(now + DELETION_GRACE));
     }
 
     /// Notes that a node's digest shows nothing that this one lacks.
