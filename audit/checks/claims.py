@@ -144,7 +144,7 @@ class _Task:
         times = [math.inf]
         for call in self._revokes:
             if call["fence"] is not None:
-                may_have = fence <= call["fence"]
+                may_have = fence == call["fence"]
             else:
                 may_have = _outcome(call) is None or call["answer"].get("fence") == fence
             times += [call["t"]] * may_have
@@ -156,18 +156,18 @@ class _Task:
         return min((answered(call) for call in revoked if call["answer"]["fence"] >= fence), default=math.inf)
 
     def _is_true_revocation(self, call: Event) -> bool:
-        answer, limit = call["answer"], math.inf if call["fence"] is None else call["fence"]
+        answer, named = call["answer"], call["fence"]
         if answer["outcome"] == "Revoked":
             holders = {tenure.node for tenure in self._tenures if tenure.fence == answer["fence"]}
             was_held = self._may_have_held(answer["node"], call) or (call["reopen"] and bool(holders))
-            return answer["fence"] <= limit and holders <= {answer["node"]} and was_held
+            return named in (None, answer["fence"]) and holders <= {answer["node"]} and was_held
         if answer["outcome"] == "Refused" and not self._may_have_held(answer["holder"], call):
             return False
         # Whatever the answer, no grant within the call's terms is left, and "done" means that none at all is.
         return not any(
             tenure.start + self._error < call["t"]
             and answered(call) + self._error < tenure.end
-            and (answer["outcome"] != "Refused" or tenure.fence <= limit)
+            and (answer["outcome"] != "Refused" or named in (None, tenure.fence))
             for tenure in self._tenures
         ) and not any(
             _outcome(each) == "Granted"

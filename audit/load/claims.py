@@ -11,6 +11,7 @@ from .application import Application
 
 _HOT_TASKS = ["hot-a", "hot-b"]
 _SECONDS_A_CHORE = 5
+_FAR_AHEAD = 10**6
 
 
 def keepsake(node: str) -> str:
@@ -49,14 +50,15 @@ def _chore() -> str:
 
 
 async def _take_away(application: Application) -> None:
-    """Ends the grant of a hot task or a chore that this node last heard of."""
+    """Ends the grant of a hot task or a chore that this node last heard of. Some calls name one that never was."""
     random, client = application.random, application.client
     while application.is_loading():
         fences = {task.name: task.fence for task in await client.claims()}
         task = random.choice([_chore(), *(name for name in fences if name in _HOT_TASKS)])
-        fence, reopen = fences.get(task, 1), random.random() < 0.5
+        fence = fences.get(task, 1) + _FAR_AHEAD * (random.random() < 0.2)
+        reopen = random.random() < 0.5
         call = application.recorder.call(
-            "revoke", task=task, fence=fence, reopen=reopen, unseen=task not in fences
+            "revoke", task=task, fence=fence, reopen=reopen, unseen=fence != fences.get(task)
         )
         await _answer(application, call, client.revoke(task, fence=fence, reopen=reopen))
         await application.idle(4)

@@ -36,8 +36,8 @@ impl Call {
     /// Whether it may take away, or has taken away, the grant with this fencing number.
     fn may_revoke(&self, fence: u64) -> bool {
         match (&self.request, &self.outcome) {
-            (_, Some(Outcome::Revoked { fence: taken, .. })) => fence <= *taken,
-            (Request::Revoke(_, terms), _) => terms.fence.is_none_or(|most| fence <= most),
+            (_, Some(Outcome::Revoked { fence: taken, .. })) => fence == *taken,
+            (Request::Revoke(_, terms), _) => terms.fence.is_none_or(|named| fence == named),
             _ => false,
         }
     }
@@ -48,6 +48,10 @@ impl Call {
             (_, Some(Outcome::Revoked { fence: taken, .. })) => fence <= *taken,
             (Request::Revoke(..), Some(Outcome::Done)) => {
                 self.before.last_grant.is_some_and(|last| fence <= last.fence)
+            }
+            // Only another grant than the named one is a reason to refuse.
+            (Request::Revoke(_, terms), Some(Outcome::Refused { .. })) => {
+                terms.fence == Some(fence) && self.before.last_grant.is_some_and(|last| fence <= last.fence)
             }
             _ => false,
         }
@@ -123,7 +127,7 @@ impl Claims {
                 let task = self.tasks.entry(title.clone()).or_default();
                 task.calls.push(self.calls.len());
                 before = task.standing;
-                task.holder.take_if(|grant| terms.fence.is_none_or(|most| grant.fence <= most));
+                task.holder.take_if(|grant| terms.fence.is_none_or(|named| grant.fence == named));
                 task.standing.completed &= !terms.reopen;
             }
             Request::Change(_) => {}
@@ -222,7 +226,11 @@ impl Claims {
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
             (Request::Change(change), Outcome::Done)
                 if change.disk_faults <= Some(self.most_faults(facts, called)) => {}
-            (Request::Revoke(..), Outcome::Done) => {}
+            (Request::Revoke(title, _), Outcome::Done) => {
+                objections.extend(self.tasks[&title].holder.filter(|grant| grant.at < called).map(|grant| {
+                    format!("was told that {title:?} was free, which {} holds", facts.name(grant.node))
+                }));
+            }
             (Request::Change(change), Outcome::Impossible(_))
                 if change.disk_faults > Some(self.least_faults(facts)) => {}
             (Request::Revoke(title, terms), Outcome::Revoked { from, fence }) => {
@@ -375,7 +383,8 @@ impl Claims {
 
     pub fn judge_refusals(&self, facts: &Facts, violations: &mut Violations) {
         for call in &self.calls {
-            let (Request::Claim(title), Some(Outcome::Refused { holder })) = (&call.request, &call.outcome)
+            let (Request::Claim(title) | Request::Revoke(title, _), Some(Outcome::Refused { holder })) =
+                (&call.request, &call.outcome)
             else {
                 continue;
             };
@@ -385,8 +394,8 @@ impl Claims {
             });
             let undone = undone.map(|claim| (claim.called, claim.ended));
             let mut holds = self.possible_holds(facts, title, *holder).chain(undone);
-            if *holder == call.node || !holds.any(|(from, until)| from <= call.ended && until >= call.called)
-            {
+            let is_own_claim = *holder == call.node && matches!(call.request, Request::Claim(_));
+            if is_own_claim || !holds.any(|(from, until)| from <= call.ended && until >= call.called) {
                 violations.add(Promise::P7, call.ended, call.node, || {
                     let (holder, called) = (facts.name(*holder), seconds(call.called));
                     format!("was refused {title:?} for {holder}, which has not held it since the call at {called:.3} s")

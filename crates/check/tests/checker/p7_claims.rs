@@ -192,11 +192,28 @@ fn objects_to_answers_that_rest_on_a_grant_which_has_been_taken_away() {
 }
 
 #[test]
-fn a_call_to_take_away_an_earlier_grant_excuses_no_double_grant() {
-    let mut story = held();
-    story.exchange(C, revoke(Some(4), false), Outcome::Refused { holder: A });
-    story.exchange(B, claim(), Outcome::Granted { fence: 6 });
-    story.breaks(Promise::P7, "which a has held since 1.000 s");
+fn a_call_to_take_away_another_grant_excuses_no_double_grant() {
+    for other in [4, 7] {
+        let mut story = held();
+        story.exchange(C, revoke(Some(other), false), Outcome::Refused { holder: A });
+        story.exchange(B, claim(), Outcome::Granted { fence: 6 });
+        story.breaks(Promise::P7, "which a has held since 1.000 s");
+    }
+}
+
+#[test]
+fn a_call_takes_away_the_grant_that_it_names_and_no_other() {
+    let still_held_after = |named, outcome| {
+        let mut story = held();
+        story.exchange(C, revoke(Some(named), false), outcome);
+        story.at(4.0).exchange(A, Request::Mine, Outcome::Mine(vec![("crater".to_owned(), 5)]));
+        story
+    };
+    still_held_after(7, Outcome::Refused { holder: A }).keeps_all();
+    still_held_after(7, Outcome::Refused { holder: B }).breaks(Promise::P7, "has not held it since");
+    still_held_after(7, Outcome::Revoked { from: A, fence: 5 }).breaks(Promise::P7, "was wrongly told");
+    still_held_after(7, Outcome::Done).breaks(Promise::P7, "was free, which a holds");
+    still_held_after(5, Outcome::Refused { holder: A }).breaks(Promise::P7, "had been taken away");
 }
 
 #[test]
