@@ -25,6 +25,6 @@ the answer are carried in time too. A robot that crashes between its question an
 which must run (`test_a_command_waits_through_restarts_of_both_nodes`). That argument does not cover a robot that knows of its own fault: [that case](bugs/commands/command-runs-again-beside-its-reply.md) is open.
 
 **Tests.** In `crates/core/tests/calls/commands.rs`: `a_mule_does_not_bring_…`, `a_command_does_not_come_again_at_whatever_moment_…`, `…_when_its_caller_has_forgotten_the_release` and `commands_keep_their_order_across_a_robots_restart_with_wrong_clocks`.
-They use the new outbox, so they were not run on the old code. `command-runs-again-after-unannounced-restore --mule` and `far-after-hides-taken-command` were expected failures until this change, and held in ten runs of ten.
+They use the new outbox, so they were not run on the old code. `command-runs-again-after-unannounced-restore --mule` and `command-runs-again-after-unannounced-restore --far-after --restart` were expected failures until this change, and held in ten runs of ten.
 
 **Replaced** in part by [a handshake outside the streams](commands-handshake-outside-streams.md). The caller still releases each command.

@@ -8,4 +8,4 @@
 
 **Fix.** Versions no longer matter: [the caller releases each command](../../commands-released-by-caller.md).
 
-**Test.** `far-after-hides-taken-command`.
+**Test.** `command-runs-again-after-unannounced-restore --far-after --restart`.

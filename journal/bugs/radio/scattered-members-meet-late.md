@@ -19,4 +19,4 @@ At first only nodes with a session counted as running. The line then jammed befo
 
 **Cost.** See the last row. A node cannot tell absent teammates from running ones that share its channel out of hearing. If a whole large team starts so, its search fills the channel for as long as all those probes take, which is 16 s for 64 nodes on 4 Mbps.
 
-**Test.** `unicast::members_that_are_scattered_in_a_long_list_meet_within_seconds`, whose scenario is that of the first row but for the places, and `scattered-members-meet-late`, which held in 10 runs of 10.
+**Test.** `unicast::members_that_are_scattered_in_a_long_list_meet_within_seconds`, whose scenario is that of the first row but for the places, and `absent-relays-delay-first-warnings --scattered`, which held in 10 runs of 10.

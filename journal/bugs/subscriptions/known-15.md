@@ -20,4 +20,4 @@ The script held in ten runs of ten. But disks that are put back unannounced, wri
 
 **Left to try.** Refuse a token whose implying mark nobody knows, if its chain is known.
 
-**Tests.** `known-15-token-repeats-after-all-disks-go-back`, `token-repeats-after-backups-of-two-days` and `token-repeats-after-second-team-restore` show it. It is open.
+**Tests.** `known-15-token-repeats-after-all-disks-go-back`, `known-15-token-repeats-after-all-disks-go-back --two-days` and `token-repeats-after-second-team-restore` show it. It is open.

@@ -1,8 +1,11 @@
 """Without broadcast, relays that are switched off keep five running neighbours from getting each other's warnings.
 
---control: the same relays come last in the team file, and not first.
+--scattered: the five are members, scattered among 119 absent nodes.
+--control: the five come first in the team file, or among its members.
 """
+# Variants: --scattered
 
+import sys
 import threading
 import time
 
@@ -13,11 +16,14 @@ import shim
 
 lab.Channel = lambda *_, **__: shim.Radio()  # It has no limit on places, and all its links are up.
 size = 124
-running = range(5) if lab.CONTROL else range(size - 5, size)
+if "--scattered" in sys.argv:
+    running = range(3, 8) if lab.CONTROL else range(40, size, 20)
+    roles = dict.fromkeys(range(3, size), "member")
+else:
+    running = range(5) if lab.CONTROL else range(size - 5, size)
+    roles = {i: "relay" for i in range(size) if i not in running}
 types = [lab.kind("warn", "all", "time-sensitive", expiry="2s")]
-radio, nodes = lab.team(
-    size, types, broadcast=False, rate=4_000_000, roles={i: "relay" for i in range(size) if i not in running}
-)
+radio, nodes = lab.team(size, types, broadcast=False, rate=4_000_000, roles=roles)
 nodes = [nodes[i] for i in running]
 clients, sent, got = [rille.Client(n.start().dir) for n in nodes], {}, {}
 

@@ -7,15 +7,13 @@ The cancel must either fail, or take the name from the wrong plan.
 
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, verdict
+from files_lab import CONTROL, Team, folder, send_two_plans, verdict
 
 team = Team("lander", "rover", "mule")
 lander, rover, mule = team.start()
 if CONTROL:
     team.groups([lander, rover])
-for content in (b"good", b"wrong"):
-    sent = lander.json("send", "file", made("plan", content))
-need(lambda: [file["state"] for file in rover.transfers()] == ["whole"] * 2, 20, "the plans did not arrive")
+sent = send_two_plans(lander, rover)
 time.sleep(2)
 cancel = lander.call("transfers", "--cancel", "file", "plan", "--id", sent["id"])
 time.sleep(5)

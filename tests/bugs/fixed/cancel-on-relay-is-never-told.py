@@ -6,14 +6,12 @@ The origin of a good plan and a wrong one becomes a relay. The wrong one is canc
 
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, verdict
+from files_lab import CONTROL, Team, folder, send_two_plans, verdict
 
 team = Team("lander=member", "rover", "base", "mule=member")
 lander, rover, base, mule = team.start()
 team.groups([lander, rover, base])
-for content in (b"good", b"wrong"):
-    sent = lander.json("send", "file", made("plan", content))
-need(lambda: [file["state"] for file in rover.transfers()] == ["whole"] * 2, 20, "the plans did not arrive")
+sent = send_two_plans(lander, rover)
 role = "observer" if CONTROL else "relay"
 assert rover.call("team", "change", "--set", "lander", "--role", role, "--timeout", "20s").returncode == 0
 time.sleep(3)

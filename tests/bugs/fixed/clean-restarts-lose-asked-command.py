@@ -23,22 +23,7 @@ rover, lander, base = team.nodes
 team.groups([rover, lander])
 team.start()
 
-
-def call(kind: str, order: str) -> None:
-    lander.spawn("call", kind, "rover", order, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-
-
-def take(kind: str) -> bytes | None:
-    with rille.Client(rover.dir) as client, client.serve(kind) as requests:
-        try:
-            request = requests.next(10)
-        except TimeoutError:
-            return None
-        request.reply(b"done")
-        return request.payload
-
-
-call("command", "drill")
+lander.order("command", "rover", "drill")
 time.sleep(2)
 with (
     rille.Client(rover.dir) as client,
@@ -52,12 +37,12 @@ rover.start()
 time.sleep(3)
 if CALLERS and not CONTROL:
     base.spawn("call", "command", "rover", "beep", stdout=subprocess.DEVNULL)
-    assert take("command") == b"beep"
+    assert rover.take("command") == b"beep"
 elif not CONTROL:
-    call("warning", "beep")
-    assert take("warning") == b"beep"
+    lander.order("warning", "rover", "beep")
+    assert rover.take("warning") == b"beep"
 rover.stop()
 rover.start()
 team.groups(team.nodes)
-command = take("command")
+command = rover.take("command")
 verdict(command == b"drill", f"after two clean restarts, the program got {command}")

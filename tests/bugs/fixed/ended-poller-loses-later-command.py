@@ -7,7 +7,6 @@ The command never runs: the node has asked for it, though no program was there.
 """
 
 import contextlib
-import subprocess
 import time
 
 import rille
@@ -15,21 +14,6 @@ import rille
 from files_lab import CONTROL, Team, verdict
 
 rover, lander = Team("rover", "lander").start()
-
-
-def call(kind: str, order: str) -> None:
-    lander.spawn("call", kind, "rover", order, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-
-
-def take(kind: str) -> bytes | None:
-    with rille.Client(rover.dir) as client, client.serve(kind) as requests:
-        try:
-            request = requests.next(10)
-        except TimeoutError:
-            return None
-        request.reply(b"done")
-        return request.payload
-
 
 time.sleep(2)
 with (
@@ -40,9 +24,9 @@ with (
     if not CONTROL:
         requests.next(0.5)
 time.sleep(2)
-call("command", "drill")
+lander.order("command", "rover", "drill")
 time.sleep(3)
 rover.kill()
 rover.start()
-command = take("command")
+command = rover.take("command")
 verdict(command == b"drill", f"after the restart, the program got {command}")

@@ -7,21 +7,14 @@ the wrong one. The name gives neither, though no program has had either.
 
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, verdict
+from files_lab import CONTROL, Team, demand_good_plan, made, send_two_plans
 
 team = Team("lander", "rover", "mule")
 lander, rover, mule = team.start()
 team.groups([lander, rover])
-for content in (b"good", b"wrong"):
-    sent = lander.json("send", "file", made("plan", content))
-need(lambda: [file["state"] for file in rover.transfers()] == ["whole"] * 2, 20, "the plans did not arrive")
+sent = send_two_plans(lander, rover)
 if not CONTROL:
     assert rover.call("receive", "file", "plan", "--into", made("plan", b"yesterday").parent).returncode == 1
 assert lander.call("transfers", "--cancel", "file", "plan", "--id", sent["id"]).returncode == 0
 time.sleep(4)
-done = rover.call("receive", "file", "plan", "--into", into := folder(), "--timeout", "10s")
-every = rover.call("receive", "file", "--no-follow", "--into", into)
-got = [path.read_bytes() for path in into.iterdir()]
-verdict(
-    got == [b"good"], f"receive exits with {done.returncode} and saves {got}; {every.stderr.decode().strip()}"
-)
+demand_good_plan(rover)

@@ -3,9 +3,12 @@
 
 a is backed up with a finding of which b has not heard, and loses its disk. The wait for the finding ends. The backup
 is then put back. If b gets the finding, the answer must have been "unknown". `--control` leaves the backup where it is.
+--wait: the answer of `wait_replicated`, which is `expired`, is judged in place of that of `confirm`.
 """
+# Open variants: --wait
 
 import shutil
+import sys
 
 import rille
 
@@ -23,7 +26,7 @@ team.join()
 with a.client() as client:
     if client.wait_replicated(receipt, timeout=60):
         lab.give_up("the wait did not say expired")
-    answer = client.confirm(receipt, timeout=60)
+    answer = "expired" if "--wait" in sys.argv else client.confirm(receipt, timeout=60)
 if not lab.CONTROL:
     a.kill(), a.wipe()
     shutil.copytree(team.home / "backup", a.dir / "log")

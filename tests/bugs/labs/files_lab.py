@@ -10,6 +10,8 @@ import uuid
 from itertools import combinations, pairwise
 from pathlib import Path
 
+import rille
+
 import lab
 from lab import CONTROL, FOLDER, RILLE, Node, give_up, need, own_mounts, until, verdict  # noqa: F401
 from shim import Channel
@@ -38,6 +40,20 @@ class Robot(Node):
 
     def transfers(self) -> list[dict]:
         return [json.loads(line) for line in self.call("transfers", "--json").stdout.splitlines()]
+
+    def order(self, kind: str, server: str, order: str) -> None:
+        """Sends a command, and does not wait for its reply."""
+        self.spawn("call", kind, server, order, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+    def take(self, kind: str) -> bytes | None:
+        """Serves one command, if that comes within 10 s."""
+        with rille.Client(self.dir) as client, client.serve(kind) as requests:
+            try:
+                request = requests.next(10)
+            except TimeoutError:
+                return None
+            request.reply(b"done")
+            return request.payload
 
 
 class Team:
@@ -86,6 +102,29 @@ class Team:
 
     def line(self, *nodes: Robot) -> None:
         self.link(pairwise(nodes))
+
+
+def send_two_plans(origin: Robot, recipient: Robot) -> dict:
+    """A good plan and a wrong one of the same name reach the recipient's node. Returns what sending the second said."""
+    for content in (b"good", b"wrong"):
+        sent = origin.json("send", "file", made("plan", content))
+    need(
+        lambda: [file["state"] for file in recipient.transfers()] == ["whole"] * 2,
+        20,
+        "the plans did not arrive",
+    )
+    return sent
+
+
+def demand_good_plan(recipient: Robot) -> None:
+    """Ends the script. Of the two plans, a program must get the good one and no other."""
+    done = recipient.call("receive", "file", "plan", "--into", into := folder(), "--timeout", "10s")
+    every = recipient.call("receive", "file", "--no-follow", "--into", into)
+    got = [path.read_bytes() for path in into.iterdir()]
+    verdict(
+        got == [b"good"],
+        f"receive exits with {done.returncode} and saves {got}; {every.stderr.decode().strip()}",
+    )
 
 
 def with_expiry(text: str, kind: str, expiry: str) -> str:

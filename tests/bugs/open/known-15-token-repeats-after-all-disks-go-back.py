@@ -2,15 +2,18 @@
 
 Both nodes are backed up after a's first finding. a boots and writes four more times, and a subscriber stores its token after each. Both
 backups are put back. Expected: the token does not get the first finding again. `--control` puts back only a's.
+--two-days: b is backed up after the second finding, which the token must not get again.
 """
+# Variants: --two-days
 
 import shutil
+import sys
 
 import values_lab as lab
 
 team = lab.Team("ab")
 a, b = team.start()
-token = None
+token, last_saved = None, int("--two-days" in sys.argv)
 for boot in range(5):
     with a.client() as client:
         client.wait_replicated(client.write("finding", str(boot), b"x"), timeout=30)
@@ -19,14 +22,16 @@ for boot in range(5):
             token = findings.token()
     for node in (a, b):
         node.stop()
-        if boot == 0:
+        if boot == (0 if node is a else last_saved):
             shutil.copytree(node.dir / "log", node.dir / "backup")
         if boot == 4 and (node is a or not lab.CONTROL):
             node.wipe()
             shutil.copytree(node.dir / "backup", node.dir / "log")
     team.start()
+if last_saved:
+    lab.need(lambda: len(list(a.client().subscribe("finding", follow=False))) > 1, 30, "a was not refilled")
 a.client().write("finding", "new", b"x")
 findings, keys = a.client().subscribe("finding", token=token), []
 while "new" not in keys:
     keys.append(getattr(findings.next(timeout=60), "key", "a gap"))
-lab.verdict("0" not in keys, f"the token got {keys}")
+lab.verdict(str(last_saved) not in keys, f"the token got {keys}")
