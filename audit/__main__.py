@@ -13,7 +13,7 @@ import traceback
 from pathlib import Path
 
 from . import beacons, load, mesh, people, report, team
-from .conductor import Conductor, Settings
+from .conductor import EVENTS, Conductor, Settings
 from .load.application import Application
 from .machine import DISK_ACTIONS, Machine
 from .record import Recorder, now
@@ -44,6 +44,9 @@ def parse() -> argparse.Namespace:
     run.add_argument("--upkeep", action="store_true", help="add roll calls, a change of the key and a clone")
     run.add_argument(
         "--upgrade-from", type=Path, metavar="BINARY", help="start on this release, and upgrade node by node"
+    )
+    run.add_argument(
+        "--rounds", nargs="+", choices=EVENTS, metavar="EVENT", help="play only these, each once: %(choices)s"
     )
     run.add_argument("--dir", type=Path, help="keep the files here; otherwise only a failed run keeps them")
     init = commands.add_parser("init", help="make a team for separate machines")
@@ -111,6 +114,7 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.mixed,
             arguments.upkeep,
             arguments.upgrade_from and arguments.upgrade_from.absolute(),
+            arguments.rounds and list(dict.fromkeys(arguments.rounds)),
         )
     )
     task = asyncio.current_task()

@@ -27,6 +27,7 @@ from .record import END_OF_LOAD, Recorder, now
 
 _CLOCK_OFFSETS = ["0s", "1h", "-1h", "19d", "-19d", "-20000d"]
 _KNOWN_DISK_FAULTS = ["wipe", "damage", "copied-restore", "announced-restore"]
+EVENTS = [*_KNOWN_DISK_FAULTS, "join", "death", "two disks", "remade", "new key", "clone"]
 _STOPS = ["kill", "kill both", "kill application", "terminate", "kill in a batch", "blackout"]
 _LESSER_FAULTS = [*_STOPS, "pause", "pause application", "cut", "one way", "hold", "wake alone", "forgery"]
 
@@ -45,6 +46,8 @@ class Settings:
     is_mixed: bool
     has_upkeep: bool
     earlier_binary: Path | None
+    rounds: list[str] | None
+    """The event of each round, in place of all of them."""
 
 
 class _Rover:
@@ -133,7 +136,7 @@ class Conductor:
                     await people.retire(
                         host.directory, host.recorder, running.name, force=False, is_heard=True
                     )
-            for event in [*rounds, "two disks", "remade", *upkeep]:
+            for event in self._settings.rounds or [*rounds, "two disks", "remade", *upkeep]:
                 await self._settle()
                 self._are_clocks_right = False
                 faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
