@@ -123,8 +123,12 @@ class History:
 
     def may_be_behind(self, node: str, t: float) -> bool:
         """Whether the node has had cause to catch up."""
-        forgeries = (event for event in self.all["forgery"] if event["node"] == node)
-        return self.lost_disk(node, until=t) or any(event["t"] <= t for event in forgeries)
+        return node in self._first_setbacks and self._first_setbacks[node] <= t
+
+    @cached_property
+    def _first_setbacks(self) -> dict[str, float]:
+        setbacks = sorted(self.all["disk"] + self.all["forgery"], key=lambda event: -event["t"])
+        return {event["node"]: event["t"] for event in setbacks}
 
     def members(self, t: float) -> list[str]:
         """The nodes that may have been in the team by then, retired or not."""

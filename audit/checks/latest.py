@@ -313,10 +313,11 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
                 current[key].called < write.called and not may_lose(history, write, current[key])
             ):
                 yield Finding("P4", f"{node} ends with {current.get(key)} in place of {write}", pending=True)
-            # A client rightly skips what is below a lost version that it has seen.
-            elif current[key] is last[key] and not _has_seen_lost_deletion(history, node, write):
+            elif current[key] is last[key]:
                 for subscriber in ("bulk", "cursor"):
-                    if current[key].name not in delivered[node, subscriber]:
+                    is_missing = current[key].name not in delivered[node, subscriber]
+                    # A client rightly skips what is below a lost version that it has seen.
+                    if is_missing and not _has_seen_lost_deletion(history, node, write):
                         yield Finding(
                             "P4", f"subscriber {subscriber} of {node} lacks {current[key]}", pending=True
                         )

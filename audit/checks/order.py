@@ -146,8 +146,11 @@ class _Subscriber:
                 yield Finding("P3", f"{self._who} got {event['id']} after a later one, at {event['t']:.3f}")
             else:
                 reached[kind, origin, boot] = seq
+        begun = {boot[:2] for boot in reached}
         for stream in self._history.streams:
             kind, origin = stream[0].kind, stream[0].origin
+            if not self._must_finish and (kind, origin) not in begun:
+                continue
             is_owed = origin == self._node or team.is_owed(kind, self._node)
             if kind in kinds and team.policy(kind) != "latest" and is_owed:
                 yield from self._stream(stream, by_token)
