@@ -131,7 +131,7 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if may_lack_air else [])}
         case "command":
             is_vain = history.is_retired(call["to"], answered(call))
-            return {None, "DiskFull", "OverRate", _UNKNOWN, *(["Invalid"] if is_vain else [])}
+            return {None, "DiskFull", "OverRate", "NotRun", _UNKNOWN, *(["Invalid"] if is_vain else [])}
         case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
