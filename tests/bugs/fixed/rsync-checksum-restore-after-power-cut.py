@@ -2,9 +2,12 @@
 
 A backup of a's log is taken in its last boot, and put back with `rsync -rc --inplace` after it was killed. Expected: a, alone,
 is catching up, or has the replicated value. `--control` leaves out `-c`.
+--stale-stamp: power fails within a second of the write, so the log's stamp still has the time that it had in the backup.
 """
+# Open variants: --stale-stamp
 
 import subprocess
+import sys
 import time
 
 import rille
@@ -21,6 +24,9 @@ for value in b"old", b"new":
     time.sleep(1.5)
     value == b"old" and subprocess.run(["cp", "-a", a.dir / "log", team.home / "backup"], check=True)
 a.kill(), b.stop()
+if "--stale-stamp" in sys.argv:
+    (stamp,) = (a.dir / "log").glob("stamp-*")
+    subprocess.run(["touch", "-r", team.home / "backup" / stamp.name, stamp], check=True)
 subprocess.run(
     ["rsync", "-r" if lab.CONTROL else "-rc", "--inplace", f"{team.home}/backup/", f"{a.dir}/log/"],
     check=True,
