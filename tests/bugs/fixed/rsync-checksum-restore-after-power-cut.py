@@ -2,7 +2,8 @@
 
 A backup of a's log is taken in its last boot, and put back with `rsync -rc --inplace` after it was killed. Expected: a, alone,
 is catching up, or has the replicated value. `--control` leaves out `-c`.
---stale-stamp: power fails within a second of the write, so the log's stamp still has the time that it had in the backup.
+--stale-stamp: power fails within a second of the write, so the log's stamp still has the time that it had in the backup. That
+shows without `-c` too, so its control is the plain script.
 """
 # Open variants: --stale-stamp
 

@@ -13,13 +13,14 @@ fn a_listener_on_a_weak_link_keeps_up() {
         "duration = \"60s\"\n{BACKLOG}\ntopology = [{{ at = \"0s\", loss = [{}] }}]",
         weak.join(", ")
     );
-    // Single seeds range from 0.49 to 0.58, so the limit is for the median, with a lower one for the worst.
+    // Single seeds have ranged from 0.49 to 0.58, so the limit is for the first and the median, with a lower one for the worst.
     let mut scenario = scenario("abcdef", &body);
     let mut ratios: [f64; 9] = std::array::from_fn(|index| {
         scenario.seed = index as u64 + 1;
         let report = play(&scenario);
         report.worst_node_share / report.delivered_share
     });
+    assert!(ratios[0] > 0.5, "{ratios:?}");
     ratios.sort_by(f64::total_cmp);
     assert!(ratios[4] > 0.5 && ratios[0] > 0.45, "{ratios:?}");
 }

@@ -59,19 +59,31 @@ fn delay_on_the_way_to_a_listener_is_not_taken_for_a_queue() {
     }
 }
 
-/// A quarter of single seeds have more collisions, so the limit is for the median, with a higher one for the worst.
-#[test]
-fn slots_grow_on_a_channel_that_is_slower_than_declared() {
+/// The share of the frames that collide in a chain whose channel has half its declared rate.
+fn collisions_at_half_rate(seed: u64) -> f64 {
     let mut scenario =
         saturated(r#"access = "carrier-sense""#, &format!("{{ rate_bps = 500_000, {CHAIN} }}"));
-    let mut shares: [f64; 15] = std::array::from_fn(|index| {
-        scenario.seed = index as u64 + 1;
-        let report = play(&scenario);
-        assert!(report.air.account.useful > 0.35, "{report}");
-        report.air.collided_share
-    });
+    scenario.seed = seed;
+    let report = play(&scenario);
+    assert!(report.air.account.useful > 0.35, "{report}");
+    report.air.collided_share
+}
+
+#[test]
+fn slots_grow_on_a_channel_that_is_slower_than_declared() {
+    let mut shares: Vec<f64> = (1..=15).map(collisions_at_half_rate).collect();
     shares.sort_by(f64::total_cmp);
     assert!(shares[7] < 0.1 && shares[14] < 0.2, "{shares:?}");
+}
+
+/// An open bug, which the known issues list.
+#[test]
+#[should_panic(expected = "of the frames collide")]
+fn few_frames_collide_in_every_run_on_a_slower_channel() {
+    for seed in 1..=60 {
+        let share = collisions_at_half_rate(seed);
+        assert!(share < 0.1, "with seed {seed}, {share:.3} of the frames collide");
+    }
 }
 
 /// `c` has only a cable to `b`, which relays.
