@@ -50,7 +50,7 @@ def _chore() -> str:
 
 
 async def _take_away(application: Application) -> None:
-    """Ends the grant of a hot task or a chore that this node last heard of. Some calls name one that never was."""
+    """Ends the grant of a hot task or a chore that this node last heard of, or names a wrong one."""
     random, client = application.random, application.client
     while application.is_loading():
         fences = {task.name: task.fence for task in await client.claims()}
