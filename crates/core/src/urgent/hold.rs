@@ -12,12 +12,16 @@
 //! - A value that a teammate may have is final, unless only retired nodes have greeted this disk. Its copy then passes only the lost
 //!   past, and no reply.
 //! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
-//! - A backup's hold may have ended since, and its values been replaced. So after a noticed restore they keep their versions.
+//! - A hold on a backup or an image may have ended since, and its values been replaced. They keep their versions if a teammate
+//!   [knows of that](names). After a noticed restore they rise only above a past that was written before them by the clock.
+
+mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rille_types::{BootId, NodeId, PerNode, Time, TypeId};
+use rille_types::{BootId, NodeId, PerNode, Time, TypeId, Version};
 
+use self::names::{EarlierHold, HoldNames};
 use super::Urgent;
 use super::feed::Feed;
 use super::floors::floor_key;
@@ -35,6 +39,9 @@ pub struct ValueHold {
     first_version: u64,
     /// But not those from before the hold whose keys were that far ahead. These are their floors, by their keys in the table.
     finals: BTreeMap<Vec<u8>, u64>,
+    /// The same two for this boot's values alone.
+    this_boot: (u64, BTreeMap<Vec<u8>, u64>),
+    pub(super) names: HoldNames,
     tops: PerNode<OriginTop>,
     /// Whether the values that are written again have been sent to retired nodes.
     pub was_misled: bool,
@@ -78,7 +85,8 @@ impl ValueHold {
         let was_behind = store.stored_format < 4 && store.hold_stage() == Some(Stage::Behind);
         // A damaged disk revives no value, and its floors must still rise.
         let is_restored = store.first_stage() == Some(Stage::Behind) && !store.opened_damaged();
-        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0)).filter(|_| !is_restored);
+        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0));
+        let (restored, saved) = if is_restored { (saved, None) } else { (None, saved) };
         let (stage, first_version) = match [store.first_stage(), store.hold_stage()] {
             _ if store.schema.urgent_latest().next().is_none() => (ValueStage::Ended, 0),
             _ if let Some(first_version) = saved => (ValueStage::Behind, first_version),
@@ -86,16 +94,50 @@ impl ValueHold {
             [Some(Stage::NewLog), _] | [_, Some(Stage::NewLog | Stage::Newcomer)] => (ValueStage::NewLog, 0),
             _ => (ValueStage::Intact(store.clock.top()), store.clock.lowest()),
         };
+        let finals_in = |section, first_version| {
+            let is_own =
+                |key: &[u8]| stage != ValueStage::NewLog && key.get(PREFIX_BYTES) == Some(&store.me.0);
+            let floors = store.section(section).filter(|(key, _)| is_own(key));
+            let floors =
+                floors.filter_map(|(key, _)| Some((key.to_vec(), refined(store.load(section, key)?))));
+            (first_version, floors.filter(|(_, floor)| *floor >= first_version).collect::<BTreeMap<_, _>>())
+        };
         let section = if saved.is_some() { Section::UrgentHold } else { Section::UrgentFloors };
-        let is_own = |key: &[u8]| stage != ValueStage::NewLog && key.get(PREFIX_BYTES) == Some(&store.me.0);
-        let floors = store.section(section).filter(|(key, _)| is_own(key));
-        let floors = floors.filter_map(|(key, _)| Some((key.to_vec(), refined(store.load(section, key)?))));
-        let finals = floors.filter(|(_, floor)| *floor >= first_version).collect();
-        let hold = Self { stage, first_version, finals, tops: PerNode::default(), was_misled: false };
+        let ((_, finals), this_boot) =
+            (finals_in(section, first_version), finals_in(Section::UrgentFloors, store.clock.lowest()));
+        let restored = restored.map(|first_version| finals_in(Section::UrgentHold, first_version));
+        let names = HoldNames::load(store);
+        let mut hold = Self {
+            stage,
+            first_version,
+            finals,
+            this_boot,
+            names,
+            tops: PerNode::default(),
+            was_misled: false,
+        };
         if stage == ValueStage::Behind {
+            if saved.is_none() {
+                hold.names.begin(store, restored);
+            }
             hold.save(store);
         }
         hold
+    }
+
+    /// Settles which values of earlier boots are held, by the first greeting.
+    fn settle_earlier(&mut self, store: &mut Store, Greeting { top, holds: [_, ended], .. }: Greeting) {
+        let is_lost = |earlier: &EarlierHold| {
+            top > earlier.top && Version::from(top).time() < Version::from(earlier.top).time()
+        };
+        let held = match self.names.earlier() {
+            _ if ended != 0 && ended == self.names.own() => self.this_boot.clone(),
+            Some(earlier) if is_lost(earlier) && !earlier.names.contains(&ended) => earlier.held.clone(),
+            _ => return,
+        };
+        (self.first_version, self.finals) = held;
+        Self::stage_end(store);
+        self.names.begin(store, None);
     }
 
     fn save(&self, store: &mut Store) {
@@ -117,7 +159,11 @@ impl ValueHold {
     /// What this node tells a boot that may be in a hold.
     pub fn greeting(&self, store: &Store, node: NodeId, boot: BootId) -> Greeting {
         let top = self.tops[node].beside(Some(boot));
-        Greeting { is_new: self.stage == ValueStage::NewLog, ..store.greeting(node, top) }
+        Greeting {
+            is_new: self.stage == ValueStage::NewLog,
+            holds: self.names.told_to(node, boot),
+            ..store.greeting(node, top)
+        }
     }
 
     /// Stages the end, in the commit that completes the values which are written again.
@@ -151,7 +197,11 @@ impl Urgent {
         unposted: impl Iterator<Item = &'a Record>,
     ) -> Option<Vec<Record>> {
         self.doubts.take_top(store, greeting.top);
+        self.hold.names.take_name(from, greeting.holds[0]);
         let stage = self.hold.stage;
+        if stage == ValueStage::Behind {
+            self.hold.settle_earlier(store, greeting);
+        }
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
         if greeting.top > top {
             store.clock.outrank(greeting.top);
@@ -176,6 +226,9 @@ impl Urgent {
         self.hold.was_misled = misled_from.is_some();
         if self.hold.was_misled {
             self.hold.finals.clear();
+        }
+        if stage != ValueStage::Behind {
+            self.hold.names.begin(store, None);
         }
         self.hold.save(store);
         // Only a teammate that has met a new log can date its survivors. The disk may then be an image from before that meeting.

@@ -46,22 +46,31 @@ pub struct Greeting {
     pub is_new: bool,
     /// The nodes whose word on the team's epoch counts for nothing.
     pub retired: NodeSet,
+    /// The name of the sender's last hold after a lost past, and that of the node's last which is known to have ended. Each is 0 if there is none.
+    pub holds: [u32; 2],
 }
 
 impl Greeting {
     /// Set in the sender's word if it knows of retired nodes.
     const HAS_RETIRED: u64 = 4;
+    /// Set there if it names a hold.
+    const HAS_HOLDS: u64 = 8;
 
     /// What it says of the sender, which a frame gives once, and what it says of the node.
     fn words(&self) -> [u64; 2] {
         let has_retired = u64::from(!self.retired.is_empty()) * Self::HAS_RETIRED;
-        let sender = self.epoch << 3 | has_retired | u64::from(self.is_new) << 1 | u64::from(self.is_behind);
+        let has_holds = u64::from(self.holds != [0; 2]) * Self::HAS_HOLDS;
+        let sender = self.epoch << 4
+            | has_holds
+            | has_retired
+            | u64::from(self.is_new) << 1
+            | u64::from(self.is_behind);
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words([sender, node]: [u64; 2], retired: NodeSet) -> Self {
-        let (epoch, is_new, is_behind) = (sender >> 3, sender & 2 != 0, sender & 1 != 0);
-        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired }
+    fn from_words([sender, node]: [u64; 2], retired: NodeSet, holds: [u32; 2]) -> Self {
+        let (epoch, is_new, is_behind) = (sender >> 4, sender & 2 != 0, sender & 1 != 0);
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired, holds }
     }
 }
 
@@ -83,6 +92,9 @@ impl Echo {
                 put_nodes(out, self.greeting.retired);
             }
         }
+        if sender & Greeting::HAS_HOLDS != 0 {
+            self.greeting.holds.into_iter().for_each(|name| out.put_varint(name.into()));
+        }
     }
 
     pub(super) fn decode(
@@ -99,7 +111,9 @@ impl Echo {
         let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
         let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
         let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
-        let greeting = Greeting::from_words([sender, past], retired);
+        let mut hold =
+            || if sender & Greeting::HAS_HOLDS == 0 { Some(0) } else { input.varint()?.try_into().ok() };
+        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?]);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

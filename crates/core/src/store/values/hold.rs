@@ -243,8 +243,8 @@ impl Store {
             epoch,
             has_met: met.contains(node),
             is_behind: self.lacks_past(),
-            is_new: false,
             retired: self.retired,
+            ..Greeting::default()
         }
     }
 

@@ -10,6 +10,7 @@ mod expiries;
 mod feedback;
 mod floors;
 mod freezes;
+mod holds;
 mod hops;
 mod level;
 mod low_versions;

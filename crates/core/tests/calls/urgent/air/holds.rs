@@ -1,0 +1,101 @@
+//! A held value rises above its node's lost past, and not above its own successors.
+
+use super::boots::restart_suspected;
+use super::*;
+
+/// Has node 0 write a key, a minute later by the wall clock.
+fn write_later(team: &mut Script, kind: TypeId, payload: &[u8]) {
+    team.wall_ms += 60_000;
+    team.write(0, kind, "drill", payload);
+    team.run(1);
+}
+
+fn meet(team: &mut Script) {
+    team.in_range.fill(true);
+    team.run(10);
+}
+
+#[test]
+fn a_held_value_in_an_image_stays_below_its_successor() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 600);
+    team.group(&[]);
+    restart_suspected(&mut team, false);
+    write_later(&mut team, kind, b"earlier");
+    let image = team.disks[0].snapshot();
+    meet(&mut team);
+    write_later(&mut team, kind, b"later");
+    team.disks[0] = image;
+    team.restart_process(0);
+    meet(&mut team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
+}
+
+#[test]
+fn a_value_between_two_restores_beats_the_lost_past() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 600);
+    let backup = team.disks[0].snapshot();
+    restart_suspected(&mut team, false);
+    meet(&mut team);
+    write_later(&mut team, kind, b"earlier");
+    team.group(&[]);
+    team.disks[0] = backup;
+    restart_suspected(&mut team, false);
+    write_later(&mut team, kind, b"later");
+    restart_suspected(&mut team, false);
+    meet(&mut team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
+}
+
+#[test]
+fn that_outlasts_restarts_on_both_sides_and_a_write_on_the_image_still_wins() {
+    for case in 0..8 {
+        let [broadcast, is_noticed, is_clock_back] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut team, kind) = team(2, broadcast, Policy::Latest, 600);
+        team.group(&[]);
+        team.wall_ms = 10_000_000;
+        restart_suspected(&mut team, false);
+        write_later(&mut team, kind, b"earlier");
+        let image = team.disks[0].snapshot();
+        if is_clock_back {
+            team.wall_ms = 1;
+        }
+        team.restart_process(0);
+        meet(&mut team);
+        team.wall_ms += 60_000;
+        let receipt = team.write(0, kind, "drill", b"later");
+        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.write(0, kind, "light", b"off");
+        team.run(1);
+        team.group(&[]);
+        team.disks[0] = image;
+        if is_noticed {
+            restart_suspected(&mut team, false);
+            team.run(6);
+        }
+        (0..2).for_each(|node| team.restart_process(node));
+        team.write(0, kind, "light", b"on");
+        meet(&mut team);
+        for node in 0..2 {
+            let values = ["drill", "light"].map(|key| team.get(node, kind, key));
+            assert_eq!(values[..], crate::team::records(["later", "on"]), "case {case}, node {node}");
+        }
+    }
+}
+
+#[test]
+fn a_hold_whose_end_a_crash_has_undone_does_not_count_as_ended() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 600);
+    team.wall_ms = 10_000_000;
+    let backup = team.disks[0].snapshot();
+    write_later(&mut team, kind, b"earlier");
+    team.group(&[]);
+    (team.disks[0], team.wall_ms) = (backup, 1);
+    restart_suspected(&mut team, false);
+    write_later(&mut team, kind, b"later");
+    team.stuck_disks = vec![0];
+    meet(&mut team);
+    team.restart_process(0);
+    team.stuck_disks.clear();
+    meet(&mut team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later");
+}
