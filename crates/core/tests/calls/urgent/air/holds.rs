@@ -99,3 +99,25 @@ fn a_hold_whose_end_a_crash_has_undone_does_not_count_as_ended() {
     meet(&mut team);
     assert_eq!(team.get(1, kind, "drill").unwrap(), b"later");
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn an_image_that_first_meets_a_far_teammate_stays_below_its_successor() {
+    let (mut team, kind) = team(3, true, Policy::Latest, 600);
+    team.group(&[]);
+    restart_suspected(&mut team, false);
+    write_later(&mut team, kind, b"earlier");
+    let image = team.disks[0].snapshot();
+    team.group(&[0, 1]);
+    team.run(10);
+    write_later(&mut team, kind, b"later");
+    team.group(&[1, 2]);
+    team.run(10);
+    team.disks[0] = image;
+    team.restart_process(0);
+    team.group(&[0, 2]);
+    team.run(10);
+    meet(&mut team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
+}
