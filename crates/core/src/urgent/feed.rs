@@ -256,15 +256,19 @@ impl Feed {
         !self.is_current || links.heard.contains(self.origin) && links.session(self.origin).boot != self.boot
     }
 
-    /// Whether `node` takes its parts. An origin takes back the lasting records of its earlier boots, which it may have lost: all
-    /// values, and a stream that its survivors do not replace.
+    /// Whether `node` takes its parts.
     pub fn is_for(&self, links: &Links, node: NodeId) -> bool {
+        self.is_of_use_to(links, node) && self.is_within_hops(links, node)
+    }
+
+    /// The same at any distance. An origin takes back the lasting records of its earlier boots, which it may have lost: all
+    /// values, and a stream that its survivors do not replace.
+    pub fn is_of_use_to(&self, links: &Links, node: NodeId) -> bool {
         !self.has_survived
             && (node != self.origin
                 || self.is_lasting
                     && self.heir != Some(links.session(node).boot)
                     && links.session(node).boot != self.boot)
-            && self.is_within_hops(links, node)
     }
 
     /// What stands for its boot in a frontier.

@@ -160,7 +160,7 @@ impl Urgent {
         }
     }
 
-    /// The nodes that are known to be drained of a feed, if `node` has all that this one would send it of that stream.
+    /// The nodes that are known to be drained of a feed, if `node` has all that this one would send it of that stream, were it nearer to the origin.
     fn drained_for(
         &self,
         now: Time,
@@ -172,7 +172,7 @@ impl Urgent {
             self.find_feed(kind, origin, boot).map_or(NodeSet::EMPTY, |index| self.feeds[index].drained);
         let of_stream = self
             .active_feeds()
-            .filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin) && feed.is_for(links, node));
+            .filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin) && feed.is_of_use_to(links, node));
         let has_all =
             of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now));
         (has_all && boot != self.boot && !self.revivals.has(kind) && !self.revivals.has_copies)
