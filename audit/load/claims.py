@@ -55,8 +55,8 @@ async def _take_away(application: Application) -> None:
     while application.is_loading():
         fences = {task.name: task.fence for task in await client.claims()}
         task = random.choice([_chore(), *(name for name in fences if name in _HOT_TASKS)])
-        # Releases before 0.7, from which a run may upgrade, took the fence for an upper bound.
-        is_wrong = random.random() < 0.2 and not (await client.status()).version.startswith(("0.5.", "0.6."))
+        # Earlier releases took the fence for an upper bound. An upgrade is over once the team has grown.
+        is_wrong = random.random() < 0.2 and len(application.nodes) > len(application.team.founders)
         fence = fences.get(task, 1) + _FAR_AHEAD * is_wrong
         reopen = random.random() < 0.5
         call = application.recorder.call(
