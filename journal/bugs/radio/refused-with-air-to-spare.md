@@ -13,7 +13,7 @@ the share of the teammates that are present, which the reports of those that had
 | cause | fix | case |
 | --- | --- | --- |
 | Records were priced with 800 µs for each frame, on radios that take under 100. | The measured overhead counts: by the latency, or behind a long delay by the spacing of frames. | `full-107000024` |
-| A flow of 0.1% of the air was refused beside its node's debt on a slow radio, or beside the reports of a flood that had ended. | Such trickles are never refused. | `radios-96001006`, `refused-after-flood` |
+| A flow of 0.1% of the air was refused beside its node's debt on a slow radio. | Such trickles are never refused. | `radios-96001006` |
 | A teammate that had gone lingered as a neighbour on a slow further radio, so streams were priced by that one. | It counts only if it has spoken there since it fell silent on the others. | `radios-96001355` |
 
-**Open.** `late/refused-with-air-to-spare.toml` has 7 refusals where it had 61. The known issues name the other cases.
+**Open.** `late/refused-with-air-to-spare.toml` has 7 refusals where it had 61. `refused-after-flood` passed once with the rule for trickles and was taken for fixed, but other frames showed it again. Its flow is just above a trickle, beside what absent flooders had last reported. The known issues name the other cases.

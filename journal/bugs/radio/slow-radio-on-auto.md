@@ -21,6 +21,7 @@ What failed on the way:
 - Samples that shared a frame agreed by chance, and a jittery 128 kbps passed for 1 Mbps.
 - The measure for declared rates, as a second source, took 2 Mbps for 240 kbps: it is relative to the gauge, which runs high. It now counts only once the rate is fixed.
 - The gauge at twice the finding, as the sign of a fast unicast link, undid each finding within seconds.
+- The least lags were kept when the rate rose. They were net of the old airtime, so a queue of 25 ms seemed to stand for half a minute.
 - Starting every radio as the slowest was not built. It would refuse poses on fast radios at each boot. Only bulk and greetings start slowly.
 
 What is left: a record that is written in the first 0.2 s of a whole team's start, and the seconds after a sudden fall of the rate. A channel that falls sixteenfold takes in 1.6 s of queue in the 100 ms before any listener can tell.

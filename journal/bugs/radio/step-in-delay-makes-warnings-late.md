@@ -21,7 +21,21 @@ Open, but far rarer.
 
 Shorter windows would also apply in a long jam, where a real queue may stand still by chance.
 
-**What is left.** The first frames after a step look just like a queue. With jitter there is no sharp floor, and the step takes as long as before.
+A second attempt, on six seeds with 173,726 deliveries:
+
+| rule | late | with 10 ms of jitter | `faded-channel-is-late`, of 72,940 |
+| --- | --- | --- | --- |
+| Three touches within 1 ms | 11 | 156 | 50 |
+| Three within 5% | 9 | 33 | 60 |
+| Two within 5% | 4 | 11 | 265 |
+| Three within 5 ms, or two within 1 ms | 5 | 30 | 80 |
+| Guesses resume sooner after a jam | 16 | 156 | |
+| Last calls back off only for a lasting queue | 5 | 191 | |
+
+On sixteen seeds the last column is 200 for the first rule and 210 for the fourth. That one was built, and taken out again: with it, `groups_that_never_hear_each_other_both_get_air`
+and `patchy_short_loses_no_air_to_guards_where_frames_never_collide` failed, probably because real queues passed for longer ways. Telling a stepped lag at once left the first column as it was, and raised the second from 134 to 220 on eight seeds, together with the other changes of that day.
+
+**What is left.** A sender's first frame after a step looks just like a queue, and its second comes a round later. A record that is lost in that round has 300 ms left, of which the way takes 100.
 
 **Cost.** None found: four scenarios of fades and one of a flood had the same numbers of deliveries and of late ones, on eight seeds each.
 

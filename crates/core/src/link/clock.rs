@@ -45,11 +45,13 @@ pub struct LagMeter {
     least: i64,
     at: Time,
     plateau: Plateau,
+    /// Whether the least lag is beside the airtime of another rate. The next frame replaces it.
+    pub is_stale: bool,
 }
 
 impl Default for LagMeter {
     fn default() -> Self {
-        Self { least: i64::MAX / 2, at: Time::ZERO, plateau: Plateau::default() }
+        Self { least: i64::MAX / 2, at: Time::ZERO, plateau: Plateau::default(), is_stale: false }
     }
 }
 
@@ -60,6 +62,9 @@ impl LagMeter {
 
     pub fn wait(&mut self, now: Time, stamp: Time, (bytes, airtime): (usize, Duration)) -> Duration {
         let lag = now.0 as i64 - stamp.0 as i64 - airtime.as_micros() as i64;
+        if self.is_stale {
+            *self = Self::default();
+        }
         // The least lag creeps up, or drift would look like a growing queue. After a silence it creeps less,
         // because a guess that is too high hides a real queue.
         let since = (now - self.at).as_micros() as i64;

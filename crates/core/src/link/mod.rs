@@ -235,6 +235,10 @@ impl Links {
         self.intervals = Intervals::measured(&self.schema.team, radio, rate);
         self.pressed_gap = self.intervals.answer_gap.max(ms(5));
         self.measured = NodeSet::EMPTY;
+        self.peers
+            .iter_mut()
+            .flat_map(|peer| &mut peer.session)
+            .for_each(|session| session.lag.is_stale = true);
     }
 
     /// How long a UDP payload of `bytes` for `audience` holds the channel.

@@ -28,11 +28,17 @@ const MOST_LAG: Duration = ms(30);
 const FLOOD_FACTOR: f64 = 1.5;
 /// It counts as a flood for this long after that, or after it has used up its allowance.
 const FLOOD_TIME: Duration = Duration::from_secs(1);
+/// In a jam, a write of a stream is charged one more frame after this long, up to so many. That wears off by one in this time.
+const CROWDING_RISE: Duration = ms(200);
+const MOST_CROWDING: f64 = 2.0;
+const CROWDING_FALL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub struct Backpressure {
     /// How far the limit is above [`FIRST_SHARE`], as of when.
     rise: (f64, Time),
+    /// How many bare frames a write of a stream is charged for each copy, beside its bytes.
+    pub crowding: f64,
     /// How long frames wait in the radios.
     queue: Duration,
     /// The neighbours whose last frame had no room for all the parts that were due, and since when there have been any.
@@ -43,6 +49,13 @@ impl Backpressure {
     /// Follows the share of the air that the team asks for, and the radios' queue.
     pub fn follow(&mut self, now: Time, used: f64, queue: Duration) {
         self.queue = queue;
+        let elapsed = now - self.rise.1;
+        self.crowding = match self.lag(now) > MOST_LAG * 2 {
+            true => {
+                (self.crowding + elapsed.min(VERSION_GAP).div_duration_f64(CROWDING_RISE)).min(MOST_CROWDING)
+            }
+            false => (self.crowding - elapsed.div_duration_f64(CROWDING_FALL)).max(0.0),
+        };
         let aim = (used + HEADROOM).clamp(FIRST_SHARE, MOST_SHARE);
         let kept = (-(now - self.rise.1).div_duration_f64(FOLLOW_TIME)).exp();
         self.rise = (aim + (self.limit(now).max(FIRST_SHARE) - aim) * kept - FIRST_SHARE, now);

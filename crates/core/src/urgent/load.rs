@@ -49,6 +49,11 @@ const BURST_SHARE: f64 = MOST_SHARE / 3.0;
 const SPARE_TIME: Duration = Duration::from_millis(30);
 /// Its retransmissions take this many times their air, since each round of them waits for an acknowledgement.
 const RETRANSMISSION_WEIGHT: f64 = 3.0;
+/// Without broadcast the radio retransmits too, which no node sees. A large record allows for so many such tries of each frame.
+const UNSEEN_TRIES: f64 = 0.15;
+/// The measured loss swings by up to this factor by chance. Within that, the largest record goes by its mean over this time.
+const LOSS_NOISE: f64 = 1.4;
+const USUAL_TIME: Duration = Duration::from_secs(20);
 /// Among hidden nodes, a new flow's offer is held against this part of its allowance.
 const HIDDEN_START: f64 = 0.5;
 /// However large the team, a flow that needs less is not taken for a flood because its records collide.
@@ -60,6 +65,8 @@ const TRICKLE: f64 = UNANNOUNCED_SHARE / MOST_SHARE;
 const RECORD_HEADER_BYTES: usize = 14;
 /// Records below this share of a frame go in one together, if they are many.
 const SHARED_FRAME: f64 = 0.25;
+/// Writes that are closer together than this share a frame.
+const SHARING_TIME: Duration = Duration::from_millis(40);
 /// A version that takes this many times the air of the one before it counts as a new key's.
 const GROWTH_FACTOR: u32 = 4;
 /// A link that loses more is too poor for P6, and costs no more than this one.
@@ -80,6 +87,8 @@ pub struct Load {
     /// How many frames it takes to try every neighbour once, and to reach them all.
     copies: f64,
     tries: f64,
+    /// The retransmissions for each copy as a rule, and as of when.
+    usual_repeats: (f64, Time),
     /// The channel's real rate, as a share of the declared one.
     pub capacity: f64,
     /// The share of the nodes that can report their demands, of those that could lately.
@@ -88,6 +97,8 @@ pub struct Load {
     equal_share: f64,
     /// The largest record of a type that states no limit.
     usual_bytes: usize,
+    /// When a write of a stream was last admitted.
+    streamed_at: Time,
     /// The deadline of the last burst.
     pub burst_until: Time,
     pub announcements: Announcements,
@@ -130,10 +141,12 @@ impl Load {
             prices: BTreeMap::new(),
             copies: 1.0,
             tries: 1.0,
+            usual_repeats: (0.0, Time::NEVER),
             capacity: 1.0,
             present: 1.0,
             equal_share: MOST_SHARE / schema.team.nodes.len() as f64,
             usual_bytes: UrgentLimits::new(DEADLINE, None, None, &schema.team.radio).max_bytes,
+            streamed_at: Time::ZERO,
             burst_until: Time::ZERO,
             announcements: Announcements::default(),
             congestion: Backpressure::default(),
@@ -192,6 +205,10 @@ impl Load {
         let left = (links.usual(now) - near).iter().filter(|node| links.last_heard(*node).is_some()).count();
         self.present = (near.len() + 1) as f64 / (near.len() + 1 + left) as f64;
         (self.copies, self.tries) = frames(links);
+        let ((usual, at), repeats) = (self.usual_repeats, self.tries / self.copies - 1.0);
+        let gain = if at == Time::NEVER { 1.0 } else { (now - at).div_duration_f64(USUAL_TIME).min(1.0) };
+        let usual = (usual + (repeats - usual) * gain).min(repeats * LOSS_NOISE).max(repeats / LOSS_NOISE);
+        self.usual_repeats = (usual, now);
     }
 
     /// Counts all of `records` against their flows, or none. Returns a ticket if they must wait, as they do if
@@ -214,10 +231,28 @@ impl Load {
                 false => flow.accepted.take(charge),
             }
         }
+        self.charge_frame(cx, records);
         if is_unannounced && self.is_burst(cx, records) {
             self.burst_until = cx.now + DEADLINE;
         }
         Ok(must_wait.then(|| self.announcements.ticket(is_unannounced)))
+    }
+
+    /// Charges a stream for the frame that a write opens, as far as the channel has been jammed. Records are priced as if they
+    /// shared full frames. But sparse ones do not, and tiny ones then take many times their price.
+    fn charge_frame(&mut self, WriteContext { now, schema, .. }: WriteContext, records: Measured) {
+        let mut kinds = records.shared().map(|(record, _)| record.kind);
+        let Some(kind) =
+            kinds.find(|kind| schema[*kind].policy == Policy::All && !self.prices.contains_key(kind))
+        else {
+            return;
+        };
+        let alone =
+            (now - std::mem::replace(&mut self.streamed_at, now)).div_duration_f64(SHARING_TIME).min(1.0);
+        let frames = if self.intervals.broadcast { 1.0 } else { 2.0 } * alone * self.congestion.crowding;
+        let air = (self.overhead + self.intervals.base_rate.packet_time(ANNOUNCEMENT_BYTES)).mul_f64(frames);
+        let Flow { accepted, wanted, .. } = self.flows.entry(kind).or_default();
+        wanted.iter_mut().chain([accepted]).for_each(|usage| usage.needed.add(now, air));
     }
 
     /// Whether a write that is unannounced is more than the ripple of a steady flow, or of a light load.
@@ -284,7 +319,9 @@ impl Load {
             true => (LONGEST_AIR, DEADLINE - SPARE_TIME - self.announcements.wait, RETRANSMISSION_WEIGHT),
             false => (DEADLINE, DEADLINE, 1.0),
         };
-        let tries = self.copies + (self.tries - self.copies) * weight;
+        let is_retried = !self.intervals.broadcast && !self.intervals.is_dedicated;
+        let unseen = if is_retried && weight > 1.0 { UNSEEN_TRIES } else { 0.0 };
+        let tries = self.copies * (1.0 + self.usual_repeats.0.max(unseen) * weight);
         // A record that is too large only for a slower radio is still in time for the other neighbours.
         let rates = self.prices.get(kind).map(|price| price.intervals.base_rate);
         let least = rates.into_iter().fold(self.nominal_rate, Ord::max).bytes_time(size);

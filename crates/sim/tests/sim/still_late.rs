@@ -86,6 +86,36 @@ fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
     expect_break_within(51005636..=51005636, Promise::Service, evidence, "slow-change-after-disk-faults");
 }
 
+#[test]
+fn tiny_records_that_fill_a_slow_radio_are_still_late() {
+    expect_break(Promise::P6, "tiny-records-fill-slow-radio");
+}
+
+#[test]
+fn small_records_that_collide_without_broadcast_are_still_late() {
+    expect_break(Promise::P6, "small-records-collide-without-broadcast");
+}
+
+#[test]
+fn many_poses_without_broadcast_are_still_late() {
+    expect_break(Promise::P6, "many-poses-without-broadcast");
+}
+
+#[test]
+fn the_slowest_radio_is_still_late() {
+    expect_break(Promise::P6, "slowest-radio-is-late");
+}
+
+#[test]
+fn a_sudden_fall_of_the_rate_is_still_late() {
+    expect_break(Promise::P6, "sudden-fall-of-rate");
+}
+
+#[test]
+fn many_scattered_members_still_meet_late() {
+    expect_break(Promise::P6, "many-scattered-members");
+}
+
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {
@@ -101,6 +131,11 @@ fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
 fn a_version_still_falls_after_many_lost_disks() {
     let name = "version-falls-after-many-lost-disks";
     expect_break_within(95003467..=95003467, Promise::P4, "after it had seen a newer value", name);
+}
+
+#[test]
+fn a_write_is_still_refused_after_a_flood() {
+    expect_break_within(95004376..=95004376, Promise::Service, "air to spare", "refused-after-flood");
 }
 
 #[test]

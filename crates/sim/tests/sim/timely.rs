@@ -56,6 +56,13 @@ fn a_link_that_becomes_fast_is_not_held_to_the_rate_of_the_others() {
     }
 }
 
+/// Those that are late were mostly accepted before the jam showed.
+#[test]
+fn small_records_are_refused_once_their_frames_jam_the_channel() {
+    assert_late_at_most_once_in(8, 1200, &play_seeds("../late/tiny-records-fill-slow-radio"));
+    assert_late_at_most_once_in(3, 1200, &play_seeds("../late/small-records-collide-without-broadcast"));
+}
+
 #[test]
 fn the_table_of_bids_leaves_a_crowd_air_for_its_bulk() {
     for report in play_seeds("crowd-with-hidden-node") {
