@@ -188,7 +188,7 @@ pub struct Mark {
 impl Event {
     pub(crate) fn new(place: RecordId, replaces: Vec<BootId>, record: Option<Record>) -> Self {
         let deletion = record.as_ref().and_then(Deletion::of);
-        Self { place, replaces, record: record.filter(|_| deletion.is_none()), deletion }
+        Self { place, replaces, record: record.filter(|_| deletion.is_none()), deletion, link: 0 }
     }
 }
 
@@ -238,7 +238,7 @@ impl Token {
         }
         let version = event.record.as_ref().map_or(0, |record| record.version);
         let mark = self.0.entry((kind, origin, boot)).or_default();
-        *mark = Mark { seq, version: version.max(mark.version) };
+        *mark = Mark { seq, version: version.max(mark.version).max(event.link) };
     }
 }
 
@@ -275,6 +275,8 @@ pub struct Event {
     pub record: Option<Record>,
     /// Comes without a record.
     pub deletion: Option<Deletion>,
+    /// The least version of the mark that it sets. By that a token knows what its boot follows.
+    pub link: u64,
 }
 
 /// Names a call that is answered later.

@@ -18,6 +18,11 @@ Keeping the last 16 would only move the bound to backups of one day, for tokens 
 **Tried, and taken out.** A mark's [link](../../links.md) also named its chain's first boot, and a disk that was put back noted where each stream ended. A token of that disk and chain then passed that place, once no teammate knew its boots.
 The script held in ten runs of ten. But disks that are put back unannounced, write, and get `rille restored` only then look the same, and their new records would be skipped with no gap. That is worse than a repeat. It was reasoned, not played.
 
-**Left to try.** Refuse a token whose implying mark nobody knows, if its chain is known.
+**Fix.** The node cannot know, but it can tell that it cannot. A mark whose link names a parent without a mark has taken the place of earlier ones. If no teammate knows its boot, and the token
+has not passed that parent by another mark, the subscription fails with `Invalid` at the first record that may lie before it. A link also names its chain's first boot, so a team of empty disks refuses
+nothing. The bridge knows its messages by their ids, so it takes the links out and goes on.
 
-**Tests.** `known-15-token-repeats-after-all-disks-go-back`, `known-15-token-repeats-after-all-disks-go-back --two-days` and `token-repeats-after-second-team-restore` show it. It is open.
+**Cost.** The whole subscription ends, with its other types. A token of 0.6.0, or a mark that 0.6.0's client has made for a teammate's boot, has no link, and still repeats.
+
+**Tests.** `a_token_is_refused_rather_than_repeat_records_when_all_disks_go_back`. The simulator fails on any refusal. `known-15-token-repeats-after-all-disks-go-back`, also with `--two-days`, and
+`token-repeats-after-second-team-restore` now accept a refusal where all disks have gone back. Each fails on the build before, and held in ten runs of ten.

@@ -327,6 +327,19 @@ impl Node {
         self.subscriptions.get(&subscription).is_some_and(|subscription| subscription.runs().is_stalled())
     }
 
+    /// Refuses a subscription that has no next event because its token may or may not have passed that.
+    pub fn check_subscription(&self, subscription: SubscriptionId) -> Result<(), Refusal> {
+        match self.subscriptions.get(&subscription).and_then(|it| it.runs().undecidable()) {
+            Some((kind, origin)) => Err(Refusal::Invalid(format!(
+                "every disk that knew this token's place in {:?} of {:?} has been lost or put back, so nobody can tell which \
+                 records it has passed. Subscribe without it, or delete its cursor, and know the records by their ids",
+                self.schema[kind].name,
+                self.schema.team.nodes[origin.index()]
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Closes a subscription.
     pub fn unsubscribe(&mut self, subscription: SubscriptionId) {
         self.subscriptions.remove(&subscription);

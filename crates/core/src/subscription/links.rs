@@ -1,11 +1,12 @@
 //! Lets a token say where each of its boots lies on its chain, in case no disk knows that any more.
 //!
-//! The records of bulk `all` types have no versions, so a mark's version is free for a *link*: hashes of its boot and of that one's
-//! parent. Marks get theirs when a subscription begins. The stamp then has the one for the node's
-//! own boot, which may write later. A mark without a link may imply anything.
+//! The records of bulk `all` types have no versions, so a mark's version is free for a *link*: hashes of its boot's parent, and of its
+//! chain's first boot. A boot's first event brings it. For older clients, marks get theirs when a subscription begins, and the stamp
+//! names the parent of the node's own boot, which may write later. A mark without a link may imply anything.
 //!
 //! Invariant: a link states only facts about boots, which never change.
 
+use rille_log::RunNo;
 use rille_types::{BootId, TypeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,53 +16,89 @@ use crate::wire::{Ancestry, RunName};
 use crate::{Mark, RecordId, Token};
 
 const HASH_BITS: u32 = 30;
-/// Set in each link. The lowest bit is the stamp's own.
+/// Set in each link.
 const PRESENT: u64 = 1 << 61;
+/// Set in a mark's link that names its chain. In a stamp this bit is the stamp's own.
+const HAS_ROOT: u64 = 1;
 
 #[derive(Clone, Copy)]
-struct BootLink {
-    boot: u64,
+pub(super) struct BootLink {
     /// A chain's first boot is its own.
     parent: u64,
+    root: Option<u64>,
 }
 
 fn hash(boot: BootId) -> u64 {
     xxh3_64(&boot.0) >> (u64::BITS - HASH_BITS)
 }
 
+fn pack([low, high]: [u64; 2]) -> u64 {
+    PRESENT | (low | high << HASH_BITS) << 1
+}
+
+fn unpack(version: u64) -> Option<[u64; 2]> {
+    (version & PRESENT != 0).then(|| [0, 1].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS)))
+}
+
+fn parent_of(boot: BootId, ancestry: Ancestry) -> Option<u64> {
+    Some(hash(if ancestry == Ancestry::First { boot } else { ancestry.parent()?.0 }))
+}
+
+fn root_of(store: &Store, no: RunNo) -> Option<u64> {
+    let first = &store[store.ancestors(no).last().map_or(no, |(first, _)| first)];
+    (first.ancestry == Ancestry::First).then(|| hash(first.name.boot))
+}
+
 impl BootLink {
-    fn decode(version: u64) -> Option<Self> {
-        let [boot, parent] = [0, 1].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS));
-        (version & PRESENT != 0).then_some(Self { boot, parent })
-    }
-
     fn encode(self) -> u64 {
-        PRESENT | (self.boot | self.parent << HASH_BITS) << 1
-    }
-
-    fn new(boot: BootId, ancestry: Ancestry) -> Option<Self> {
-        let parent = if ancestry == Ancestry::First { boot } else { ancestry.parent()?.0 };
-        Some(Self { boot: hash(boot), parent: hash(parent) })
+        pack([self.root.unwrap_or(0), self.parent]) | self.root.map_or(0, |_| HAS_ROOT)
     }
 
     fn of_known(store: &Store, name: RunName) -> Option<Self> {
-        Self::new(name.boot, store.ancestries(name).next()?)
+        let parent = parent_of(name.boot, store.ancestries(name).next()?)?;
+        Some(Self { parent, root: root_of(store, store.first_span(name)?.0) })
     }
 
     fn of_mark(token: &Token, place: RecordId) -> Option<Self> {
-        let marks = [place.boot, STAMP].map(|boot| token.0.get(&(place.kind, place.origin, boot)));
-        marks
-            .into_iter()
-            .filter_map(|mark| Self::decode(mark?.version))
-            .find(|it| it.boot == hash(place.boot))
+        let [own, stamp] = [place.boot, STAMP]
+            .map(|boot| token.0.get(&(place.kind, place.origin, boot)).map_or(0, |mark| mark.version));
+        match (unpack(own), unpack(stamp)) {
+            (Some([root, parent]), _) => Some(Self { parent, root: (own & HAS_ROOT != 0).then_some(root) }),
+            (None, Some([boot, parent])) if boot == hash(place.boot) => Some(Self { parent, root: None }),
+            _ => None,
+        }
     }
+
+    /// That of a token's place, if it has one.
+    pub(super) fn of(store: &Store, token: &Token, place: RecordId) -> Option<Self> {
+        Self::of_mark(token, place).filter(|_| store.is_of_records(place.kind))
+    }
+
+    pub(super) fn follows(self, boot: BootId) -> bool {
+        self.parent == hash(boot)
+    }
+
+    /// Whether its mark is known to imply nothing that the token's other marks do not say.
+    pub(super) fn stands_alone(self, token: &Token, place: RecordId) -> bool {
+        self.follows(place.boot) || token.others(place.boot_key()).any(|(boot, _)| self.follows(boot))
+    }
+
+    /// Whether a run may be on its chain. One that starts with a gap is on none.
+    pub(super) fn may_share_chain(self, store: &Store, no: RunNo) -> bool {
+        root_of(store, no).is_some_and(|root| self.root.is_none_or(|own| own == root))
+    }
+}
+
+/// What the first event of a boot says of it, or 0.
+pub(super) fn of_event(store: &Store, name: RunName) -> u64 {
+    store.is_of_records(name.kind).then(|| BootLink::of_known(store, name)).flatten().map_or(0, BootLink::encode)
 }
 
 /// What the stamp of a type says of this boot.
 pub(super) fn of_this_boot(store: &Store, kind: TypeId) -> u64 {
-    BootLink::new(store.boot, store.own_ancestry(kind))
+    parent_of(store.boot, store.own_ancestry(kind))
         .filter(|_| store.is_of_records(kind))
-        .map_or(0, BootLink::encode)
+        .map_or(0, |parent| pack([hash(store.boot), parent]))
 }
 
 fn places(store: &Store, token: &Token, kind: TypeId) -> Vec<RecordId> {
@@ -73,17 +110,9 @@ fn places(store: &Store, token: &Token, kind: TypeId) -> Vec<RecordId> {
 pub(super) fn add(store: &Store, token: &mut Token, kind: TypeId) {
     for place in places(store, token, kind) {
         if let Some(link) =
-            BootLink::of_mark(token, place).or_else(|| BootLink::of_known(store, place.into()))
+            BootLink::of_known(store, place.into()).or_else(|| BootLink::of_mark(token, place))
         {
             token.0.insert(place.boot_key(), Mark { seq: place.seq, version: link.encode() });
         }
     }
-}
-
-/// Whether a mark is known to imply nothing that the token's other marks do not say.
-pub(super) fn stands_alone(store: &Store, token: &Token, place: RecordId) -> bool {
-    let has_parent =
-        |link: BootLink| token.others(place.boot_key()).any(|(boot, _)| hash(boot) == link.parent);
-    store.is_of_records(place.kind)
-        && BootLink::of_mark(token, place).is_some_and(|link| link.parent == link.boot || has_parent(link))
 }

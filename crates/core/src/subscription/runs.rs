@@ -7,6 +7,7 @@
 //! - A token only moves this cursor. A mark that this disk does not know stays pending, and takes effect when teammates
 //!   bring its boot, before any of that is read.
 //! - While a pending mark may imply that some of a stream was read, only the boots with marks of their own go on.
+//! - If it does imply more, and no disk knows what, the token is refused at the first record that it may have read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::early::EarlyMarks;
+use super::links::BootLink;
 use super::marks::{Marks, widely_known};
 use super::{Floors, links, meaning, repeats};
 use crate::store::record::Content;
@@ -46,6 +48,10 @@ pub struct RunCursor {
     alone: BTreeSet<RunName>,
     /// The streams in which a pending mark may imply more, each with a boot that teammates are being asked about, if any.
     unsure: BTreeMap<Stream, Option<RunName>>,
+    /// The boots whose marks have taken the place of earlier ones, while this disk knows neither them nor that their parents were read.
+    orphans: BTreeMap<RunName, BootLink>,
+    /// A stream with a record that one of those may imply, though no teammate knows it either.
+    undecidable: Option<Stream>,
     /// The runs that may have something to read.
     open: BTreeSet<RunNo>,
     /// The branches that have been read as far as they are here.
@@ -67,7 +73,10 @@ impl RunCursor {
         for (place, next) in
             meaning::offsets(&store.schema, token).filter(|(place, _)| cursor.kinds.contains(&place.kind))
         {
-            cursor.alone.extend(links::stands_alone(store, token, place).then_some(RunName::from(place)));
+            match BootLink::of(store, token, place) {
+                Some(link) if link.stands_alone(token, place) => _ = cursor.alone.insert(place.into()),
+                link => cursor.orphans.extend(link.map(|link| (RunName::from(place), link))),
+            }
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
         }
@@ -86,7 +95,7 @@ impl RunCursor {
         self
     }
 
-    /// The marks of a subscriber that has read all that it can. What waits here behind a hole is still to come.
+    /// The marks of a subscriber that has read all that it can. What waits here behind a hole or an earlier branch is still to come.
     pub fn token_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
         let durable = |store: &Store| -> u64 {
             kinds.iter().flat_map(|kind| store.runs_of(*kind)).map(|(_, run)| run.durable()).sum()
@@ -101,7 +110,15 @@ impl RunCursor {
     }
 
     fn marks_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
-        let is_started = |no: RunNo| store[no].rooted && store[no].durable().min(store.shown_end(no)) > 0;
+        let runs = || kinds.iter().flat_map(|kind| store.runs_of(*kind)).map(|(no, _)| no);
+        let waiting: BTreeMap<_, _> =
+            runs().filter_map(|no| Some((no, store.first_behind_branch(no)?))).collect();
+        let free_end = |no: RunNo| waiting.get(&no).copied().unwrap_or(u64::MAX);
+        let is_started = |no: RunNo| {
+            store[no].rooted
+                && store[no].durable().min(store.shown_end(no)).min(free_end(no)) > 0
+                && (waiting.is_empty() || store.ancestors(no).all(|(parent, len)| len <= free_end(parent)))
+        };
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {
                 is_started(child)
@@ -110,10 +127,10 @@ impl RunCursor {
             };
             store[no].children.iter().any(implies) && widely_known(store, no, 0) > 0
         };
-        let runs = kinds.iter().flat_map(|kind| store.runs_of(*kind)).map(|(no, _)| no);
         let mut token = Token::default();
-        for no in runs.filter(|no| is_started(*no) && !is_implied(*no)).collect::<Vec<_>>() {
+        for no in runs().filter(|no| is_started(*no) && !is_implied(*no)).collect::<Vec<_>>() {
             let end = if store.is_covered(no) { store[no].durable() } else { store.last_boundary(no) };
+            let end = end.min(free_end(no));
             let first = store[no].span_before(widely_known(store, no, 0).min(end));
             let later = |span: &Span| (span.end < end).then(|| store[no].span_at(span.end));
             for span in std::iter::successors(Some(first), later) {
@@ -128,6 +145,11 @@ impl RunCursor {
     /// Whether it waits for records that this node has had, and cannot read just now.
     pub fn is_stalled(&self) -> bool {
         !self.stalled.is_empty()
+    }
+
+    /// A stream that cannot go on, because nobody can tell whether the token has passed its next record.
+    pub fn undecidable(&self) -> Option<Stream> {
+        self.undecidable
     }
 
     /// How far a run has been read. All of it, if it is not of this subscriber's types.
@@ -163,9 +185,22 @@ impl RunCursor {
         }
         let pending: Vec<_> =
             marks.into_iter().filter(|mark| is_rootless || store.locate(*mark).is_none()).collect();
+        let is_parent_read = |link: BootLink| {
+            let mut resumed = self.resumed.iter().map(|(no, end)| (&store[*no], *end));
+            resumed.any(|(run, end)| {
+                let mut spans = (0..run.span_count()).map(|index| run.span(index));
+                (run.name.kind, run.name.origin) == stream
+                    && spans.any(|span| span.start < end && link.follows(span.name.boot))
+            })
+        };
+        self.orphans.retain(|name, link| {
+            (name.kind, name.origin) != stream || store.find(name).is_none() && !is_parent_read(*link)
+        });
+        let is_awaited =
+            |name: RunName| store.may_imply_more(name) || self.orphans.contains_key(&name) && store.is_sought(name);
         let mut names =
             pending.iter().map(|mark| RunName::from(*mark)).filter(|name| !self.alone.contains(name));
-        let sought = names.find(|name| store.may_imply_more(*name) && store.find(name).is_none());
+        let sought = names.find(|name| is_awaited(*name) && store.find(name).is_none());
         if is_rootless || sought.is_some() {
             self.unsure.insert(stream, sought);
         } else if self.unsure.remove(&stream).is_some() {
@@ -308,7 +343,8 @@ impl RunCursor {
                 let mut replaces =
                     if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
                 replaces.extend(self.early.take_passed(no, place));
-                return Some(Event::new(place, replaces, record));
+                let link = if is_new_boot { links::of_event(store, place.into()) } else { 0 };
+                return Some(Event { link, ..Event::new(place, replaces, record) });
             }
         }
     }
@@ -416,10 +452,17 @@ impl RunCursor {
     }
 
     /// Whether a pending mark may imply that the byte at `offset` was read. This boot's records came after any token.
-    fn is_unsure(&self, store: &Store, no: RunNo, offset: u64) -> bool {
-        self.unsure.contains_key(&(store[no].name.kind, store[no].name.origin))
+    fn is_unsure(&mut self, store: &Store, no: RunNo, offset: u64) -> bool {
+        let stream = (store[no].name.kind, store[no].name.origin);
+        let is_awaited = self.unsure.contains_key(&stream);
+        let mut orphans = self.orphans.iter().filter(|(name, _)| (name.kind, name.origin) == stream);
+        let is_unsure = (is_awaited || orphans.any(|(_, link)| link.may_share_chain(store, no)))
             && !self.marks.has(store, no, store[no].span_at(offset))
-            && !store.is_of_this_boot(no, offset + 1)
+            && !store.is_of_this_boot(no, offset + 1);
+        if is_unsure && !is_awaited {
+            self.undecidable = Some(stream);
+        }
+        is_unsure
     }
 
     /// Whether `offset` is a mark inside a record, whose start may have come back since the subscriber had its gap.

@@ -183,3 +183,36 @@ fn after_any_noticed_faults_replays_are_in_order_and_a_token_gets_each_record_on
     }
     assert_eq!(failed, []);
 }
+
+#[test]
+fn a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk() {
+    for is_restored in [false, true] {
+        let mut team = Script::new(2, None);
+        write(&mut team, 0..1, 2);
+        team.run(3);
+        let backup = team.disks[0].snapshot();
+        write(&mut team, 1..1000, 2000);
+        team.run(30);
+        team.group(&[]);
+        team.replace_disk(0, if is_restored { backup } else { SimDisk::new(9) });
+        write(&mut team, 1000..1001, 2);
+        let (older, _) = team.subscribe(0, ALL, Start::Now);
+        team.group(&[0, 1]);
+        while team.nodes[0].counters().bulk_useful < 1_000_000 {
+            team.step();
+        }
+        write(&mut team, 1001..1002, 2);
+        let numbers = |team: &mut Script, subscription| {
+            Vec::from_iter(team.drain(0, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)))
+        };
+        assert!(!numbers(&mut team, older).contains(&1001), "nothing waits");
+        let (present, token) = team.subscribe(0, ALL, Start::Now);
+        team.run(30);
+        let (rest, (resumed, _)) = (numbers(&mut team, older), team.subscribe(0, ALL, Start::Token(token)));
+        for subscription in [present, resumed] {
+            let got = numbers(&mut team, subscription);
+            let missed = Vec::from_iter(rest.iter().filter(|it| !got.contains(it)));
+            assert!(missed.is_empty() && got.is_sorted() && got[0] == rest[0], "{is_restored}: {missed:?}");
+        }
+    }
+}

@@ -354,3 +354,56 @@ fn a_wait_does_not_call_a_record_lost_that_a_backup_may_bring() {
     team.run(5);
     assert_eq!(team.history(1, ALL), records(["in a drawer"]));
 }
+
+#[test]
+fn a_token_is_refused_rather_than_repeat_records_when_all_disks_go_back() {
+    for case @ (reader, backed_up) in [(0, Some(0)), (1, Some(0)), (1, Some(2)), (0, None), (1, None)] {
+        let (mut team, mut token) = (Script::new(2, None), Token::default());
+        let mut backups = [SimDisk::new(8), SimDisk::new(9)];
+        for boot in 0..5 {
+            let subscription;
+            team.restart(0);
+            (subscription, token) = team.subscribe(reader, ALL, Start::Token(token));
+            team.write(0, ALL, "", &[boot]);
+            team.run(3);
+            team.drain(reader, subscription).iter().for_each(|event| token.advance(event));
+            if backed_up == Some(boot) {
+                backups = [0, 1].map(|node| team.disks[node].snapshot());
+            }
+        }
+        backups.into_iter().enumerate().for_each(|(node, disk)| team.replace_disk(node, disk));
+        team.write(0, ALL, "", b"next");
+        team.restart(0);
+        let (subscription, _) = team.subscribe(reader, ALL, Start::Token(token));
+        team.run(20);
+        let got = first_bytes(&team.drain(reader, subscription));
+        let is_refused = team.nodes[reader].check_subscription(subscription).is_err();
+        // Empty disks have nothing that it may have read.
+        let expected = if backed_up.is_some() { (vec![], true) } else { (vec![Some(b'n')], false) };
+        assert_eq!((got, is_refused), expected, "{case:?}");
+    }
+}
+
+#[test]
+fn a_dead_teammate_holds_up_no_token_that_has_just_read_anothers_lost_boot() {
+    let mut team = Script::new(3, None);
+    team.write(0, ALL, "", b"first");
+    team.run(3);
+    team.group(&[0, 1]);
+    let backups = [0, 1].map(|node| team.disks[node].snapshot());
+    let (subscription, mut token) = team.subscribe(1, ALL, Start::Token(Token::default()));
+    team.restart(0);
+    team.write(0, ALL, "", b"lost");
+    team.run(3);
+    team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+    backups.into_iter().enumerate().for_each(|(node, disk)| team.replace_disk(node, disk));
+    team.write(0, ALL, "", b"next");
+    assert_eq!(resume(&mut team, 1, &mut token, 20), [Some(b'n')]);
+    // The lost boot's mark outlasts that of its parent, which is no reason to refuse the token.
+    team.group(&[0, 1, 2]);
+    for boot in 0..4 {
+        team.restart(0);
+        team.write(0, ALL, "", &[boot]);
+        assert_eq!(resume(&mut team, 1, &mut token, 10), [Some(boot)]);
+    }
+}

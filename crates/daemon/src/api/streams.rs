@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rille_client::proto::{self, Events};
-use rille_core::{Deferred, Event, Node, Refusal, Subscribe, SubscriptionId, Token};
+use rille_core::{Deferred, Event, Node, Refusal, Start, Subscribe, SubscriptionId, Token};
 use rille_types::{BootId, Time};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
@@ -54,7 +54,7 @@ struct Batch {
 }
 
 /// What follows a batch.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 enum Supply {
     #[default]
     More,
@@ -62,12 +62,17 @@ enum Supply {
     Dry,
     /// It has more, but cannot read it.
     Stalled,
+    /// It cannot go on from this token.
+    Refused(Refusal),
 }
 
 impl Batch {
     fn read(node: &mut Node, now: Time, id: SubscriptionId) -> Self {
         let batch = Self::gather(|deferred| node.next_event_deferring(now, id, deferred));
         match batch.supply {
+            Supply::Dry if let Err(refusal) = node.check_subscription(id) => {
+                Self { supply: Supply::Refused(refusal), ..batch }
+            }
             Supply::Dry if node.is_stalled(id) => Self { supply: Supply::Stalled, ..batch },
             _ => batch,
         }
@@ -180,6 +185,19 @@ impl Subscriber {
         ))
     }
 
+    /// Ends once the cursor that a subscription has made, or has given more types, is fsynced.
+    fn save_cursor(&self, of: &Subscription, name: &str) -> Result<impl Future<Output = Result<()>> + use<>> {
+        let shared = self.shared.clone();
+        self.shared.give_input(|boot, now| {
+            if boot.id != of.boot {
+                return Err(tonic::Status::unavailable("the node has restarted"));
+            }
+            let call = boot.node.set_cursor(now, name, Some(&Token::default())).map_err(replies::refusal)?;
+            let answer = boot.answer_to(call, None);
+            Ok(async move { Ok(answer.await.map(drop).map_err(|_| shared.why_ended())?) })
+        })?
+    }
+
     /// Follows a subscription until `pick` makes something of an event.
     pub async fn find<T>(&self, request: Subscribe, pick: impl Fn(Event) -> Option<T>) -> Result<T> {
         let (subscription, _, mut readiness) = self.open(request)?;
@@ -204,10 +222,15 @@ impl Subscriber {
         let (outbox, is_urgent) = (self.outbox.clone(), self.is_urgent(&request));
         let is_mixed = !is_urgent
             && request.kinds.iter().any(|kind| self.shared.team().types[kind.index()].limits.is_some());
+        let cursor = if let Start::Cursor(name) = &request.start { Some(name.clone()) } else { None };
         let (subscription, start, mut readiness) = self.open(request)?;
+        let cursor_saved = cursor.map(|name| self.save_cursor(&subscription, &name)).transpose()?;
         let mut start = replies::token(self.shared.team(), start);
         start.marks.extend(other_marks);
         Ok(self.outbox.stream(tokio_stream::empty(), async move |outlet| {
+            if let Some(saved) = cursor_saved {
+                saved.await?;
+            }
             outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;
             let mut moved_at = Instant::now();
             loop {
@@ -226,6 +249,7 @@ impl Subscriber {
                 }
                 let woken = match supply {
                     Supply::More => continue,
+                    Supply::Refused(refusal) => return Err(replies::refusal(refusal)),
                     Supply::Dry if until_caught_up => return Ok(()),
                     Supply::Stalled if until_caught_up => {
                         timeout_at(moved_at + STALL_PATIENCE, readiness.changed())

@@ -122,6 +122,9 @@ impl Subscriber {
                 Novelty::Repeat | Novelty::History => {}
             }
         }
+        if let Err(refusal) = cx.node.check_subscription(subscription) {
+            cx.fail(format!("refused a token: {refusal}"));
+        }
     }
 
     pub fn poll_at(&self) -> Time {

@@ -139,6 +139,21 @@ impl Store {
         }
     }
 
+    /// The start of the first boot in a run whose records wait for an earlier branch that is arriving.
+    pub fn first_behind_branch(&self, no: RunNo) -> Option<u64> {
+        let front = |other: RunNo| self[other].durable().min(self[other].end.saturating_sub(1));
+        let arriving = self.other_branches(no).filter(|other| {
+            self.is_arriving(*other) && front(*other) < self[*other].end.min(self.shown_end(*other))
+        });
+        let first_behind = |other: RunNo| {
+            let order = (self.reading_rank(other, front(other)), other);
+            (0..self[no].span_count()).map(|index| self[no].span(index).start).find(|start| {
+                !self.precedes((no, start + 1), (other, 0)) && order < (self.reading_rank(no, *start), no)
+            })
+        };
+        arriving.filter_map(first_behind).min()
+    }
+
     pub fn is_arriving(&self, no: RunNo) -> bool {
         let is_open = |(no, end): (RunNo, u64)| self[no].durable() < end;
         let first = std::iter::once((no, self.known_end(no)))

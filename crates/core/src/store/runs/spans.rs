@@ -100,7 +100,7 @@ impl Store {
         self.first_span(*name).map(|(no, _)| no)
     }
 
-    pub(in crate::store) fn first_span(&self, name: RunName) -> Option<(RunNo, Span)> {
+    pub fn first_span(&self, name: RunName) -> Option<(RunNo, Span)> {
         self.runs.by_name.get(&name).map(|no| (*no, self[*no].span(0))).or_else(|| {
             let runs =
                 self.runs.extended.range((name.kind, name.origin, 0)..=(name.kind, name.origin, RunNo::MAX));
