@@ -173,6 +173,6 @@ class _Writer:
         call = recorder.call("wait", name=name, peer=peer)
         try:
             wait = client.wait_received(receipt, peer) if peer else client.wait_replicated(receipt)
-            recorder.note("answer", call=call, replicated=await wait)
+            recorder.note("answer", call=call, replicated=bool(await wait))
         except rille.Error as error:
             recorder.fail(call, error)

@@ -113,7 +113,7 @@ def test_silence_is_unknown_and_a_record_that_no_node_knows_is_lost(team: list[N
     warning = lander.write("warning", "k", b"stop")
     answer = lander.confirm(warning, "rover-1", timeout=LONG)
     assert answer is rille.Confirmation.UNKNOWN and not answer
-    assert lander.wait_received(warning, "rover-1", timeout=LONG) is False
+    assert lander.wait_received(warning, "rover-1", timeout=LONG) is None
     team[1].resume()
 
 

@@ -26,8 +26,10 @@ type Sent = Vec<NewRecord>;
 pub enum Replication {
     /// Another node has fsynced the record.
     Replicated,
-    /// No node will confirm the record. It may have arrived all the same, which [`Client::confirm`] tells apart.
+    /// The record is [lost](Confirmation::Lost).
     Expired,
+    /// No node will confirm the record, but it [may have arrived](Confirmation::Unknown), or may yet.
+    Unknown,
 }
 
 /// What became of a record.
@@ -44,7 +46,11 @@ pub enum Confirmation {
 
 impl From<Confirmation> for Replication {
     fn from(confirmation: Confirmation) -> Self {
-        if confirmation == Confirmation::Received { Self::Replicated } else { Self::Expired }
+        match confirmation {
+            Confirmation::Received => Self::Replicated,
+            Confirmation::Lost => Self::Expired,
+            Confirmation::Unknown => Self::Unknown,
+        }
     }
 }
 

@@ -29,6 +29,8 @@ def _check_key(key: str) -> None:
     if not isinstance(key, str):
         raise TypeError(f"a key is a str, not {type(key).__name__}")
 
+_WAS_RECEIVED = {Confirmation.RECEIVED: True, Confirmation.LOST: False, Confirmation.UNKNOWN: None}
+
 
 class AsyncClient:
     """A client of one node, for asyncio. A `timeout` is in seconds, and ends in `TimeoutError`."""
@@ -65,13 +67,13 @@ class AsyncClient:
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
 
-    async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool:
-        """Waits until another node has fsynced the record. Returns False if none will confirm that."""
-        return await self.confirm(receipt, timeout=timeout) is Confirmation.RECEIVED
+    async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool | None:
+        """Waits until another node has fsynced the record. False means that it is lost, and None unknown."""
+        return _WAS_RECEIVED[await self.confirm(receipt, timeout=timeout)]
 
-    async def wait_received(self, receipt: Receipt, node: str, *, timeout: float | None = None) -> bool:
-        """Waits until the teammate `node` has fsynced the record. Returns False if it cannot say so."""
-        return await self.confirm(receipt, node, timeout=timeout) is Confirmation.RECEIVED
+    async def wait_received(self, receipt: Receipt, node: str, *, timeout: float | None = None) -> bool | None:
+        """Like `wait_replicated`, for the teammate `node`."""
+        return _WAS_RECEIVED[await self.confirm(receipt, node, timeout=timeout)]
 
     async def confirm(
         self, receipt: Receipt, node: str | None = None, *, timeout: float | None = None

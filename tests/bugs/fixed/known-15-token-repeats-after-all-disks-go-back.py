@@ -1,13 +1,16 @@
 """A stored token gives each record once (S1), also when every disk of the team is put back from a backup.
 
 Both nodes are backed up after a's first finding. a boots and writes four more times, and a subscriber stores its token after each. Both
-backups are put back. Expected: the token does not get the first finding again. `--control` puts back only a's.
+backups are put back. Expected: the token does not get the first finding again. It may be refused, as no disk can know.
+`--control` puts back only a's.
 --two-days: b is backed up after the second finding, which the token must not get again.
 """
 # Variants: --two-days
 
 import shutil
 import sys
+
+import rille
 
 import values_lab as lab
 
@@ -32,6 +35,9 @@ if last_saved:
     lab.need(lambda: len(list(a.client().subscribe("finding", follow=False))) > 1, 30, "a was not refilled")
 a.client().write("finding", "new", b"x")
 findings, keys = a.client().subscribe("finding", token=token), []
-while "new" not in keys:
-    keys.append(getattr(findings.next(timeout=60), "key", "a gap"))
+try:
+    while "new" not in keys:
+        keys.append(getattr(findings.next(timeout=60), "key", "a gap"))
+except rille.Invalid as refusal:
+    lab.verdict(not keys and not lab.CONTROL, f"the token got {keys}, and then: {refusal}")
 lab.verdict(str(last_saved) not in keys, f"the token got {keys}")

@@ -1,5 +1,7 @@
 """A stored token gives each record once when the whole team is put back from one announced backup, also for the second time.
 
+A token that is refused is given up, and the program goes on from the present.
+
 --control: the team is put back only once.
 """
 
@@ -16,9 +18,14 @@ def write_and_read(key):
     global token
     with rille.Client(a.dir) as client, client.subscribe("finding", token=token) as findings:
         assert client.wait_replicated(client.write("finding", key, b"x"), timeout=40)
-        while key not in got:
-            got.append(getattr(findings.next(timeout=40), "key", "gap"))
-        token = findings.token()
+        try:
+            while key not in got:
+                got.append(getattr(findings.next(timeout=40), "key", "gap"))
+            token = findings.token()
+        except rille.Invalid:
+            assert key in ("b0", "last"), f"the token was refused at {key}, with no restore"
+            with client.subscribe("finding", now=True) as present:
+                token = present.token()
 
 
 write_and_read("first")

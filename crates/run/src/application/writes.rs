@@ -114,7 +114,7 @@ impl Session<'_> {
         let outcome = self.client.wait_replicated(&receipt).await;
         self.recorder.observe(match outcome.context("it refused to wait for replication")? {
             Replication::Replicated => Observation::Replicated(id),
-            Replication::Expired => Observation::Expired(id),
+            Replication::Expired | Replication::Unknown => Observation::Expired(id),
         });
         Ok(id.kind)
     }
