@@ -125,7 +125,12 @@ impl Subscription {
                 continue;
             }
             match receive(&mut self.stream).await? {
-                Some(message) => self.received = message.events.into_iter(),
+                Some(message) => {
+                    self.received = message.events.into_iter();
+                    if let Some(checkpoint) = message.checkpoint {
+                        self.pass(checkpoint);
+                    }
+                }
                 None if self.until_caught_up && self.stream.is_some() => {
                     if self.is_second_pass || self.skipped.is_empty() {
                         return self.read_skipped().await;
@@ -154,13 +159,22 @@ impl Subscription {
         Ok(None)
     }
 
+    /// Lets the node prune what has been handed over. No event waits for the answer, and a failure only keeps records for longer.
+    fn pass(&self, checkpoint: proto::Checkpoint) {
+        let mut connection = self.client.connection.clone();
+        connection.patience = Duration::ZERO;
+        tokio::spawn(async move {
+            connection.call(Repeat::Never, |mut node| async move { node.pass_checkpoint(checkpoint).await }).await
+        });
+    }
+
     /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
     pub fn next_received(&mut self) -> Result<Option<Event>> {
         self.given.prune(|| self.client.floors());
-        for proto::Event { place, replaces, record, deletion } in self.received.by_ref() {
+        for proto::Event { place, replaces, record, deletion, link } in self.received.by_ref() {
             let place = place.ok_or(Error::BadAnswer("place for an event"))?;
             let record = record.map(Record::try_from).transpose()?;
-            self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version));
+            self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version).max(link));
             if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
                 // Even below its origin's floor it removes the values of others.
                 self.client.floors().note_deletion(
@@ -216,6 +230,7 @@ impl Subscription {
             start: Some(start),
             floors: self.floors_to_present(),
             until_caught_up: self.until_caught_up,
+            passes_checkpoints: true,
         };
         let open = self.client.connection.call(Repeat::Safe, |mut node| async move {
             let mut stream = node.subscribe(request.clone()).await?.into_inner();

@@ -140,6 +140,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         super().__init__(connection, finite=request.until_caught_up)
         self._floors = floors
         self._subscribe = request
+        request.passes_checkpoints = True
         self._received: deque[proto.Event] = deque()
         # Covers exactly the events that have left `_received`. None until the node has said where they start.
         self._token: Token | None = None
@@ -163,7 +164,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             event = self._received.popleft()
             place, message = id_from(event.place), event.record
             version = message.version
-            self._token.advance(place, event.replaces, version)
+            self._token.advance(place, event.replaces, version or event.link)
             if not event.HasField("record"):
                 if not event.HasField("deletion"):
                     return Gap(place)
@@ -229,6 +230,8 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         if events.HasField("start"):
             self._token = Token(events.start)
         self._received.extend(events.events)
+        if events.HasField("checkpoint") and not self._connection.closed:
+            self._connection.transport.tell("PassCheckpoint", events.checkpoint.SerializeToString())
 
 
 def _stage(task: Task) -> tuple[int, bool]:

@@ -68,6 +68,9 @@ class Transport(Protocol):
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes: ...
 
+    def tell(self, method: str, request: bytes) -> None:
+        """Starts a call whose outcome does not matter."""
+
     def stream(self, method: str, request: Message) -> Stream: ...
 
     def note_failure(self) -> None:
@@ -131,6 +134,9 @@ class AsyncioTransport:
             raise grpc.aio.AioRpcError(grpc.StatusCode.CANCELLED, nothing, nothing, "the client was closed")
         return answer.result()
 
+    def tell(self, method: str, request: bytes) -> None:
+        self._telling = _start(self._method(_SERVICE + method)(request))
+
     def stream(self, method: str, request: Message) -> Stream:
         call: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
         return _AsyncioStream(call(request.SerializeToString()))
@@ -190,6 +196,12 @@ class BlockingTransport:
             return methods(_SERVICE + method)(request, timeout=timeout)
         finally:
             self._callers.remove(caller)
+
+    def tell(self, method: str, request: bytes) -> None:
+        _, methods = self._open()
+        with suppress(ValueError):  # Another thread has closed the channel.
+            # A call that is collected is cancelled.
+            self._telling = methods(_SERVICE + method).future(request)
 
     def stream(self, method: str, request: Message) -> Stream:
         channel, _ = self._open()

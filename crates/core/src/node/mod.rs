@@ -53,7 +53,7 @@ use crate::link::AllLinks;
 use crate::schema::Schema;
 use crate::store::values::EntryBudget;
 use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
-use crate::subscription::{DeadMarks, Subscription, cursors};
+use crate::subscription::{RunCursor, DeadMarks, Subscription, cursors};
 use crate::urgent::Urgent;
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 
@@ -420,10 +420,10 @@ impl Node {
         let mut some_lag = self.absent_readers.is_some();
         let readers = self.subscriptions.values_mut().filter_map(|reader| {
             let keeps_up = reader.keeps_up();
-            some_lag |= !keeps_up;
-            (keeps_up || spare_readers).then_some(Subscription::runs(reader))
+            some_lag |= !keeps_up.client;
+            reader.kept_from(keeps_up, spare_readers)
         });
-        let readers: Vec<_> = places.iter().chain(readers).collect();
+        let readers: Vec<_> = places.iter().map(RunCursor::progress).chain(readers).collect();
         // The one reader of chunks has a cursor.
         let absent_readers = self.absent_readers.as_ref().filter(|_| what == Pruning::All);
         let passed = |store: &Store, no| {

@@ -340,6 +340,21 @@ impl Node {
         }
     }
 
+    /// Has pruning take a subscription's events for read only once a later checkpoint is passed. Call it before the first.
+    pub fn expect_checkpoints(&mut self, subscription: SubscriptionId) {
+        self.subscriptions.get_mut(&subscription).into_iter().for_each(Subscription::expect_checkpoints);
+    }
+
+    /// Numbers the place after the events that have been read.
+    pub fn set_checkpoint(&mut self, subscription: SubscriptionId) -> u64 {
+        self.subscriptions.get_mut(&subscription).map_or(0, Subscription::set_checkpoint)
+    }
+
+    /// Notes that the application has had the events before a checkpoint.
+    pub fn pass_checkpoint(&mut self, subscription: SubscriptionId, number: u64) {
+        self.subscriptions.get_mut(&subscription).into_iter().for_each(|it| it.pass_checkpoint(number));
+    }
+
     /// Closes a subscription.
     pub fn unsubscribe(&mut self, subscription: SubscriptionId) {
         self.subscriptions.remove(&subscription);

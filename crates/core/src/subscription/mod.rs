@@ -1,5 +1,6 @@
 //! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
 
+mod checkpoints;
 pub mod cursors;
 mod dead_marks;
 mod early;
@@ -17,6 +18,7 @@ mod streams;
 use rille_log::RunNo;
 use rille_types::{Policy, Time, TypeId};
 
+use self::checkpoints::{Checkpoints, RunProgress};
 pub use self::dead_marks::DeadMarks;
 pub use self::floors::Floors;
 use self::keys::KeyMarks;
@@ -37,6 +39,17 @@ pub struct Subscription {
     dry: bool,
     /// Whether it has been dry since [`keeps_up`](Self::keeps_up) was last asked.
     was_dry: bool,
+    /// If its client says what it has handed over.
+    checkpoints: Option<Checkpoints>,
+}
+
+/// Who has had all that there was, at some time since the last pruning.
+#[derive(Clone, Copy)]
+pub struct KeepsUp {
+    /// Whatever reads from the node.
+    reader: bool,
+    /// The application behind that.
+    pub client: bool,
 }
 
 impl Subscription {
@@ -57,6 +70,7 @@ impl Subscription {
             first_tops: store.versions.tops().to_vec(),
             dry: false,
             was_dry: true,
+            checkpoints: None,
         };
         for floor in floors {
             // A deletion that the token has passed may have made the subscriber drop a value that it has yet to pass.
@@ -100,9 +114,30 @@ impl Subscription {
         &self.runs
     }
 
-    /// Whether its reader has had all that there was, at some time since the last call.
-    pub fn keeps_up(&mut self) -> bool {
-        std::mem::replace(&mut self.was_dry, self.dry)
+    /// Call it once for each pruning.
+    pub fn keeps_up(&mut self) -> KeepsUp {
+        let reader = std::mem::replace(&mut self.was_dry, self.dry);
+        KeepsUp { reader, client: self.checkpoints.as_mut().is_none_or(Checkpoints::keeps_up) && reader }
+    }
+
+    /// From where pruning must leave its records, if at all. `is_spared`: whether there is room for those who lag.
+    pub fn kept_from(&self, keeps_up: KeepsUp, is_spared: bool) -> Option<RunProgress> {
+        match &self.checkpoints {
+            Some(behind) if !behind.are_passed() && (keeps_up.client || is_spared) => Some(behind.progress.clone()),
+            _ => (keeps_up.reader || is_spared).then(|| self.runs.progress()),
+        }
+    }
+
+    pub fn expect_checkpoints(&mut self) {
+        self.checkpoints = Some(Checkpoints::new(self.runs.progress()));
+    }
+
+    pub fn set_checkpoint(&mut self) -> u64 {
+        self.checkpoints.as_mut().map_or(0, |all| all.set(self.runs.progress(), self.dry))
+    }
+
+    pub fn pass_checkpoint(&mut self, number: u64) {
+        self.checkpoints.iter_mut().for_each(|all| all.pass(number));
     }
 
     /// Passes over the time-sensitive records that are here already.
@@ -127,6 +162,7 @@ impl Subscription {
     ) -> Option<Event> {
         let post = self.posts.next(now, &store.schema, posts, &self.floors);
         let event = post.or_else(|| self.runs.next(store, deferred, &mut self.floors));
+        self.checkpoints.iter_mut().filter(|_| event.is_some()).for_each(Checkpoints::note_event);
         self.dry = event.is_none();
         self.was_dry |= self.dry;
         event

@@ -15,6 +15,7 @@ use rille_log::RunNo;
 use rille_types::{NodeId, Policy, TypeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::checkpoints::RunProgress;
 use super::early::EarlyMarks;
 use super::links::BootLink;
 use super::marks::{Marks, widely_known};
@@ -159,6 +160,10 @@ impl RunCursor {
         } else {
             u64::MAX
         }
+    }
+
+    pub fn progress(&self) -> RunProgress {
+        RunProgress { kinds: self.kinds.clone(), passed: self.passed.clone() }
     }
 
     /// Moves to the pending marks of a stream, as far as they are known by now.

@@ -507,3 +507,27 @@ fn a_token_that_is_resumed_often_keeps_its_newest_keys_and_drops_the_dead() {
         assert!(newest.len() == 30 && token.0.len() <= most, "{newest:?}, {}", token.0.len());
     }
 }
+
+#[test]
+fn pruning_waits_for_what_is_still_in_a_subscribers_connection() {
+    let mut team = Script::new(2, BUDGET);
+    let (subscription, mut token) = team.subscribe(0, ALL, Start::Token(Token::default()));
+    team.nodes[0].expect_checkpoints(subscription);
+    team.write(1, ALL, "", b"handed over");
+    team.run(15);
+    team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+    let checkpoint = team.nodes[0].set_checkpoint(subscription);
+    team.write(1, ALL, "", b"sent");
+    team.run(3);
+    assert_eq!(team.drain(0, subscription).len(), 1);
+    team.nodes[0].set_checkpoint(subscription);
+    team.nodes[0].pass_checkpoint(subscription, checkpoint);
+    let has_pruned = |_| {
+        team.write(0, NONE, "filler", &[1; 50_000]);
+        team.run(1);
+        team.history(0, ALL)[0].is_none()
+    };
+    assert!((0..200).any(has_pruned));
+    team.restart(0);
+    assert_eq!(team.events(0, ALL, Start::Token(token)), records(["sent"]));
+}

@@ -15,7 +15,7 @@ use super::connections::Parcel;
 use super::inbox::Inbox;
 use super::order::{Order, Subject, heed_cancellation};
 use super::outbox::Outbox;
-use super::streams::Subscriber;
+use super::streams::{Manner, Subscriber};
 use super::team_status::team_status;
 use super::turns::Turns;
 use super::writes::Writer;
@@ -261,9 +261,15 @@ impl node_server::Node for Calls {
         if let Some(proto::subscribe_request::Start::Cursor(name)) = &request.start {
             self.cursor_order.admit(&[Subject::of(name)], None, None)?;
         }
-        let (until_caught_up, other_marks) =
-            (request.until_caught_up, strangers::take_from(&self.shared, &mut request));
-        self.subscriber.subscribe(requests::subscribe(self.team(), request)?, until_caught_up, other_marks)
+        let manner = Manner { until_caught_up: request.until_caught_up, has_checkpoints: request.passes_checkpoints };
+        let other_marks =
+            strangers::take_from(&self.shared, &mut request);
+        self.subscriber.subscribe(requests::subscribe(self.team(), request)?, manner, other_marks)
+    }
+
+    async fn pass_checkpoint(&self, request: Request<proto::Checkpoint>) -> Reply<Empty> {
+        self.subscriber.pass_checkpoint(request.into_inner());
+        Ok(Empty {}.into())
     }
 
     async fn acknowledge(&self, request: Request<proto::AcknowledgeRequest>) -> Reply<Empty> {

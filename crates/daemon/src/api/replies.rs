@@ -133,6 +133,7 @@ pub fn event(shared: &Shared, event: Event) -> proto::Event {
         replaces: event.replaces.into_iter().map(|boot| boot.to_u64()).collect(),
         record: event.record.map(|each| record(shared, each)),
         deletion: event.deletion.map(|each| deletion(shared.team(), each)),
+        link: event.link,
     }
 }
 

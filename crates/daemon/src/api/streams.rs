@@ -30,6 +30,16 @@ const URGENT_GAP: Duration = Duration::from_millis(20);
 /// How long a replay waits for records that the disk withholds. A read error has passed or become damage by then.
 const STALL_PATIENCE: Duration = Duration::from_secs(15);
 
+/// How soon a checkpoint follows events. Each costs the client a call.
+const CHECKPOINT_GAP: Duration = Duration::from_millis(100);
+
+/// How a client wants its subscription served.
+pub struct Manner {
+    pub until_caught_up: bool,
+    /// Whether it says what it has handed over.
+    pub has_checkpoints: bool,
+}
+
 /// These streams are sent by the [`Outbox`], so the generated code has nothing to send.
 pub type Unsent<M> = tokio_stream::Empty<Result<M>>;
 
@@ -106,8 +116,16 @@ impl Subscription {
     fn message(&self, events: Vec<Event>) -> Events {
         Events {
             start: None,
+            checkpoint: None,
             events: events.into_iter().map(|event| replies::event(&self.shared, event)).collect(),
         }
+    }
+
+    /// Asks the client to say when it has handed over all that has been read.
+    fn checkpoint(&self) -> Result<Events> {
+        let number = self.shared.with_same_boot(self.boot, |boot, _| boot.node.set_checkpoint(self.id))?;
+        let checkpoint = proto::Checkpoint { boot: self.boot.to_u64(), subscription: self.id.0, number };
+        Ok(Events { checkpoint: Some(checkpoint), ..Events::default() })
     }
 
     /// Waits for its next `batch`, and sends time-sensitive events until that has been read.
@@ -216,7 +234,7 @@ impl Subscriber {
     pub fn subscribe(
         &self,
         request: Subscribe,
-        until_caught_up: bool,
+        Manner { until_caught_up, has_checkpoints }: Manner,
         other_marks: Vec<proto::Mark>,
     ) -> Result<Response<Unsent<Events>>> {
         let (outbox, is_urgent) = (self.outbox.clone(), self.is_urgent(&request));
@@ -224,6 +242,10 @@ impl Subscriber {
             && request.kinds.iter().any(|kind| self.shared.team().types[kind.index()].limits.is_some());
         let cursor = if let Start::Cursor(name) = &request.start { Some(name.clone()) } else { None };
         let (subscription, start, mut readiness) = self.open(request)?;
+        let has_checkpoints = has_checkpoints && !is_urgent;
+        if has_checkpoints {
+            self.shared.with_same_boot(subscription.boot, |boot, _| boot.node.expect_checkpoints(subscription.id))?;
+        }
         let cursor_saved = cursor.map(|name| self.save_cursor(&subscription, &name)).transpose()?;
         let mut start = replies::token(self.shared.team(), start);
         start.marks.extend(other_marks);
@@ -231,8 +253,8 @@ impl Subscriber {
             if let Some(saved) = cursor_saved {
                 saved.await?;
             }
-            outlet.send(Events { start: Some(start), events: Vec::new() }, None).await?;
-            let mut moved_at = Instant::now();
+            outlet.send(Events { start: Some(start), ..Events::default() }, None).await?;
+            let (mut moved_at, mut checkpoint_at) = (Instant::now(), None);
             loop {
                 outlet.ready().await;
                 let batch = async {
@@ -246,6 +268,10 @@ impl Subscriber {
                 } else {
                     outlet.send(subscription.message(events), share).await?;
                     moved_at = Instant::now();
+                    checkpoint_at = checkpoint_at.or(has_checkpoints.then(|| moved_at + CHECKPOINT_GAP));
+                }
+                if checkpoint_at.take_if(|at| *at <= Instant::now()).is_some() {
+                    outlet.send(subscription.checkpoint()?, None).await?;
                 }
                 let woken = match supply {
                     Supply::More => continue,
@@ -256,11 +282,21 @@ impl Subscriber {
                             .await
                             .map_err(|_| incomplete())?
                     }
+                    Supply::Dry | Supply::Stalled if let Some(at) = checkpoint_at => {
+                        timeout_at(at, readiness.changed()).await.unwrap_or(Ok(()))
+                    }
                     Supply::Dry | Supply::Stalled => readiness.changed().await,
                 };
                 woken.map_err(|_| subscription.shared.why_ended())?;
             }
         }))
+    }
+
+    pub fn pass_checkpoint(&self, proto::Checkpoint { boot, subscription, number }: proto::Checkpoint) {
+        // That of an earlier boot has ended with it.
+        let _ = self.shared.with_same_boot(BootId::from_u64(boot), |boot, _| {
+            boot.node.pass_checkpoint(SubscriptionId(subscription), number)
+        });
     }
 
     pub fn watch_claims(&self) -> Response<Unsent<proto::Tasks>> {
