@@ -8,6 +8,6 @@
 
 **Fix.** The present ends before the first boot that ranks after an arriving branch, and before all that follows that boot.
 
-**Cost.** If the old branch began to arrive only after a newer record had been given to others, the new subscription gets that record too.
+That alone gave it records that others had got before the old branch began to arrive, which the swarm showed in one of 600 cases. So the present is never before what any reader has had.
 
-**Test.** `a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk`.
+**Tests.** `a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk`, and the case `disks-3100380`.

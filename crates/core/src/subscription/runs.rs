@@ -118,7 +118,7 @@ impl RunCursor {
         let is_started = |no: RunNo| {
             store[no].rooted
                 && store[no].durable().min(store.shown_end(no)).min(free_end(no)) > 0
-                && (waiting.is_empty() || store.ancestors(no).all(|(parent, len)| len <= free_end(parent)))
+                && (waiting.is_empty() || store[no].released > 0 || store.ancestors(no).all(|(parent, len)| len <= free_end(parent)))
         };
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {
@@ -304,6 +304,7 @@ impl RunCursor {
                 }
             };
             self.passed.insert(no, end);
+            store.note_released(no, end);
             let is_repeat = self.is_repeat(no, end);
             // A short record that has yet to arrive whole may start within the remnant.
             self.unpassed.extend(remnant_end.map(|_| (no, end)));

@@ -30,6 +30,9 @@ impl Store {
         );
         self.runs.branches =
             Branches { ranks: ranks.collect(), halted: self.runs().map(|(no, _)| no).collect() };
+        for no in self.runs.branches.halted.clone() {
+            self.note_released(no, self[no].durable());
+        }
         if is_faulty {
             table::delete_tagged(&mut self.log, table::FIRST_WRITER);
         }
@@ -139,7 +142,12 @@ impl Store {
         }
     }
 
-    /// The start of the first boot in a run whose records wait for an earlier branch that is arriving.
+    pub fn note_released(&mut self, no: RunNo, end: u64) {
+        let run = self.runs.get_mut(no);
+        run.released = run.released.max(end);
+    }
+
+    /// The offset from which a run's records wait for an earlier branch that is arriving.
     pub fn first_behind_branch(&self, no: RunNo) -> Option<u64> {
         let front = |other: RunNo| self[other].durable().min(self[other].end.saturating_sub(1));
         let arriving = self.other_branches(no).filter(|other| {
@@ -151,7 +159,7 @@ impl Store {
                 !self.precedes((no, start + 1), (other, 0)) && order < (self.reading_rank(no, *start), no)
             })
         };
-        arriving.filter_map(first_behind).min()
+        arriving.filter_map(first_behind).min().map(|start| start.max(self[no].released))
     }
 
     pub fn is_arriving(&self, no: RunNo) -> bool {

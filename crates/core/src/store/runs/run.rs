@@ -40,6 +40,8 @@ pub struct Run {
     pub delivered: u64,
     /// What an observer has skipped to start at the present.
     pub declined: RangeSet<u64>,
+    /// How far a reader has been let come, or could at the start. Nothing before that waits for an earlier branch.
+    pub released: u64,
     /// What it keeps of that for later deltas, and the end of the records whose bases this boot has found.
     pub(in crate::store) declined_bases: RangeSet<u64>,
     pub(super) bases_found: u64,
@@ -84,6 +86,7 @@ impl Run {
             recalled_from: None,
             delivered: 0,
             declined: RangeSet::new(),
+            released: 0,
             declined_bases: RangeSet::new(),
             bases_found: 0,
             applied: 0,
