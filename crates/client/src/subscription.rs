@@ -164,7 +164,9 @@ impl Subscription {
         let mut connection = self.client.connection.clone();
         connection.patience = Duration::ZERO;
         tokio::spawn(async move {
-            connection.call(Repeat::Never, |mut node| async move { node.pass_checkpoint(checkpoint).await }).await
+            connection
+                .call(Repeat::Never, |mut node| async move { node.pass_checkpoint(checkpoint).await })
+                .await
         });
     }
 
@@ -174,7 +176,11 @@ impl Subscription {
         for proto::Event { place, replaces, record, deletion, link } in self.received.by_ref() {
             let place = place.ok_or(Error::BadAnswer("place for an event"))?;
             let record = record.map(Record::try_from).transpose()?;
-            self.token.advance(&place, &replaces, record.as_ref().map_or(0, |record| record.version).max(link));
+            self.token.advance(
+                &place,
+                &replaces,
+                record.as_ref().map_or(0, |record| record.version).max(link),
+            );
             if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
                 // Even below its origin's floor it removes the values of others.
                 self.client.floors().note_deletion(

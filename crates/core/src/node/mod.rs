@@ -53,7 +53,7 @@ use crate::link::AllLinks;
 use crate::schema::Schema;
 use crate::store::values::EntryBudget;
 use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
-use crate::subscription::{RunCursor, DeadMarks, Subscription, cursors};
+use crate::subscription::{DeadMarks, RunCursor, Subscription, cursors};
 use crate::urgent::Urgent;
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 

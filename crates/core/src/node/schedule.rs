@@ -268,7 +268,9 @@ impl Node {
         let offers = bulk.offers(&cx, listeners, false);
         let wanted_bid = self.bulk.wants.bid(&self.links[radio]);
         let last_bulk = self.radios[radio].scheduler.medium.last_bulk(grant.outlet);
-        if let Some(value) = wanted_bid.or_else(|| self.bulk.overdue_bid(now, &offers, last_bulk, listeners.len())) {
+        if let Some(value) =
+            wanted_bid.or_else(|| self.bulk.overdue_bid(now, &offers, last_bulk, listeners.len()))
+        {
             self.radios[radio].scheduler.medium.raise_value(value, &self.links[radio]);
         }
         let frame = self.links[radio].intervals.frame_bytes as u64;

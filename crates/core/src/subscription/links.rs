@@ -37,7 +37,8 @@ fn pack([low, high]: [u64; 2]) -> u64 {
 }
 
 fn unpack(version: u64) -> Option<[u64; 2]> {
-    (version & PRESENT != 0).then(|| [0, 1].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS)))
+    (version & PRESENT != 0)
+        .then(|| [0, 1].map(|field| (version >> (1 + field * HASH_BITS)) % (1 << HASH_BITS)))
 }
 
 fn parent_of(boot: BootId, ancestry: Ancestry) -> Option<u64> {
@@ -91,7 +92,11 @@ impl BootLink {
 
 /// What the first event of a boot says of it, or 0.
 pub(super) fn of_event(store: &Store, name: RunName) -> u64 {
-    store.is_of_records(name.kind).then(|| BootLink::of_known(store, name)).flatten().map_or(0, BootLink::encode)
+    store
+        .is_of_records(name.kind)
+        .then(|| BootLink::of_known(store, name))
+        .flatten()
+        .map_or(0, BootLink::encode)
 }
 
 /// What the stamp of a type says of this boot.

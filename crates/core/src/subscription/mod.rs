@@ -123,7 +123,9 @@ impl Subscription {
     /// From where pruning must leave its records, if at all. `is_spared`: whether there is room for those who lag.
     pub fn kept_from(&self, keeps_up: KeepsUp, is_spared: bool) -> Option<RunProgress> {
         match &self.checkpoints {
-            Some(behind) if !behind.are_passed() && (keeps_up.client || is_spared) => Some(behind.progress.clone()),
+            Some(behind) if !behind.are_passed() && (keeps_up.client || is_spared) => {
+                Some(behind.progress.clone())
+            }
             _ => (keeps_up.reader || is_spared).then(|| self.runs.progress()),
         }
     }

@@ -118,7 +118,9 @@ impl RunCursor {
         let is_started = |no: RunNo| {
             store[no].rooted
                 && store[no].durable().min(store.shown_end(no)).min(free_end(no)) > 0
-                && (waiting.is_empty() || store[no].released > 0 || store.ancestors(no).all(|(parent, len)| len <= free_end(parent)))
+                && (waiting.is_empty()
+                    || store[no].released > 0
+                    || store.ancestors(no).all(|(parent, len)| len <= free_end(parent)))
         };
         let is_implied = |no: RunNo| {
             let implies = |&child: &RunNo| {
@@ -201,8 +203,9 @@ impl RunCursor {
         self.orphans.retain(|name, link| {
             (name.kind, name.origin) != stream || store.find(name).is_none() && !is_parent_read(*link)
         });
-        let is_awaited =
-            |name: RunName| store.may_imply_more(name) || self.orphans.contains_key(&name) && store.is_sought(name);
+        let is_awaited = |name: RunName| {
+            store.may_imply_more(name) || self.orphans.contains_key(&name) && store.is_sought(name)
+        };
         let mut names =
             pending.iter().map(|mark| RunName::from(*mark)).filter(|name| !self.alone.contains(name));
         let sought = names.find(|name| is_awaited(*name) && store.find(name).is_none());

@@ -203,7 +203,9 @@ fn a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk() {
         }
         write(&mut team, 1001..1002, 2);
         let numbers = |team: &mut Script, subscription| {
-            Vec::from_iter(team.drain(0, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)))
+            Vec::from_iter(
+                team.drain(0, subscription).into_iter().map(|it| number(&it.record.unwrap().payload)),
+            )
         };
         assert!(!numbers(&mut team, older).contains(&1001), "nothing waits");
         let (present, token) = team.subscribe(0, ALL, Start::Now);

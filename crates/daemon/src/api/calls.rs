@@ -261,9 +261,9 @@ impl node_server::Node for Calls {
         if let Some(proto::subscribe_request::Start::Cursor(name)) = &request.start {
             self.cursor_order.admit(&[Subject::of(name)], None, None)?;
         }
-        let manner = Manner { until_caught_up: request.until_caught_up, has_checkpoints: request.passes_checkpoints };
-        let other_marks =
-            strangers::take_from(&self.shared, &mut request);
+        let manner =
+            Manner { until_caught_up: request.until_caught_up, has_checkpoints: request.passes_checkpoints };
+        let other_marks = strangers::take_from(&self.shared, &mut request);
         self.subscriber.subscribe(requests::subscribe(self.team(), request)?, manner, other_marks)
     }
 

@@ -244,7 +244,8 @@ impl Subscriber {
         let (subscription, start, mut readiness) = self.open(request)?;
         let has_checkpoints = has_checkpoints && !is_urgent;
         if has_checkpoints {
-            self.shared.with_same_boot(subscription.boot, |boot, _| boot.node.expect_checkpoints(subscription.id))?;
+            self.shared
+                .with_same_boot(subscription.boot, |boot, _| boot.node.expect_checkpoints(subscription.id))?;
         }
         let cursor_saved = cursor.map(|name| self.save_cursor(&subscription, &name)).transpose()?;
         let mut start = replies::token(self.shared.team(), start);

@@ -79,7 +79,10 @@ impl Bulk {
     /// frame, and a low one wins no frame in which to show a higher.
     pub fn overdue_bid(&self, now: Time, offers: &Offers, last_bulk: Time, listeners: usize) -> Option<f32> {
         let is_overdue = |offer: &&Offer| {
-            let mut waits = offer.first_for.iter().filter_map(|node| self.views[offer.run as usize].nodes[node.index()].wait);
+            let mut waits = offer
+                .first_for
+                .iter()
+                .filter_map(|node| self.views[offer.run as usize].nodes[node.index()].wait);
             offer.class == Class::MissionCritical && waits.any(|wait| wait.due <= now)
         };
         let overdue = offers.bytes.iter().take_while(|_| last_bulk + PATIENCE <= now).filter(is_overdue);
