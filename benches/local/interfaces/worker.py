@@ -21,7 +21,9 @@ def make(client: rille.Client, feature: str, kind: str, key: str, data: bytes) -
         case "replay":
             return sum(1 for _ in client.subscribe(kind, follow=False))
         case "replicate":
-            return len(data) * bool(client.wait_replicated(client.write(kind, key, data)))
+            return len(data) * bool(
+                client.wait_replicated(client.write(kind, key, data))
+            )
         case "fetch":
             return len(client.fetch(kind, key).payload)
         case "call":

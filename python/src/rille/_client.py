@@ -29,6 +29,7 @@ def _check_key(key: str) -> None:
     if not isinstance(key, str):
         raise TypeError(f"a key is a str, not {type(key).__name__}")
 
+
 _WAS_RECEIVED = {Confirmation.RECEIVED: True, Confirmation.LOST: False, Confirmation.UNKNOWN: None}
 
 
@@ -71,7 +72,9 @@ class AsyncClient:
         """Waits until another node has fsynced the record. False means that it is lost, and None unknown."""
         return _WAS_RECEIVED[await self.confirm(receipt, timeout=timeout)]
 
-    async def wait_received(self, receipt: Receipt, node: str, *, timeout: float | None = None) -> bool | None:
+    async def wait_received(
+        self, receipt: Receipt, node: str, *, timeout: float | None = None
+    ) -> bool | None:
         """Like `wait_replicated`, for the teammate `node`."""
         return _WAS_RECEIVED[await self.confirm(receipt, node, timeout=timeout)]
 

@@ -12,6 +12,7 @@ import threading
 import time
 
 import rille
+
 from lab import CONTROL, need, verdict
 from store_lab import Team
 
@@ -61,4 +62,6 @@ def has_pruned() -> bool:
 need(has_pruned, 60, "the node did not prune")
 time.sleep(1)
 event = lander.subscribe("finding", cursor="science").next(30)
-verdict(isinstance(event, rille.Record), f"the cursor gives a {type(event).__name__} after {attempt + 1} kills")
+verdict(
+    isinstance(event, rille.Record), f"the cursor gives a {type(event).__name__} after {attempt + 1} kills"
+)

@@ -8,6 +8,7 @@ import os
 import time
 
 import rille
+
 from lab import CONTROL, need, verdict
 from store_lab import Team
 
@@ -39,4 +40,7 @@ events = [findings.next(30)]
 while getattr(events[-1], "key", None) != "last":
     events.append(findings.next(30))
 got = sum(isinstance(event, rille.Record) for event in events) - 1
-verdict(got == len(receipts), f"the subscriber got {got} of {len(receipts)} findings, and {len(events) - got - 1} gaps")
+verdict(
+    got == len(receipts),
+    f"the subscriber got {got} of {len(receipts)} findings, and {len(events) - got - 1} gaps",
+)
