@@ -10,4 +10,4 @@
 
 **Cost.** A Rust `match` needs another arm. Python that tests the answer's truth works as before, and `is False` now means lost.
 
-**Test.** `expired-wait-then-delivered` fails with 0.6.0's client, and held in ten runs of ten.
+**Test.** `known-16-expired-then-delivered --wait` fails with 0.6.0's client, and held in ten runs of ten.

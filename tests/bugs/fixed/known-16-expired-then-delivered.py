@@ -3,9 +3,9 @@
 
 a is backed up with a finding of which b has not heard, and loses its disk. The wait for the finding ends. The backup
 is then put back. If b gets the finding, the answer must have been "unknown". `--control` leaves the backup where it is.
---wait: the answer of `wait_replicated`, which is `expired`, is judged in place of that of `confirm`.
+--wait: the answer of `wait_replicated`, whose None means unknown, is judged in place of that of `confirm`.
 """
-# Open variants: --wait
+# Variants: --wait
 
 import shutil
 import sys
@@ -24,9 +24,9 @@ shutil.move(a.dir / "log", team.home / "backup")
 a.start()
 team.join()
 with a.client() as client:
-    if client.wait_replicated(receipt, timeout=60):
-        lab.give_up("the wait did not say expired")
-    answer = "expired" if "--wait" in sys.argv else client.confirm(receipt, timeout=60)
+    if waited := client.wait_replicated(receipt, timeout=60):
+        lab.give_up("the wait said replicated")
+    answer = waited if "--wait" in sys.argv else client.confirm(receipt, timeout=60)
 if not lab.CONTROL:
     a.kill(), a.wipe()
     shutil.copytree(team.home / "backup", a.dir / "log")
@@ -40,6 +40,6 @@ def is_delivered() -> bool:
 
 delivered = bool(lab.until(is_delivered, 30, 0.5))
 lab.verdict(
-    answer is rille.Confirmation.UNKNOWN or not delivered,
+    answer in (None, rille.Confirmation.UNKNOWN) or not delivered,
     f"the wait said {answer}; b has the finding: {delivered}",
 )
