@@ -312,10 +312,12 @@ impl History {
         let is_raised = record.version > entry.write.version && entry.write.saved() != Time::NEVER;
         // After a false alarm, only values that were held back are written again.
         let was_held_if_raised = self.is_urgent[id.kind.index()] || self.life(id.origin) == 0;
-        if was_held_if_raised && is_raised && was_sent && self.conditions.are_met() {
+        let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
+        // Any node may repeat a value under the version that its hold has given it.
+        let is_repeat = || self.copies.values().any(|copy| *copy == (first, record.version));
+        if was_held_if_raised && is_raised && was_sent && self.conditions.are_met() && !is_repeat() {
             return Err("it was written again under a higher version, after a teammate had got it");
         }
-        let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
         self.copies.insert(id, (first, record.version));
         Ok(Match { entry, first_sight: None })
     }
