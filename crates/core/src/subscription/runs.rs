@@ -23,7 +23,7 @@ use super::{Floors, links, meaning, repeats};
 use crate::store::record::Content;
 use crate::store::runs::reader::{Reader, Step};
 use crate::store::values::tombstone::deleted_key;
-use crate::store::{Current, Span, Store};
+use crate::store::{Current, Span, Store, ValueName};
 use crate::wire::{Ancestry, RunName};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
@@ -64,6 +64,8 @@ pub struct RunCursor {
     repeating: BTreeMap<RecordId, NodeId>,
     /// That value for each. It is given even if it has been replaced since, as only an event takes the debt out of a token.
     promised: BTreeMap<RecordId, (RecordId, Content)>,
+    /// The keys and origins for which an early value may have to [follow a deletion](repeats::stand_in).
+    stand_ins: Vec<ValueName>,
     /// The runs that wait for bytes which this node has had, and cannot read just now.
     stalled: BTreeSet<RunNo>,
 }
@@ -84,6 +86,8 @@ impl RunCursor {
         for stream in cursor.pending.keys().copied().collect::<Vec<_>>() {
             cursor.place_marks(store, stream);
         }
+        let early = store.early.shown_after(None).map(|(name, _)| name);
+        cursor.stand_ins = early.filter(|name| cursor.kinds.contains(&name.0)).cloned().collect();
         let runs = cursor.kinds.iter().flat_map(|kind| store.runs_of(*kind));
         cursor.open =
             runs.filter(|(no, run)| cursor.passed.get(no) < Some(&run.end)).map(|(no, _)| no).collect();
@@ -255,6 +259,19 @@ impl RunCursor {
     /// The next record or gap. Of a `latest` type, only what is current, and only values that `floors` admit.
     pub fn next(&mut self, store: &mut Store, deferred: &mut Deferred, floors: &mut Floors) -> Option<Event> {
         loop {
+            if let Some(name) = self.stand_ins.pop() {
+                let (kind, ref key, origin) = name;
+                if let Some(early) =
+                    repeats::stand_in(store, &name, |it| self.passed(store, it.run) >= it.end)
+                {
+                    floors.note_deletion(kind, key);
+                    if let Some(event) = self.give_early(store, deferred, floors, (kind, origin, key), early)
+                    {
+                        return Some(event);
+                    }
+                }
+                continue;
+            }
             let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
             let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
                 self.reader.rest();
@@ -327,14 +344,9 @@ impl RunCursor {
                 Some(Record { id: RecordId { kind, origin, .. }, key, version, .. })
                     if let Some(early) = store.early.above(kind, &key, origin, version.into()) =>
                 {
-                    let name = (kind, origin, &*key);
-                    if floors.admit(kind, origin, &key, early.version)
-                        && !self.early.has(name, early.version)
-                        && let Some(content) = store.fetch(early)
+                    if let Some(event) = self.give_early(store, deferred, floors, (kind, origin, &key), early)
                     {
-                        let (place, replaces) = self.early.give(name, early.version);
-                        let record = deferred.record(store[early.run].id_at(early.end), content);
-                        return Some(Event::new(place, replaces, Some(record)));
+                        return Some(event);
                     }
                     None
                 }
@@ -356,6 +368,22 @@ impl RunCursor {
                 return Some(Event { link, ..Event::new(place, replaces, record) });
             }
         }
+    }
+
+    /// The event for an early value, unless the subscriber has had it.
+    fn give_early(
+        &mut self,
+        store: &mut Store,
+        deferred: &mut Deferred,
+        floors: &Floors,
+        name @ (kind, origin, key): (TypeId, NodeId, &str),
+        early: Current,
+    ) -> Option<Event> {
+        let is_due = floors.admit(kind, origin, key, early.version) && !self.early.has(name, early.version);
+        let content = is_due.then(|| store.fetch(early))??;
+        let (place, replaces) = self.early.give(name, early.version);
+        let record = deferred.record(store[early.run].id_at(early.end), content);
+        Some(Event::new(place, replaces, Some(record)))
     }
 
     /// The run to read in the turn of `no`: that one, or an earlier branch that has more. `None` if one must be waited for.
@@ -391,6 +419,9 @@ impl RunCursor {
     ) -> Option<(RecordId, Option<Record>)> {
         let (end, key) = (tombstone.id, deleted_key(&tombstone.key)?);
         let begin = RecordId { seq: store[no].span_at(start).offset_at(start), ..end };
+        let origins =
+            store.values_of_deleted(end.kind, &tombstone.key).into_iter().map(|it| store[it.run].name.origin);
+        self.stand_ins.extend(origins.map(|origin| (end.kind, key.to_owned(), origin)));
         let (first, promised) = (self.repeating.remove(&begin), self.promised.remove(&begin));
         let mut owed = self.owed(store, floors, (end.kind, key), first.unwrap_or(NodeId(0))).into_iter();
         let record = match first {

@@ -574,3 +574,41 @@ fn a_want_gives_the_deletion_that_made_its_floor() {
     let want = team.nodes[0].want(team.now, want).unwrap();
     assert_eq!(team.wanted(0, want, 1), [(key, None)]);
 }
+
+#[test]
+fn an_early_value_that_follows_an_older_deletion_comes_once_wherever_the_token_is_stored() {
+    for events_per_run in [1, usize::MAX] {
+        let (mut team, mut token, mut given) =
+            (slow_team(3, None), Token::default(), Vec::<bytes::Bytes>::new());
+        let mut read = |team: &mut Script| {
+            loop {
+                let subscription;
+                (subscription, token) = team.subscribe(1, LATEST, Start::Token(token.clone()));
+                let events = team.drain(1, subscription);
+                for event in events.iter().take(events_per_run) {
+                    token.advance(event);
+                    given.extend(event.deletion.iter().map(|_| "deleted".into()));
+                    given.extend(
+                        event.record.iter().filter(|it| it.key == "tile").map(|it| it.payload.clone()),
+                    );
+                }
+                if events.is_empty() {
+                    return given.clone();
+                }
+            }
+        };
+        team.group(&[0, 1]);
+        team.nodes[2].delete(team.now, team.wall_ms, LATEST, "tile", 0).unwrap();
+        team.wall_ms += 1;
+        team.write(0, LATEST, "tile", b"old");
+        team.run(SOON);
+        read(&mut team);
+        team.get_early(b"new");
+        team.group(&[1, 2]);
+        team.run(30);
+        assert_eq!(read(&mut team), ["old", "deleted", "new"]);
+        team.group(&[0, 1, 2]);
+        team.run(DRAINED);
+        assert_eq!(read(&mut team), ["old", "deleted", "new"]);
+    }
+}
