@@ -35,7 +35,9 @@ pub fn spread(
     let starts_afresh = |kind| {
         matches!(
             kind,
-            FaultKind::Wipe | FaultKind::NewLog | FaultKind::Trouble(Trouble::Client(Quirk::SubscribeNow))
+            FaultKind::Wipe
+                | FaultKind::NewLog
+                | FaultKind::Trouble(Trouble::Role(_) | Trouble::Client(Quirk::SubscribeNow))
         )
     };
     let is_read = scenario.faults.iter().any(|fault| starts_afresh(fault.kind))
