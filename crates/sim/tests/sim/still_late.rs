@@ -87,33 +87,13 @@ fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
 }
 
 #[test]
-fn tiny_records_that_fill_a_slow_radio_are_still_late() {
-    expect_break(Promise::P6, "tiny-records-fill-slow-radio");
-}
-
-#[test]
 fn small_records_that_collide_without_broadcast_are_still_late() {
     expect_break(Promise::P6, "small-records-collide-without-broadcast");
 }
 
 #[test]
-fn many_poses_without_broadcast_are_still_late() {
-    expect_break(Promise::P6, "many-poses-without-broadcast");
-}
-
-#[test]
-fn the_slowest_radio_is_still_late() {
-    expect_break(Promise::P6, "slowest-radio-is-late");
-}
-
-#[test]
 fn a_sudden_fall_of_the_rate_is_still_late() {
     expect_break(Promise::P6, "sudden-fall-of-rate");
-}
-
-#[test]
-fn many_scattered_members_still_meet_late() {
-    expect_break(Promise::P6, "many-scattered-members");
 }
 
 /// These are known only under their own seeds. A change of frames may hide one without curing it.

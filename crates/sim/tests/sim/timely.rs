@@ -59,7 +59,7 @@ fn a_link_that_becomes_fast_is_not_held_to_the_rate_of_the_others() {
 /// Those that are late were mostly accepted before the jam showed.
 #[test]
 fn small_records_are_refused_once_their_frames_jam_the_channel() {
-    assert_late_at_most_once_in(8, 1200, &play_seeds("../late/tiny-records-fill-slow-radio"));
+    assert_late_at_most_once_in(8, 1200, &play_seeds("tiny-records-fill-slow-radio"));
     assert_late_at_most_once_in(3, 1200, &play_seeds("../late/small-records-collide-without-broadcast"));
 }
 
