@@ -11,4 +11,4 @@ Keeping a fixed tail was not built: a connection can hold more than a small budg
 
 **Cost.** Up to ten small calls a second for each busy subscription. A program that uses the `.proto` must set `passes_checkpoints` to gain anything.
 
-**Tests.** `pruning_waits_for_what_is_still_in_a_subscribers_connection`. `crash-loses-records-pruned-for-busy-subscriber` fails on the build before, and held in ten runs of ten.
+**Tests.** `pruning_waits_for_what_is_still_in_a_subscribers_connection` failed without the fix. `crash-loses-records-pruned-for-busy-subscriber` fails on the build before, and held in ten runs of ten.

@@ -24,5 +24,5 @@ nothing. The bridge knows its messages by their ids, so it takes the links out a
 
 **Cost.** The whole subscription ends, with its other types. A token of 0.6.0, or a mark that 0.6.0's client has made for a teammate's boot, has no link, and still repeats.
 
-**Tests.** `a_token_is_refused_rather_than_repeat_records_when_all_disks_go_back`. The simulator fails on any refusal. `known-15-token-repeats-after-all-disks-go-back`, also with `--two-days`, and
+**Tests.** `a_token_is_refused_rather_than_repeat_records_when_all_disks_go_back` failed without the fix. The simulator fails on any refusal. `known-15-token-repeats-after-all-disks-go-back`, also with `--two-days`, and
 `token-repeats-after-second-team-restore` now accept a refusal where all disks have gone back. Each fails on the build before, and held in ten runs of ten.

@@ -10,4 +10,4 @@
 
 That alone gave it records that others had got before the old branch began to arrive, which the swarm showed in one of 600 cases. So the present is never before what any reader has had.
 
-**Tests.** `a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk`, and the case `disks-3100380`.
+**Tests.** `a_subscription_from_the_present_gets_what_waits_for_an_earlier_disk`, and the case `disks-3100380`. Each failed without its part of the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Ten bytes in that event.
 
-**Tests.** `a_dead_teammate_holds_up_no_token_that_has_just_read_anothers_lost_boot`. The script of this name was expected to fail before, and held in ten runs of ten.
+**Tests.** `a_dead_teammate_holds_up_no_token_that_has_just_read_anothers_lost_boot` failed without the fix. The script of this name was expected to fail before, and held in ten runs of ten.

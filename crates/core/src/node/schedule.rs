@@ -267,17 +267,15 @@ impl Node {
         let (bulk, cx) = self.bulk_on(now, radio);
         let offers = bulk.offers(&cx, listeners, false);
         let wanted_bid = self.bulk.wants.bid(&self.links[radio]);
-        let last_bulk = self.radios[radio].scheduler.medium.last_bulk(grant.outlet);
-        if let Some(value) =
-            wanted_bid.or_else(|| self.bulk.overdue_bid(now, &offers, last_bulk, listeners.len()))
-        {
+        if let Some(value) = wanted_bid {
             self.radios[radio].scheduler.medium.raise_value(value, &self.links[radio]);
         }
         let frame = self.links[radio].intervals.frame_bytes as u64;
         let overflow = frame * waiting.overflow_frames();
         let size = if offers.size() > 0 { offers.size() + offers.unsurveyed } else { 0 } + overflow;
 
-        let writes_end = self.outbox.wrote_at + WRITE_GAP;
+        let (last_bulk, writes_end) =
+            (self.radios[radio].scheduler.medium.last_bulk(grant.outlet), self.outbox.wrote_at + WRITE_GAP);
         let is_plenty = overflow > 0 || size >= frame * if now < writes_end { GATHER_FRAMES } else { 1 };
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {

@@ -10,10 +10,8 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, Time};
 
-use super::offer::{Offer, Offers};
-use super::worth;
+use super::offer::Offer;
 use crate::bulk::{Bulk, Context, View};
-use crate::intervals::Class;
 
 /// How long bytes wait for a place in the best mix. Most find one by then, at no cost to others.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -73,20 +71,6 @@ impl Bulk {
             (self.turn_credit + overdraft >= 0).then_some((wait.bytes + lacked, wait.due, index, node))
         });
         due.min().map(|(.., index, node)| (index, node))
-    }
-
-    /// What overdue mission-critical bytes bid, if their node has had no air since `last_bulk` either. Its bid is that of its last
-    /// frame, and a low one wins no frame in which to show a higher.
-    pub fn overdue_bid(&self, now: Time, offers: &Offers, last_bulk: Time, listeners: usize) -> Option<f32> {
-        let is_overdue = |offer: &&Offer| {
-            let mut waits = offer
-                .first_for
-                .iter()
-                .filter_map(|node| self.views[offer.run as usize].nodes[node.index()].wait);
-            offer.class == Class::MissionCritical && waits.any(|wait| wait.due <= now)
-        };
-        let overdue = offers.bytes.iter().take_while(|_| last_bulk + PATIENCE <= now).filter(is_overdue);
-        overdue.map(|offer| worth::bid(offer.weight, offer.gain(offer.want), listeners)).reduce(f32::max)
     }
 
     /// Notes that a mix has carried the first `bytes` of a run for `nodes`.
