@@ -84,7 +84,8 @@ class AsyncRequests:
         self._connection = connection.separate()
         self._kind = kind
         self._write = write
-        self._ticket = secrets.randbits(62)
+        # The tickets of failed calls. Two open calls with one ticket would both get its command.
+        self._unanswered: list[int] = []
 
     async def next(self, timeout: float | None = None) -> Request[Saving] | None:
         """The next command, or None once this is closed. A `TimeoutError` loses none. A cancellation can."""
@@ -118,16 +119,23 @@ class AsyncRequests:
 
     async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
         """The node ends the wait, unless it is frozen. gRPC could drop a command that is on its way."""
-        message = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6), ticket=self._ticket)
+        try:
+            ticket = self._unanswered.pop()
+        except IndexError:
+            ticket = secrets.randbits(64)
+        message = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6), ticket=ticket)
         connection, left = self._connection, deadline.left()
         limit = Deadline(None if left is None else left + _GRACE)
         if left is not None:
             message.given_up_us = now_us() + int((left + _GRACE) * 1e6)
         request = message.SerializeToString()
-        answer = await connection.retry(
-            lambda: connection.transport.call("TakeCommand", request, limit.left()), deadline
-        )
-        self._ticket += 1
+        try:
+            answer = await connection.retry(
+                lambda: connection.transport.call("TakeCommand", request, limit.left()), deadline
+            )
+        except BaseException:
+            self._unanswered.append(ticket)
+            raise
         return proto.TakenCommand.FromString(answer)
 
     def __aiter__(self) -> "AsyncRequests":
