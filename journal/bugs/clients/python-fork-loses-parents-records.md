@@ -8,6 +8,6 @@
 
 **Fix.** The client turns those handlers off. A child of a process that has made a call fails at once, and is told to use "spawn". Tried first: `GRPC_ENABLE_FORK_SUPPORT=1` hung a child. Turning the new poller off still lost records. With the old client engine, a child that made a call crashed. Opening each stream and channel anew after each fork lost nothing, but 1% of the children still crashed, and 2 of 9 runs failed or hung.
 
-**Cost.** A child of `fork` can no longer call a node if its parent has.
+**Cost.** A child of `fork` can no longer call a node if its parent has. The bug is still open for a program that has started gRPC before the import, which the client cannot see (`--other-grpc`).
 
 **Test.** `python-fork-loses-parents-records`. The tester saw it fail on 6bbf6871, before the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** A cancel was saved only as the absence of the bytes.
 
-**Fix.** It is a flag of the state. A missing copy is lost, and `check` names it. A cancel that 0.6.0 had not yet told of when it was upgraded comes out as lost.
+**Fix.** It is a flag of the state. A missing copy is lost, and `check` names it.
 
 **Cost.** One more fsync for each cancel.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A repeat was merged with the file on its way, time and all.
 
-**Fix.** The merged file gets the new time, and recipients take that from its note. Sending a second file would make a repeated call cost its whole air again. A recipient that has already taken and removed A does not get it again.
+**Fix.** The merged file gets the new time, and recipients take that from its note. Sending a second file would make a repeated call cost its whole air again.
 
 **Cost.** One note for each repeat.
 

@@ -1,4 +1,4 @@
-"""Threads may share `rille.Client`, and "a child of `fork` may use it too" (api.md).
+"""Threads may share `rille.Client`, and in a child of `fork` its calls fail at once (api.md).
 
 A thread scans 2,000 values again and again, while the program forks 40 workers in turn that each read one value. Expected: each ends.
 --control: there is no such thread.
@@ -29,7 +29,10 @@ for workers in range(1, 41):
     time.sleep(0.03)
     if not (child := os.fork()):
         faulthandler.dump_traceback_later(8, exit=True)
-        client.get("map.coarse", "tile-1")
+        try:
+            client.get("map.coarse", "tile-1")
+        except rille.Invalid as error:
+            assert "fork" in str(error)
         os._exit(0)
     hung += os.waitpid(child, 0)[1] != 0
     if hung == 3:

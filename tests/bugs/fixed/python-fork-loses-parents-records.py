@@ -4,18 +4,27 @@
 Threads of a program follow the findings, which another process writes. Its main thread starts `multiprocessing` children that only sleep, and
 never touch the client. The parent's subscriptions then lack records in the middle, with no gap and no error, and their tokens pass them.
 --writes: three of its threads do the writing, and some calls never return. --children: the same, but the verdict is on the children, of which some die of a signal.
---asyncio: each thread follows with an asyncio client. --control: the children are started with `subprocess`, which runs no handlers of `fork`.
+--other-grpc: the program has made a gRPC channel before it imports rille. --asyncio: each thread follows with an asyncio client. --control: the children are started with `subprocess`, which runs no handlers of `fork`.
 """
 # Variants: --writes
+# Open variants: --other-grpc
 
 import asyncio
 import collections
+import faulthandler
 import multiprocessing
 import resource
 import subprocess
 import sys
 import threading
 import time
+
+import grpc
+
+if "--other-grpc" in sys.argv:
+    other = grpc.insecure_channel("unix:nothing.sock")
+    # gRPC's handlers may also hang the program. This ends it with status 1.
+    faulthandler.dump_traceback_later(200, exit=True)
 
 import rille
 

@@ -18,6 +18,8 @@ pub struct Catalog {
     /// Whether the node has caught up with those, after a disk fault.
     pub knows_roles: bool,
     pub retired: BTreeSet<String>,
+    /// For each lost file, the neighbours since this boot has known of that.
+    met_since_loss: BTreeMap<FileId, NodeSet>,
     pub manifests: BTreeMap<FileId, (Manifest, Source)>,
     /// The version of each manifest's note, which for a file that has ended tells when.
     pub versions: BTreeMap<FileId, u64>,
@@ -34,6 +36,7 @@ impl Catalog {
             client,
             roles: team.roles,
             knows_roles: false,
+            met_since_loss: BTreeMap::new(),
             team,
             me,
             manifests,
@@ -49,8 +52,8 @@ impl Catalog {
         if record.key == CANCELLED {
             self.cancelled_ms = self.cancelled_ms.max(postcard::from_bytes(&record.payload).ok()?);
         }
-        // A recipient's note of 0.6.0 lacks the last two flags. What is left over is ignored.
-        let note = postcard::from_bytes(&[&record.payload[..], &[0; 2]].concat()).ok()?;
+        // A recipient's note of 0.6.0 lacks the last three fields. What is left over is ignored.
+        let note = postcard::from_bytes(&[&record.payload[..], &[0; 3]].concat()).ok()?;
         let id = parse_id(&record.key)?;
         if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
             let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
@@ -97,8 +100,13 @@ impl Catalog {
         })
     }
 
+    /// A node that has had a file must say so anew once that is sent again.
     pub fn progress(&self, id: FileId, node: &str) -> Option<&Progress> {
-        self.progress.get(&id)?.get(node)
+        let sent_ms = self.manifests.get(&id).map_or(0, |(manifest, _)| manifest.sent_ms);
+        self.progress
+            .get(&id)?
+            .get(node)
+            .filter(|it| !(it.stage.is_done() && (1..sent_ms).contains(&it.sent_ms)))
     }
 
     pub fn file_type(&self, kind: &str) -> Option<&TypeDef> {
@@ -120,11 +128,17 @@ impl Catalog {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
     }
 
-    /// The unretired voters and members that may carry chunks of a lost file, since they have yet to answer its loss.
+    fn met_since_loss(&self, id: FileId) -> NodeSet {
+        self.met_since_loss.get(&id).copied().unwrap_or_default()
+    }
+
+    /// The unretired nodes that may carry chunks of a lost file, since they have yet to answer its loss. A relay writes no
+    /// notes, so it must be met.
     pub fn unheard_since_loss(&self, id: FileId) -> impl Iterator<Item = &str> {
         let origin = self.manifests.get(&id).map(|(manifest, _)| manifest.origin.as_str());
-        let keepers = (self.team.everyone() & self.roles.keepers()).iter();
-        keepers.map(|node| self.team.nodes[node.index()].as_str()).filter(move |node| {
+        let relays = self.team.everyone() - self.roles.readers() - self.met_since_loss(id);
+        let carriers = (self.team.everyone() & self.roles.keepers() | relays).iter();
+        carriers.map(|node| self.team.nodes[node.index()].as_str()).filter(move |node| {
             self.source(id) == Some(Source::Lost)
                 && Some(*node) != origin
                 && !self.retired.contains(*node)
@@ -162,6 +176,10 @@ impl Catalog {
         }
         let retired = status.peers.iter().filter(|peer| peer.link() == Link::Retired);
         self.retired = retired.map(|peer| peer.node.clone()).collect();
+        let neighbours = status.peers.iter().filter(|peer| peer.link() == Link::Up);
+        let neighbours: NodeSet = neighbours.filter_map(|peer| self.team.node_id(&peer.node)).collect();
+        let lost = self.manifests.keys().filter(|id| self.source(**id) == Some(Source::Lost));
+        self.met_since_loss = lost.map(|id| (*id, self.met_since_loss(*id) | neighbours)).collect();
         Ok(status)
     }
 

@@ -76,6 +76,8 @@ pub struct Progress {
     pub is_dropped_unread: bool,
     /// Whether its writer knows that the origin has lost the file. Nodes that are no recipients say that too.
     pub knows_of_loss: bool,
+    /// Which sending it speaks of, or 0 for any.
+    pub sent_ms: u64,
 }
 
 impl Progress {

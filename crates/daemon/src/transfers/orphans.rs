@@ -41,7 +41,9 @@ impl Worker {
         }
 
         let catalog = &mut self.catalog;
-        let is_new = |id: &FileId| catalog.unheard_since_loss(*id).any(|node| node == catalog.me);
+        let is_new = |id: &FileId| {
+            !catalog.is_relay() && catalog.unheard_since_loss(*id).any(|node| node == catalog.me)
+        };
         for id in catalog.manifests.keys().copied().filter(is_new).collect::<Vec<_>>() {
             // A log that is behind may have yet to regain this node's last note.
             if catalog.read(id).await.is_some() {
@@ -51,6 +53,7 @@ impl Worker {
                     ask: None,
                     is_dropped_unread: false,
                     knows_of_loss: false,
+                    sent_ms: 0,
                 };
                 let own = catalog.progress(id, &catalog.me).cloned().unwrap_or(blank);
                 catalog.write(id, Note::Progress(Progress { knows_of_loss: true, ..own })).await?;

@@ -149,6 +149,9 @@ impl Receiver {
         if let Some(((manifest, _), file)) = catalog.manifests.get(&id).zip(self.files.get_mut(&id))
             && manifest.sent_ms > file.manifest.sent_ms
         {
+            if file.stage == Stage::Removed {
+                file.find_room(shelf, id);
+            }
             (file.manifest, file.is_superseded, file.is_unsaved) = (manifest.clone(), false, true);
         }
         match catalog.manifests.get(&id) {
@@ -324,6 +327,7 @@ impl Receiver {
                 ask: file.ask.clone(),
                 is_dropped_unread: file.stage == Stage::Removed && !file.is_handed_over,
                 knows_of_loss: catalog.source(id) == Some(Source::Lost),
+                sent_ms: file.manifest.sent_ms,
             };
             if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
                 file.check(shelf, id, &mut self.checks);

@@ -69,7 +69,7 @@ impl Shelf {
 
     /// `None` if it is damaged.
     pub fn state(&self, id: FileId) -> io::Result<Option<Saved>> {
-        Ok(decode(&fs::read(self.state_path(id))?))
+        Ok(decode(&fs::read(self.state_path(id))?, self.has_bytes(id)?))
     }
 
     pub fn checksum(&self, id: FileId) -> io::Result<[u8; 32]> {
@@ -159,10 +159,11 @@ fn checked(saved: &Saved) -> Vec<u8> {
     [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat()
 }
 
-fn decode(checked: &[u8]) -> Option<Saved> {
+fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
-    // A state of 0.6.0 lacks the last flags. What is left over is ignored.
-    postcard::from_bytes(&[state, &[0; 2]].concat())
+    // A state of 0.6.0 lacks the last flags. Without its bytes, an outgoing file, whose first byte is 0, was cancelled.
+    // What is left over is ignored.
+    postcard::from_bytes(&[state, &[u8::from(!has_bytes && state.first() == Some(&0)), 0]].concat())
         .ok()
         .filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))
 }
