@@ -136,7 +136,13 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN}
         case "read" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
-        case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(history, call):
+        case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(
+            history, call, call["peer"]
+        ):
+            return {None, "CatchingUp"}
+        case "acknowledge" if any(
+            _may_have_forgotten_peer(history, call, peer) for peer in history.additions
+        ):
             return {None, "CatchingUp"}
         case "retire" if not call.get("force", True):
             # A dead node's records may have arrived in part.
@@ -148,7 +154,7 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
     return {None}
 
 
-def _may_have_forgotten_peer(history: History, call: Event) -> bool:
+def _may_have_forgotten_peer(history: History, call: Event, peer: str) -> bool:
     """Whether the caller's directory was made anew, and it had neither voted nor shown the peer since."""
     disks, statuses = (
         [each for each in history.all[what] if each["node"] == call["node"]] for what in ("disk", "status")
@@ -159,9 +165,7 @@ def _may_have_forgotten_peer(history: History, call: Event) -> bool:
     # A frozen application notes the status of an earlier boot late.
     earlier = {each.get("boot") for each in statuses if each["t"] < remade[-1]}
     return not any(
-        each["t"] < call["t"]
-        and each.get("boot") not in earlier
-        and (each["voting"] or call["peer"] in each["owed"])
+        each["t"] < call["t"] and each.get("boot") not in earlier and (each["voting"] or peer in each["owed"])
         for each in statuses
     )
 

@@ -82,6 +82,6 @@ def test_a_call_that_has_been_overtaken_is_sent_again(
         return await call(transport, method, request, timeout)
 
     monkeypatch.setattr(BlockingTransport, "call", note)
-    monkeypatch.setattr("rille._connection.now_us", lambda: 1)
+    monkeypatch.setattr("rille._client.now_us", lambda: 1)
     assert client.release("pit", timeout=LONG)
     assert len(sent) == 2 and sent[0] == 1 < sent[1]
