@@ -16,4 +16,4 @@ Logging the coded parts would tie `rille export` to the wire format for good.
 **Cost.** About 40 bytes and the key, on the disk, for each confirmed copy. A start reads the copies of the last lifetime and a quarter. A holder sends its confirmed values to each neighbour once after its first restart.
 Copies that 0.6.0 has logged have no birth, and are not given.
 
-**Tests.** `urgent/air/copies.rs`. Its first test failed before the fix, in a shorter form. 200 random histories of restarts passed.
+**Tests.** `urgent/air/copies.rs`. Its first test failed before the fix, in a shorter form. 200 random histories of restarts passed. `restarted-holder-loses-confirmed-alerts` fails on 0.6.0, and held in 10 of 10.

@@ -8,4 +8,4 @@
 
 **Cost.** None measured.
 
-**Test.** `open-waits-starve-other-types-waits`, which failed in 3 of 3 for its finder.
+**Test.** `open-waits-starve-other-types-waits`, which failed in 3 of 3 for its finder, and held in 10 of 10 after the fix.

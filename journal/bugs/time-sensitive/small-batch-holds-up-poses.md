@@ -8,4 +8,4 @@
 
 **Cost.** That commit has up to 17 MiB for each such write. On a disk that needs over 400 ms for it the poses are still late, though less so. Letting them pass the batch would change the order of a client's calls.
 
-**Tests.** `a_large_write_ends_at_once_when_a_pose_waits_behind_it`. The tester's timed script failed in 3 of 3 before, and held in 5 of 5 after. It is not kept, since a busy host could fail it.
+**Tests.** `a_large_write_ends_at_once_when_a_pose_waits_behind_it`, which fails without the fix. The tester's timed script failed in 3 of 3 before, and held in 5 of 5 after. It is not kept, since a busy host could fail it.

@@ -16,4 +16,4 @@ A wait outlasts its last question by 4 s, or 2 s a hop.
 
 **Cost.** A wait that gets no answer ends that much later. Probes take more relays' air. On the falling channel, waits expired beside a neighbour in 3 of 9 seeds before, and in 1 after.
 
-**Tests.** `a_pose_is_confirmed_over_several_idle_relays` and `a_brief_pose_is_replicated_through_three_guests`, which failed before, and `a_neighbour_whose_commit_outlasts_a_pose_still_confirms_it`.
+**Tests.** `a_pose_is_confirmed_over_several_idle_relays` and `a_brief_pose_is_replicated_through_three_guests`, which failed before, and `a_neighbour_whose_commit_outlasts_a_pose_still_confirms_it`, which fails without the fourth fix.

@@ -14,4 +14,4 @@
 
 **That rule was replaced.** By reading, it still dropped the good sighting within 2 s of its renewal, and after two unsaved boots 2 s apart. A listener cannot tell a saved boot by its age.
 Frames now say so until their boot has made a commit, and such a sighting has an entry of its own. That takes 2 bytes a frame for up to 5 s after a start, if some type lives over 10 s.
-The test is `boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has`.
+The test is `boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has`, which fails with the old rule.
