@@ -17,3 +17,6 @@ The node could only wait for the whole team, which P6 forbids. The promise's thi
 **Cost.** 4 to 6 bytes in each echo from or to a node that has had a disk fault, and up to 9 more where a frame's echoes differ in that.
 
 **Tests.** The two scenarios, and `urgent/air/holds.rs`, whose first two failed before the fix.
+
+**A new log** saves no hold, so its image was still raised (`disks` 111027781, which stopped showing when frames changed). Its hold's name follows from the boot that ends it, so it looks for the name among its boots with living records.
+The test is `a_value_in_the_image_of_a_new_log_stays_below_its_successor`.

@@ -131,7 +131,7 @@ impl ValueHold {
             top > earlier.top && Version::from(top).time() < Version::from(earlier.top).time()
         };
         let held = match self.names.earlier() {
-            _ if ended != 0 && ended == self.names.own() => self.this_boot.clone(),
+            _ if self.names.is_own(store, ended) => self.this_boot.clone(),
             Some(earlier) if is_lost(earlier) && !earlier.names.contains(&ended) => earlier.held.clone(),
             _ => return,
         };
@@ -199,7 +199,7 @@ impl Urgent {
         self.doubts.take_top(store, greeting.top);
         self.hold.names.take_name(from, greeting.holds[0]);
         let stage = self.hold.stage;
-        if stage == ValueStage::Behind {
+        if matches!(stage, ValueStage::Behind | ValueStage::NewLog) {
             self.hold.settle_earlier(store, greeting);
         }
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };

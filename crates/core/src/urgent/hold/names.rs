@@ -43,8 +43,14 @@ impl HoldNames {
         store.load(Section::UrgentBoots, KEY).unwrap_or_default()
     }
 
-    pub fn own(&self) -> u32 {
-        self.own
+    /// Whether the hold that this disk is in has a name. A new log's gets one only from the boot that ends it.
+    pub fn is_own(&self, store: &Store, name: u32) -> bool {
+        match self.own {
+            0 => {
+                name != 0 && store.boots_with_births(&[]).into_iter().any(|boot| name_after(0, boot) == name)
+            }
+            own => own == name,
+        }
     }
 
     pub fn earlier(&self) -> Option<&EarlierHold> {
@@ -59,7 +65,7 @@ impl HoldNames {
             names.extend(Some(self.own).filter(|name| *name != 0));
             EarlierHold { names, held, top: store.saved_top() }
         });
-        self.own = ((store.boot.to_u64() * 31 + u64::from(self.own)) % NAMES) as u32 + 1;
+        self.own = name_after(self.own, store.boot);
         store.save(Section::UrgentBoots, KEY, self);
     }
 
@@ -87,4 +93,8 @@ impl HoldNames {
             store.save(Section::UrgentBoots, KEY, self);
         }
     }
+}
+
+fn name_after(last: u32, boot: BootId) -> u32 {
+    ((boot.to_u64() * 31 + u64::from(last)) % NAMES) as u32 + 1
 }

@@ -100,6 +100,23 @@ fn a_hold_whose_end_a_crash_has_undone_does_not_count_as_ended() {
     assert_eq!(team.get(1, kind, "drill").unwrap(), b"later");
 }
 
+#[test]
+fn a_value_in_the_image_of_a_new_log_stays_below_its_successor() {
+    let (mut team, kind) = team(2, true, Policy::Latest, 600);
+    team.group(&[]);
+    let disk = rille_log::SimDisk::new(9);
+    rille_core::Node::format(&team.team, rille_types::NodeId(0), std::sync::Arc::new(disk.clone())).unwrap();
+    team.replace_disk(0, disk);
+    write_later(&mut team, kind, b"earlier");
+    let image = team.disks[0].snapshot();
+    meet(&mut team);
+    write_later(&mut team, kind, b"later");
+    team.disks[0] = image;
+    team.restart_process(0);
+    meet(&mut team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later");
+}
+
 /// An open bug.
 #[test]
 #[should_panic(expected = "the earlier write has won")]
