@@ -4,13 +4,17 @@ Both nodes are backed up after a's first finding. a boots and writes four more t
 backups are put back. Expected: the token does not get the first finding again. It may be refused, as no disk can know.
 `--control` puts back only a's.
 --two-days: b is backed up after the second finding, which the token must not get again.
+--old-token: the token has no links, as if 0.6.0 had made it.
 """
 # Variants: --two-days
+# Open variants: --old-token
 
 import shutil
 import sys
 
 import rille
+from rille import rille_pb2 as proto
+from rille._progress import _TOKEN_TAG
 
 import values_lab as lab
 
@@ -31,6 +35,11 @@ for boot in range(5):
             node.wipe()
             shutil.copytree(node.dir / "backup", node.dir / "log")
     team.start()
+if "--old-token" in sys.argv:
+    old = proto.Token.FromString(token.removeprefix(_TOKEN_TAG))
+    for mark in old.marks:
+        mark.version = 0
+    token = _TOKEN_TAG + old.SerializeToString()
 if last_saved:
     lab.need(lambda: len(list(a.client().subscribe("finding", follow=False))) > 1, 30, "a was not refilled")
 a.client().write("finding", "new", b"x")
