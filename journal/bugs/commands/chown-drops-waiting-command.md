@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None of its own. `a_command_does_not_come_again_when_its_caller_has_forgotten_the_release` plays the second history.
+**Test.** `chown-drops-waiting-command` is expected to fail. `a_command_does_not_come_again_when_its_caller_has_forgotten_the_release` plays the second history.
