@@ -110,20 +110,72 @@ The 52 are sorted by their violations. The named seeds were shrunk, but for thos
 
 Half of the late seeds are of `living`. Of the first 25, 17 were late within 3 s of the start, a new topology, or a fault of the writer or reader.
 
+## New seeds from 111000001
+
+With those above, these make 53,306 new seeds. After 6bbf6871 the quick foci had a larger share, as the host was full. Batches that were cut off are not counted.
+
+| focus | 6bbf6871 | 7f3d9c18 | 99328138 | e736d685 | b18ecb1f | d2f412ab | 39abf3c3 | in all | only late | other violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `contacts` | 4,100 | 100 | 100 | 100 | 2,700 | 400 | 200 | 7,700 | 0 | 2 |
+| `detours` | 400 | 0 | 10 | 20 | 260 | 50 | 20 | 760 | 0 | 54 |
+| `disks` | 4,100 | 100 | 100 | 100 | 2,600 | 500 | 200 | 7,700 | 18 | 1 |
+| `docks` | 246 | 6 | 0 | 2 | 54 | 22 | 12 | 342 | 3 | 1 |
+| `everything` | 820 | 20 | 20 | 16 | 216 | 56 | 40 | 1,188 | 30 | 3 |
+| `full` | 800 | 0 | 20 | 40 | 520 | 100 | 40 | 1,520 | 0 | 24 |
+| `guests` | 1,200 | 30 | 0 | 60 | 780 | 150 | 60 | 2,280 | 0 | 4 |
+| `hops` | 1,230 | 30 | 0 | 20 | 260 | 90 | 60 | 1,690 | 8 | 0 |
+| `keys` | 800 | 20 | 0 | 5 | 135 | 70 | 40 | 1,070 | 13 | 3 |
+| `large` | 410 | 0 | 0 | 1 | 27 | 14 | 4 | 456 | 1 | 3 |
+| `living` | 2,400 | 60 | 0 | 200 | 2,600 | 500 | 200 | 5,960 | 117 | 1 |
+| `messages` | 1,230 | 30 | 0 | 20 | 540 | 120 | 60 | 2,000 | 7 | 1 |
+| `radios` | 820 | 20 | 0 | 24 | 208 | 64 | 40 | 1,176 | 17 | 0 |
+| `restarts` | 2,460 | 60 | 60 | 120 | 1,560 | 300 | 120 | 4,680 | 26 | 1 |
+| `roles` | 1,640 | 40 | 0 | 60 | 780 | 170 | 80 | 2,770 | 5 | 5 |
+| `room` | 820 | 20 | 20 | 10 | 270 | 80 | 40 | 1,260 | 0 | 0 |
+| all | 23,476 | 536 | 330 | 798 | 13,510 | 2,686 | 1,216 | 42,552 | 245 | 103 |
+
+Seeds are sorted by their violations. A case that no longer shows, with no fix for it, counts as open.
+
+| kind | seeds | cases | state |
+| --- | --- | --- | --- |
+| A burst is slow beside a detour | 54 | `detours-5`, `detours-111036737` | 53 were on 6bbf6871, before the fix. The last is open. |
+| `OverRate` with air to spare | 25 | `full-107000024`, `keys-111019460` | The 24 of `full` were on 6bbf6871, before the fix. The last is open. |
+| Claims are slow in a large team | 6 | `everything-111008076`, and the others of its known issue | open |
+| Records stand still, or bytes stay owed | 5 | `docks-111003282`, `roles-111025388`, three of `large` | open |
+| A small relay passes little, or keeps a wanted value | 3 | `guests-111006874`, `guests-111033921`, `guests-111027244` | open |
+| An image's time-sensitive value beats its successor | 2 | `restarts-111004290`, `disks-111027781` | fixed |
+| A needless gap beyond a type's `hops` | 1 | `living-111005118` | fixed |
+| A gap for what an observer had pruned before its promotion | 1 | `guests-111040106` | Open. By reading, the checker wrongly counts that copy. |
+| The checker took a repair's copy for a second rise | 3 | `contacts-111005368` | fixed |
+| A promoted relay read history of which the checker was not told | 3 | `keys-111018301` | fixed |
+
 ## The audit
 
 The four objections of a `--mixed --upgrade-from` run were the audit's own, as its record shows. Three revokes named fence 1 of a task that nobody had yet claimed. They rightly ended in "done",
 and the first grant came later. The fourth was cut off by its node's death, and that node was retired before it ran again, so "unknown" is true. 739d3c61 had since corrected both rules.
 
 `--upkeep` adds roll calls, a change of the key and a clone. Every run now judges `in_step` beside a neighbour's deletion.
-On 9d95e042 the old audit passed one `--mixed --upgrade-from` run, and the new one two of `--upkeep --upgrade-from`. Two runs with lifted values failed. Neither option has had ten runs, so CI has neither.
+On 9d95e042 the old audit passed one `--mixed --upgrade-from` run, and the new one two of `--upkeep --upgrade-from`. Two runs with lifted values failed.
+
+Later runs had `--mixed --upkeep --upgrade-from` 0.6.0 together, at loads of 30 to 120 on 32 cores. The short ones had `--rounds wipe death "new key" clone`.
+
+| product | run | result |
+| --- | --- | --- |
+| 7f3d9c18 | two whole | Cut off after 17 minutes, as judging took time with the square of the record. One was judged afterwards: 204 objections, all to `NotRun`. |
+| e736d685 | one short | 154 objections, all to `NotRun`. That answer is documented, and the audit now takes it. No such command was served. |
+| b18ecb1f | one short | A revoke with a higher fence took a grant away. Its node still ran 0.6.0, which has that bug. The load now names wrong fences only after the upgrade. |
+| d2f412ab | two short | They held, in about five minutes each. |
+
+That is not ten of ten, so CI still plays none of these options.
 
 ## Not done
 
 - Not shown: a wiped writer that prunes for a promoted node, a cursor on a node that becomes a relay, absent observers, `--from-now`, an added or left-out type, upgrades, and dead or crossed radios.
 - The checker now objects to a time-sensitive winner that falls, but no seed has shown that.
 - A mirror that objects to a repeated value failed in 30 of 300 `contacts` seeds. That rule waits for the fix of tokens.
-- The new foci's seed ranges join CI once their open bugs are fixed. Until then only their saved cases do.
+- The seed ranges of `guests` and `detours` join CI once their open bugs are fixed. Until then only their saved cases do.
+- A script in which a restored node's token and wait met an added relay that had never run showed no hang, on 0.6.0 either. It was not kept.
+- The simulator's operator asks one node for all changes of role, so no scenario shows that many nodes take turns.
 - One long backlog still switches off a case's deadline. One faint link, or one spell of slow fsyncs, stretches the limits of a whole case.
 - Damage is bounded only for bulk `all` types with random payloads, where nothing is pruned. No broken build has been played against the new rules, only written histories.
 - The audit still passes any refusal for room during faults, and any token's gap behind the cursor. `--mixed` checks no P6.

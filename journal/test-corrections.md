@@ -551,3 +551,14 @@ The arguments for what stays open:
 
 `bridge-best-effort-misses-backlog` hung once. Its plain ROS subscriber spun for six minutes in Fast DDS's `DomainParticipant::set_listener`, called from `rmw_destroy_node`, as a debugger showed.
 The tests' ROS programs now destroy their endpoints, and then end by an alarm if destroying the participant takes 15 s. The script says so when that happens. No verdict, workload or limit on the bridge has changed. The bridge makes the same call when it joins ROS anew, which nobody has seen hang.
+
+## The last eased tests of 0.6.0
+
+| change | now |
+| --- | --- |
+| 183d16d7 judged a weak listener's share by a median. | **Restored:** the first seed has the old limit again. Seeds 1 to 21 gave 0.517 to 0.570 on b18ecb1f. |
+| cc57c281 judged collisions by a median. | **Restored, and it fails:** 5 of 30 seeds are over the old limit, with 12.2% at worst. `few_frames_collide_in_every_run_on_a_slower_channel` is an open bug. The faded channel's sum was back already. |
+| 65a9a585 added `rille restored`. | **One of its three restores is back, and fails:** `rsync-checksum-restore-after-power-cut --stale-stamp`. It fails without `--checksum` too. |
+| The bridge's scripts freeze programs on UDP. | Not restored in CI: Fast DDS leaves a program deaf once in 600 freezes, without the bridge too. By hand, ten such scripts held once each with `--shared-memory`. Cyclone DDS was not run. |
+
+Both checkers now demand a revoke's exact fence. Five scripts that were near copies became variants of their twins, with the same steps and verdicts.

@@ -35,6 +35,8 @@ in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus
 in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, true));
 in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, true));
 in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, true));
+in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, true));
+in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, true));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 
