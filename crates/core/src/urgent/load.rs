@@ -49,8 +49,6 @@ const BURST_SHARE: f64 = MOST_SHARE / 3.0;
 const SPARE_TIME: Duration = Duration::from_millis(30);
 /// Its retransmissions take this many times their air, since each round of them waits for an acknowledgement.
 const RETRANSMISSION_WEIGHT: f64 = 3.0;
-/// Without broadcast the radio retransmits too, which no node sees. A large record allows for so many such tries of each frame.
-const UNSEEN_TRIES: f64 = 0.15;
 /// The measured loss swings by up to this factor by chance. Within that, the largest record goes by its mean over this time.
 const LOSS_NOISE: f64 = 1.4;
 const USUAL_TIME: Duration = Duration::from_secs(20);
@@ -319,9 +317,7 @@ impl Load {
             true => (LONGEST_AIR, DEADLINE - SPARE_TIME - self.announcements.wait, RETRANSMISSION_WEIGHT),
             false => (DEADLINE, DEADLINE, 1.0),
         };
-        let is_retried = !self.intervals.broadcast && !self.intervals.is_dedicated;
-        let unseen = if is_retried && weight > 1.0 { UNSEEN_TRIES } else { 0.0 };
-        let tries = self.copies * (1.0 + self.usual_repeats.0.max(unseen) * weight);
+        let tries = self.copies * (1.0 + self.usual_repeats.0 * weight);
         // A record that is too large only for a slower radio is still in time for the other neighbours.
         let rates = self.prices.get(kind).map(|price| price.intervals.base_rate);
         let least = rates.into_iter().fold(self.nominal_rate, Ord::max).bytes_time(size);

@@ -194,7 +194,6 @@ fn a_record_is_refused_if_it_could_not_be_in_time() {
         ("loss = 0.0", 24_000, [50_000, 80_000]),
         ("loss = 0.1", 16_000, [42_000, 50_000]),
         ("broadcast = false", 6000, [20_000, 30_000]),
-        ("broadcast = false", 8000, [13_000, 14_000]),
     ] {
         let written = |bytes: u64| {
             let text = format!(
