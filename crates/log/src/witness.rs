@@ -120,6 +120,11 @@ impl Log {
         self.disk.times(&stamp_of(&witness.file)).ok()?.born
     }
 
+    /// Whether this boot keeps a stamp. It is false while a commit runs.
+    pub fn has_stamp(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.stamp.is_some())
+    }
+
     /// Whether [`mark_restored`] was called, or a sign was found, since a witness was last noted. A power cut can bring an
     /// earlier one back, so this is only for a log in which none is noted.
     pub fn has_void_witness(&self) -> bool {

@@ -141,6 +141,7 @@ impl Store {
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         table::drop_undecodable(&mut self.log);
         self.wall_ms = wall_ms;
+        self.review_bound(wall_ms);
         table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);
         self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
@@ -154,6 +155,7 @@ impl Store {
     pub fn finish_commit(&mut self, outcome: Committed) -> io::Result<()> {
         self.log.finish_commit(outcome)?;
         self.ceiling.finish_commit();
+        self.bounds.finish_commit();
         self.finish_hold_commit();
         self.show_committed_early();
         Ok(())

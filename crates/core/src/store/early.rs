@@ -161,6 +161,7 @@ impl Store {
             return is_asked;
         }
         let value = Current { version: content.version.into(), run, start, end };
+        self.note_given(value.version);
         if self.is_misranked(&content.key, value) {
             return false;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_core::{Node, Receipt};
+use rille_core::{Node, Receipt, Write};
 use rille_log::{Disk, SimDisk};
 use rille_types::{NodeId, Policy, TypeId, epoch_of};
 
@@ -166,4 +166,19 @@ fn a_backup_of_an_earlier_boot_or_an_announced_one_starts_an_epoch() {
         pass(&mut team, 5);
         assert_eq!(put(&mut team, 0, kinds, "value").map(|receipt| epoch_of(receipt.version)), [1; 2]);
     }
+}
+
+#[test]
+fn a_write_beats_what_its_node_had_shown_before_a_restore_like_chown() {
+    let (mut team, kinds) = met(2);
+    let backup = team.disks[0].snapshot();
+    for kind in kinds {
+        let write = Write { kind, key: "key".into(), payload: "seen".into(), after: 0 };
+        team.nodes[1].write(team.now, team.wall_ms + HOUR_MS, vec![write]).unwrap();
+    }
+    assert_all_read(&mut team, kinds, "seen");
+    team.group(&[]);
+    copy_over(&mut team, 0, &backup);
+    put(&mut team, 0, kinds, "new");
+    assert_all_read(&mut team, kinds, "new");
 }

@@ -5,13 +5,14 @@
 //! has gone no further, and need only start above them.
 //!
 //! Invariants:
-//! - A commit that has a version above the limits ends their lease.
+//! - A commit that has an own version above the limits ends their lease. So does one before a teammate's such value is shown.
 //! - While the past is bounded, every new version is above the limits that bound it. It ceases to be only where an epoch follows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rille_log::{Lease, Log};
-use rille_types::{VERSIONS_PER_MS, epoch_of};
+use rille_log::{Lease, Log, RunNo};
+use rille_types::{VERSIONS_PER_MS, Version, epoch_of};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Stage, Store, table};
@@ -41,20 +42,41 @@ pub struct PastBounds {
     /// The highest versions given out that may be in no commit yet.
     pub(super) given: VersionLimits,
     past: Option<PastBound>,
+    /// The runs whose next value waits for the lease to end.
+    waiting: BTreeSet<RunNo>,
+    /// What may be shown now, and after the running commit. `None` for all, if the log has no stamp and so can have no bound.
+    showable: Option<Showable>,
+    showable_next: Option<Showable>,
+}
+
+/// The bulk values up to a limit, and those that each run had when a lease ended.
+#[derive(Clone, Default)]
+struct Showable {
+    limit: u64,
+    ends: BTreeMap<RunNo, u64>,
 }
 
 impl PastBounds {
     pub(in crate::store) fn load(log: &Log) -> Self {
-        Self { noted: None, given: VersionLimits::default(), past: table::load(log, &table::BOUND) }
+        let (noted, given, waiting, showable, showable_next) = Default::default();
+        Self { noted, given, past: table::load(log, &table::BOUND), waiting, showable, showable_next }
+    }
+
+    pub(in crate::store) fn finish_commit(&mut self) {
+        self.showable.clone_from(&self.showable_next);
     }
 }
 
 impl Store {
     /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
     pub(in crate::store) fn renew_limits(&mut self) {
-        let PastBounds { noted, given, .. } = self.bounds;
-        if noted.is_none_or(|(_, limits)| given.bulk > limits.bulk || given.urgent > limits.urgent) {
-            let now = self.versions.at(self.wall_ms);
+        let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
+        let is_passed = |limits: VersionLimits| {
+            given.bulk > limits.bulk
+                || given.urgent > limits.urgent
+                || self.log.has_stamp() && self.may_show_above(limits, now)
+        };
+        if noted.is_none_or(|(_, limits)| is_passed(limits)) {
             let limits = VersionLimits {
                 bulk: now.max(self.above_past()) + LEASE_VERSIONS,
                 urgent: now.max(self.clock.lowest_of(false)) + LEASE_VERSIONS,
@@ -62,9 +84,40 @@ impl Store {
             let note = (self.log.next_lease(noted.map(|(lease, _)| lease)), limits);
             table::save(&mut self.log, &table::LIMITS, &note);
             self.bounds.noted = Some(note);
+            let waiting = std::mem::take(&mut self.bounds.waiting).into_iter();
+            let ends = waiting.filter_map(|no| Some((no, self.get(no)?.durable()))).collect();
+            self.bounds.showable_next = self.log.has_stamp().then_some(Showable { limit: limits.bulk, ends });
         }
         let bulk = if self.versions.has_pending_below(u64::MAX) { given.bulk } else { 0 };
         self.bounds.given = VersionLimits { bulk, urgent: 0 };
+    }
+
+    /// Whether the next commit may let teammates' values be shown that neither the `limits` nor a backup under their lease covers.
+    /// With clocks that agree, that spares a value the wait for a further commit.
+    fn may_show_above(&self, limits: VersionLimits, now: u64) -> bool {
+        let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+        let mut runs = kinds.flat_map(|kind| self.runs_of(kind));
+        !self.bounds.waiting.is_empty()
+            || self.ceiling.is_rising()
+            || now + LEASE_VERSIONS / 4 > limits.bulk && runs.any(|(_, run)| run.applied < run.top())
+    }
+
+    /// Whether the value that ends at `end` must stay out of the table until a commit has ended the lease.
+    pub(super) fn waits_for_lease(&mut self, no: RunNo, end: u64, version: Version) -> bool {
+        let is_beyond = |it: &Showable| version.refined() > it.limit && it.ends.get(&no) < Some(&end);
+        let must_wait = self.bounds.showable.as_ref().is_some_and(is_beyond)
+            && self.schema.is_bulk(self[no].name.kind)
+            && self[no].name.origin != self.me;
+        if must_wait {
+            self.bounds.waiting.insert(no);
+            self.values.put_off.insert(no);
+        }
+        must_wait
+    }
+
+    /// Notes a bulk version that the next commit saves, and that is sent or shown after that.
+    pub(in crate::store) fn note_given(&mut self, version: Version) {
+        self.bounds.given.bulk = self.bounds.given.bulk.max(version.refined());
     }
 
     /// Looks for a bound, when a boot begins behind. The last boot's hold and witness must still be there.
@@ -87,7 +140,7 @@ impl Store {
         }
     }
 
-    /// The caller must see to it that the disk counts as behind.
+    /// The caller must see to it that an epoch follows.
     pub(super) fn unbound_past(&mut self) {
         if self.bounds.past.take().is_some() {
             self.log.delete(&table::BOUND);
@@ -99,17 +152,21 @@ impl Store {
         self.bounds.past.is_some()
     }
 
-    /// During the hold, gives the bound up for an epoch if the clock has gone back, since every key would get that lead. The same
+    /// Gives the bound up for an epoch if the clock has gone back, since every key would get that lead. During the hold, the same
     /// goes if another log of this node may have run, as a team in a later epoch suggests.
-    pub(super) fn review_bound(&mut self, wall_ms: u64) {
-        let standing = self.versions.standing();
-        let is_void = |past: PastBound| {
-            past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS
-                || epoch_of(past.top) < standing.epoch
-                || past.is_new && standing.met.contains(self.me)
-        };
-        if self.hold_stage() == Some(Stage::Behind) && self.bounds.past.is_some_and(is_void) {
-            self.unbound_past();
+    pub(in crate::store) fn review_bound(&mut self, wall_ms: u64) {
+        let (Some(past), standing) = (self.bounds.past, self.versions.standing()) else { return };
+        let has_gone_back = past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS;
+        let may_have_twin =
+            epoch_of(past.top) < standing.epoch || past.is_new && standing.met.contains(self.me);
+        match self.hold_stage() {
+            Some(Stage::Behind) if has_gone_back || may_have_twin => self.unbound_past(),
+            // A boot that has met nobody leaves that until it can tell of the epoch.
+            None | Some(Stage::Ending) if has_gone_back && self.roles().readers().contains(self.me) => {
+                self.unbound_past();
+                self.versions.start_epoch(self.me);
+            }
+            _ => {}
         }
     }
 

@@ -81,6 +81,11 @@ impl Ceiling {
         self.least > self.committing || !self.raised.is_empty()
     }
 
+    /// Whether the commit that has begun raises it, or that of a key.
+    pub(super) fn is_rising(&self) -> bool {
+        self.committing > self.durable || !self.raising.is_empty()
+    }
+
     /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
     /// other commits.
     pub(in crate::store) fn begin_commit(&mut self, log: &mut Log, now: u64) {

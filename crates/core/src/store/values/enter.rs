@@ -37,6 +37,11 @@ impl Store {
                 Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
                 Step::Record { content, .. } if self.defers_lost_past(no, content.version.into()) => break,
+                Step::Record { content, end }
+                    if !is_own && self.waits_for_lease(no, end, content.version.into()) =>
+                {
+                    break;
+                }
                 Step::Record { content, end } => {
                     let new = Current { version: content.version.into(), run: no, start, end };
                     if !self.try_enter(&content, new, &mut again) {

@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A bulk record's version never changes. A write that needs a higher one is written again.
 //! - A write's version is above every version of its key that is in the table or on its way there.
-//! - Only a hold's end raises the team's epoch. No version and no floor does, so a client cannot use the epochs up.
+//! - Only a hold's end raises the team's epoch, or later the end of its [bound](super::bound). No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
 use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH, Version, version_at};
@@ -231,7 +231,7 @@ impl Store {
         }
         if self.schema.is_bulk(kind) {
             self.versions.hear(self.me, version.into());
-            self.bounds.given.bulk = self.bounds.given.bulk.max(version);
+            self.note_given(version.into());
             let no = self.own_run(kind);
             self.hold_from(no, self[no].end);
             self.note_fresh_write(no, self[no].end);
