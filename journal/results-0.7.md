@@ -24,6 +24,19 @@ Releasing commands costs time. A model tester measured these on 57420c5c, at 1 M
 
 On 0bb80623, a whole `kestrel` shift, seed 11, gave .9211 for both, and a `delivered_share` of .815 and .816. None of its 3.1 million time-sensitive deliveries was late, and no promise was broken.
 
+### 150 teams
+
+`rille run` of `kestrel-short` for 150 s, seeds 9100 to 9249, on an otherwise idle 32-core AMD EPYC. The two ran alternately. In the first run of 0.6.0 the host withheld up to 13% of the processors' time.
+
+| | late of 2.3 million | a node's processor time | `picture_share` |
+| --- | --- | --- | --- |
+| 0.6.0 | 21,948, 57, 14 | 2.00%, 1.74%, 1.72% | .664, .684, .683 |
+| 6bbf6871 | 1,475, 1,404, 1,331 | 1.94%, 1.97%, 1.94% | .677, .677, .677 |
+
+No other promise was broken. The host had no idle time while records were late, and the simulator has none late on those seeds. [Its entry](bugs/radio/many-teams-late-on-a-full-host.md) has what was traced.
+
+Ten whole shifts each of `kestrel`, `patchy` and `tube`, beside ten of `backlog`, did not end within 15 minutes on 32 cores with either version. That attempt gave no figures.
+
 ## The swarm
 
 On 0bb80623, seeds 107000001 to 107000150 in each of 14 foci, which leaves out `docks` and `large`. Of the 2,100 cases, 14 were only late, and 21 had other violations.

@@ -562,3 +562,51 @@ The tests' ROS programs now destroy their endpoints, and then end by an alarm if
 | The bridge's scripts freeze programs on UDP. | Not restored in CI: Fast DDS leaves a program deaf once in 600 freezes, without the bridge too. By hand, ten such scripts held once each with `--shared-memory`. Cyclone DDS was not run. |
 
 Both checkers now demand a revoke's exact fence. Five scripts that were near copies became variants of their twins, with the same steps and verdicts.
+
+## Changes since 6bbf6871
+
+A model that wrote none of them read these, and ran nothing.
+
+A model read the changes from 6bbf6871 to 679a686f. It built and ran nothing. Figures are the authors'. Other changed tests were not judged.
+
+### Tests
+
+| test | change | verdict |
+| --- | --- | --- |
+| `python-child-of-fork-hangs-on-floors` | A child's read may fail with `Invalid`. | **Eased.** It demanded 40 reads, and now passes with none. It still catches a hang. 0.6.0 promised that a child may use the client. That was withdrawn to stop the parent from losing records. The changelog says so, but the old test would fail. Keep it as an open variant, with a row. |
+| The audit's `service.py`, `acknowledge` | It may end in `CatchingUp`. | **Eased, for a good reason, and too widely.** The old success dropped a newcomer's marks, so refusing is right. The excuse needs a remade directory, but does not ask whether the token names the newcomer. The audit has no test of this rule. The error is new for this call: it needs an upgrade step, and the journal's "Cost: None" is wrong. |
+| The same file, commands | They may end in `NotRun`. | As strict. "Unknown" was allowed already. A command that runs after `NotRun` is a violation. |
+| `no_older_message_is_written_again_when_a_publisher_leaves` | When the last publishers leave, the newest message is put back. | As strict, for a changed behaviour. The list is still exact, and no older message is written. The old list kept an older message, which was the bug. Running subscribers now get the newest one twice, as the journal says. |
+| `a_wiped_node_reads_no_long_history_while_a_teammate_is_absent` | It waits for the 400 calls to end before the wipe. | A fair correction. New messages are not history, and both limits stay. **But its twin is slightly eased:** `a_wiped_node_does_not_read_a_long_history_…` passed without the wait and has it now. The new form was not run on the old code, and the old form fails with the fix (167 kB). So nothing shows yet that the fix is what passes it. |
+| `p7_claims.rs` | A revoke's fence is exact. "Unknown" passes beside four revokes. | Stricter on fences, refusals and "done". **Eased on "unknown"**, which is a new, documented cost. A revoke counts itself, so three others are enough. Refused revokes count too. Count only other calls that may have ended a grant. |
+| `a_record_that_a_suspended_teammate_dates_loses_a_second` | 16 cases, with a lower bound, read on the origin. | Stricter on the origin. **One check is lost:** the old test read on the suspended teammate, and that is where it failed. Assert there too that the record is gone at 19.02 s. |
+| `a_confirmed_copy_is_given_after_its_holders_restart` | 16 cases, six records, read on three nodes. | Stricter in its demands. The faults now come 100 steps after the confirmation, and a third node is there. The old test waited out a second too. Accepted. |
+| `an_old_record_waits_for_the_undated_ones_…` | Real power cuts replace a nameless clock. | As strict. It demands both records in order, and is still an expected failure. |
+| `living-111005118` | A new regression case. | **It does not guard the fix,** since its seed passed before it. Use one of the four seeds that failed. |
+| `known-15-token-repeats-after-all-disks-go-back`, also `--two-days` | A refused token passes. | As strict on repeats. **Eased on progress:** the old scripts also demanded the new record. The refusal must come before any event, and the control may not be refused. It is outside P3's assumptions. Say "is refused", not "resumes". |
+| `token-repeats-after-second-team-restore` | After a refusal it takes a new token from the present. | **Eased.** It accepts a refusal after the first restore, so the token need not live through both, which was the bug. `--control` accepts one too, where it demanded that the token resume. The record written before a refusal is skipped unchecked. Keep the first token, and present it after the second restore too. |
+| `known-16-expired-then-delivered --wait` | `None` passes, and `False` with a delivery fails. | As strict on "never told lost, then delivered". The old script forbade the delivery itself. The answer was fixed, and the record still comes. Accepted. promises.md still speaks of a wait that "said `expired`". |
+| `test_records.py` | `is None` for `is False`. | As strict. It is exact, and agrees with `confirm`. |
+| The audit's `bool(wait)` | Unknown is recorded as false. | As strict as before. It does not check the new difference between lost and unknown. |
+| `refused-after-flood` | Moved to the regressions, and back. | Not eased. The scenario is unchanged, is expected to fail, and has its row. |
+| The checker's `is_repeat` | A raised version that was seen before passes. | A fair correction. It needs the same write and the same version. The first rise, and any other, is still judged. |
+
+### Arguments
+
+| argument | claim | verdict |
+| --- | --- | --- |
+| Both disks go back under a command | It looks like two restarts. | Sound, if a command must outlast both restarts. Safety alone is possible by dropping it. So the repeat is a choice, and an exception to "at most once". |
+| A clone made after the claim | It looks like a power cut. | Sound, if a node must regain its task unattended. Its script kills the original, so it plays the power cut. It demands a wrong answer and shows no two holders. |
+| `chown-drops-waiting-command` | It looks like a restored caller beside a robot's image. | **Not shown.** It holds only for what the files record today. `version-limits.md` tells `chown -R` from `cp -a` by a file's birth, and a release could renew such a file. The second history also needs two disk faults, one unannounced. Call it open. |
+| `slow-poller-misses-commands --held` | The node cannot tell a poller's exit from a hand-over. | A fair trade, not a proof. It holds for a poller that is killed. One that ends cleanly could give the command back, so "whenever a poller ends" is too strong. |
+| A suspend takes a second | 3 s and 4 s look the same. | Sound for a node alone. It does not cover the open test, which has a teammate, or records in a client. The journal admits both. |
+| A saved hold may have ended | The first teammate cannot know, so the node could only wait for all. | Sound if nothing of the successor has reached that teammate. **Unsound if it came by relay,** as in the open test: the relay could pass the hold's end on. That is a bug that can be fixed. |
+| Undated records at an absent teammate | The listener cannot know whether it has lost power too. | The histories are alike, so it is a real choice between a gap and a delay. It is no impossibility: the wait was built and removed the gap. No test plays the second history. |
+| `living-698` | A lone node cannot tell `chown -R` from a backup of the same boot. | **Not shown** for every design. A file's birth could tell, at a cost in each commit. The present lease gives only a bound, so waiting is right for today's files. |
+| `version-limits.md`, "Real faults" | No fixed version keeps both rules. | Sound for fixed versions and writes that do not wait. It also uses a third rule, that a node's later write beats its earlier ones. It does not rule out copies. It is about a new disk, and does not cover a copied or moved directory. |
+| `upgrade-after-power-cut-stops-claims` | A disk of 0.5.0 after `chown -R` looks like a backup. | **Incomplete.** The disks may well look alike. But all three voters meet in the test, and no second history is given in which a grant then does harm. It seems to need most disks put back at once, which is beyond P7's assumptions. Call it open. |
+
+`hops-95603829` is an expected failure again. One call in it gets no answer for 176 s, since one of c297833d, 149ed836, 43b212e6 and e79c6062. On 6bbf6871 the same scenario shows that fault with one of the seeds 1 to 6,
+so it is the open bug of slow claims in large teams, and those fixes of wrong answers stay. The case no longer guards the jam for which it was saved. Nobody else has checked this.
+
+`test_a_file_survives_kills_at_both_ends` timed out once on e736d685, at a load of 40 to 70. It passed 66 times of 66 afterwards. The cause is not known, and the test is unchanged.

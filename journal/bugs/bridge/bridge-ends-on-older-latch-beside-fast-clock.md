@@ -10,4 +10,4 @@
 
 **Cost.** Each latched message has a commit of its own.
 
-**Test.** `bridge-ends-on-older-latch-beside-fast-clock`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `bridge-ends-on-older-latch-beside-fast-clock`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

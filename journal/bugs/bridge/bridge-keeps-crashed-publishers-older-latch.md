@@ -10,4 +10,4 @@
 
 **Cost.** Running subscribers get the newest message once more then.
 
-**Test.** `bridge-keeps-crashed-publishers-older-latch`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `bridge-keeps-crashed-publishers-older-latch`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `bridge-strands-spool-of-retyped-topic`. The tester saw it fail on 6bbf6871, before the fix. It now puts the type back after that refusal, and demands all 20.
+**Test.** `bridge-strands-spool-of-retyped-topic`. The tester saw it fail on 6bbf6871, before the fix. It now puts the type back after that refusal, and demands all 20. It held in ten runs of ten on e736d685.

@@ -10,4 +10,4 @@
 
 **Cost.** A child of `fork` can no longer call a node if its parent has. The bug is still open for a program that has started gRPC before the import, which the client cannot see (`--other-grpc`).
 
-**Test.** `python-fork-loses-parents-records`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `python-fork-loses-parents-records`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

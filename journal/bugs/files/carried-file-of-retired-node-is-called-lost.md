@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `carried-file-of-retired-node-is-called-lost`, which was an expected failure before.
+**Test.** `carried-file-of-retired-node-is-called-lost`, which was an expected failure before. It held in ten runs of ten on e736d685.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `failed-fsync-stops-file-for-good`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `failed-fsync-stops-file-for-good`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

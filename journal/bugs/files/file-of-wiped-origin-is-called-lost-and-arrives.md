@@ -10,4 +10,4 @@
 
 **Cost.** One note from each voter and member for each lost file. `lost` comes 5 s later, and waits for absent teammates, which status names.
 
-**Test.** `file-of-wiped-origin-is-called-lost-and-arrives`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `file-of-wiped-origin-is-called-lost-and-arrives`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

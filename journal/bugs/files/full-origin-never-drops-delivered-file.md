@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `full-origin-never-drops-delivered-file`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `full-origin-never-drops-delivered-file`. The tester saw it fail on 6bbf6871, before the fix. It held in nine runs of ten. In the tenth its set-up failed, since the file had not arrived within 30 s. It now waits until all is queued before it fills the disk.

@@ -10,4 +10,4 @@
 
 **Cost.** Nine bytes in each local request.
 
-**Test.** `given-up-cancel-removes-later-file`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `given-up-cancel-removes-later-file`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

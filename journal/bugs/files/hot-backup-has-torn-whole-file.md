@@ -10,4 +10,4 @@
 
 **Cost.** One more checksum of such a file.
 
-**Test.** `hot-backup-has-torn-whole-file`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `hot-backup-has-torn-whole-file`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

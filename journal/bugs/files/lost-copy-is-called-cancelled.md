@@ -10,4 +10,4 @@
 
 **Cost.** One more fsync for each cancel.
 
-**Test.** `lost-copy-is-called-cancelled`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `lost-copy-is-called-cancelled`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

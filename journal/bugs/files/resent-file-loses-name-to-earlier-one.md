@@ -10,4 +10,4 @@
 
 **Cost.** One note for each repeat.
 
-**Test.** `resent-file-loses-name-to-earlier-one`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `resent-file-loses-name-to-earlier-one`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

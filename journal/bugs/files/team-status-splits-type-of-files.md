@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `team-status-splits-type-of-files`. The tester saw it fail on 6bbf6871, before the fix.
+**Test.** `team-status-splits-type-of-files`. The tester saw it fail on 6bbf6871, before the fix. It held in ten runs of ten on e736d685.

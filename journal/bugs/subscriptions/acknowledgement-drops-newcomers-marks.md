@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `acknowledgement-drops-newcomers-marks`. The tester saw it fail on 6bbf6871, before the fix. It now takes that refusal, and acknowledges later.
+**Test.** `acknowledgement-drops-newcomers-marks`. The tester saw it fail on 6bbf6871, before the fix. It now takes that refusal, and acknowledges later. It held in ten runs of ten on e736d685.

@@ -12,6 +12,8 @@ lab.own_mounts()
 import os
 import time
 
+import rille
+
 from files_lab import CONTROL, Team, made, need, small_disk, until, verdict
 from ops_lab import attempt
 
@@ -22,6 +24,8 @@ team.groups()
 scan = b"".join(os.urandom(1000) + bytes(64_000) for _ in range(1000))
 assert rover.call("send", "file", made("scan", scan), "--carry").returncode == 0
 time.sleep(20)
+# The marker follows the last chunk.
+next(it for it in rille.Client(rover.dir).subscribe("file<64M") if it.key.endswith(".0"))
 if not CONTROL:
     attempt("dd", "if=/dev/zero", f"of={rover.dir}/other", "bs=4k")
 team.groups([rover, lander])
