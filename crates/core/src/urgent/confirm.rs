@@ -374,9 +374,11 @@ impl Urgent {
         feed.parts[part.1].saved = true;
         let key = if feed.is_latest { &record.key[..] } else { "" };
         let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
+        // It shows what the feed's next record follows, which after a disk fault that one's number does not.
+        let is_last_survivor = feed.parts[part.1].seq + feed.parts[part.1].count == feed.survivors_end;
         let is_repeat = match feed.is_latest {
             true => logged.rank == rank(&record),
-            false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot),
+            false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot) && !is_last_survivor,
         };
         if !is_repeat {
             (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));

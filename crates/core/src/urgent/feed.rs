@@ -14,6 +14,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::bases::Bases;
 use super::holdings::{FeedAck, NEAR_TIME, Tellings};
+use super::lineage::predecessor;
 use super::past::PATIENCE;
 use super::sweep::Sweeper;
 use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
@@ -511,19 +512,32 @@ impl Feed {
         now >= part.expires + part.doubt.saturating_sub(self.expiry_margin)
     }
 
-    /// Takes the next whole `all` record that nothing precedes which may yet come, or that `is_next`, and gives its first part.
+    /// The whole record that ends just before part `first`.
+    fn record_before(&self, first: u64) -> Option<RecordId> {
+        let last =
+            self.parts.get(self.position(first).checked_sub(1)?).filter(|last| last.seq + 1 == first)?;
+        let head = &self.parts[self.record_at(last.first())?.start];
+        (!head.superseded && head.record_seq > 0).then_some(RecordId {
+            kind: self.kind,
+            origin: self.origin,
+            boot: head.record_boot,
+            seq: head.record_seq,
+        })
+    }
+
+    /// Takes the next whole `all` record that nothing precedes which may yet come, or that directly follows one which `is_posted`, and gives its first part.
     ///
     /// One that may only seem to have expired while it waited is forgotten, so that it is sent again.
-    pub fn next_in_order(
-        &mut self,
-        now: Time,
-        is_next: impl Fn(RecordId, Option<&EarlierBoots>) -> bool,
-    ) -> Option<u64> {
+    pub fn next_in_order(&mut self, now: Time, is_posted: impl Fn(RecordId) -> bool) -> Option<u64> {
         let (&first, (id, earlier)) = self.waiting.first_key_value()?;
-        if first >= self.frontier()
-            && !is_next(*id, earlier.as_ref())
-            && !(self.has_ended && self.is_stuck(now))
-        {
+        let is_next = || {
+            predecessor(*id, earlier.as_ref())
+                .into_iter()
+                .chain(self.record_before(first))
+                .chain([*id])
+                .any(&is_posted)
+        };
+        if first >= self.frontier() && !is_next() && !(self.has_ended && self.is_stuck(now)) {
             return None;
         }
         self.waiting.pop_first();

@@ -7,7 +7,6 @@ use rille_types::{Policy, Time};
 
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::lineage::predecessor;
 use super::{DEADLINE, Post, Urgent, Whole, assemble, coding};
 use crate::Record;
 use crate::link::{Links, Session};
@@ -271,9 +270,9 @@ impl Urgent {
         }
         for feed in self.feeds_before(feed).chain([feed]).collect::<Vec<_>>() {
             // One that directly follows a post does not wait for the parts before it, which are survivors that this node has had.
-            while let Some(first) = self.feeds[feed].next_in_order(now, |id, earlier| {
-                predecessor(id, earlier).is_some_and(|before| self.board.streams.has_reached(before))
-            }) {
+            while let Some(first) =
+                self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
+            {
                 if let Some(Whole { record, earlier, .. }) = assemble(&self.feeds[feed], first) {
                     self.post(now, Post::new(record, earlier));
                 }

@@ -90,6 +90,38 @@ fn it_expires_in_time_and_does_not_wait_for_those_that_have() {
 }
 
 #[test]
+fn copies_from_both_sides_of_their_origins_suspected_restores_are_given() {
+    assert_given_across_restores(&[3, 3]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "node 2 lacks some")]
+fn copies_from_around_two_restores_are_passed_on() {
+    assert_given_across_restores(&[2, 1, 2]);
+}
+
+/// `counts`: the records before each suspected restore.
+fn assert_given_across_restores(counts: &[usize]) {
+    let (mut team, kind) = team(3, true, Policy::All, 600);
+    meet(&mut team, &[0, 1]);
+    let mut written = Vec::new();
+    for &count in counts {
+        for _ in 0..count {
+            written.push(payload(written.len() as u64));
+            confirm(&mut team, kind, "", written.last().unwrap());
+        }
+        super::boots::restart_suspected(&mut team, false);
+        team.run(3);
+    }
+    team.restart_process(1);
+    meet(&mut team, &[1, 2]);
+    for node in 1..3 {
+        assert!(team.history(node, kind).iter().flatten().eq(&written), "node {node} lacks some");
+    }
+}
+
+#[test]
 fn unconfirmed_values_still_come_from_their_origin() {
     let (mut team, kind) = team(3, true, Policy::Latest, 600);
     meet(&mut team, &[0, 1]);
