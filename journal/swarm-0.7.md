@@ -112,27 +112,27 @@ Half of the late seeds are of `living`. Of the first 25, 17 were late within 3 s
 
 ## New seeds from 111000001
 
-With those above, these make 53,306 new seeds. After 6bbf6871 the quick foci had a larger share, as the host was full. Batches that were cut off are not counted.
+With those above, these make 55,510 new seeds. After 6bbf6871 the quick foci had a larger share, as the host was full. Batches that were cut off are not counted.
 
-| focus | 6bbf6871 | 7f3d9c18 | 99328138 | e736d685 | b18ecb1f | d2f412ab | 39abf3c3 | in all | only late | other violations |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `contacts` | 4,100 | 100 | 100 | 100 | 2,700 | 400 | 200 | 7,700 | 0 | 2 |
-| `detours` | 400 | 0 | 10 | 20 | 260 | 50 | 20 | 760 | 0 | 54 |
-| `disks` | 4,100 | 100 | 100 | 100 | 2,600 | 500 | 200 | 7,700 | 18 | 1 |
-| `docks` | 246 | 6 | 0 | 2 | 54 | 22 | 12 | 342 | 3 | 1 |
-| `everything` | 820 | 20 | 20 | 16 | 216 | 56 | 40 | 1,188 | 30 | 3 |
-| `full` | 800 | 0 | 20 | 40 | 520 | 100 | 40 | 1,520 | 0 | 24 |
-| `guests` | 1,200 | 30 | 0 | 60 | 780 | 150 | 60 | 2,280 | 0 | 4 |
-| `hops` | 1,230 | 30 | 0 | 20 | 260 | 90 | 60 | 1,690 | 8 | 0 |
-| `keys` | 800 | 20 | 0 | 5 | 135 | 70 | 40 | 1,070 | 13 | 3 |
-| `large` | 410 | 0 | 0 | 1 | 27 | 14 | 4 | 456 | 1 | 3 |
-| `living` | 2,400 | 60 | 0 | 200 | 2,600 | 500 | 200 | 5,960 | 117 | 1 |
-| `messages` | 1,230 | 30 | 0 | 20 | 540 | 120 | 60 | 2,000 | 7 | 1 |
-| `radios` | 820 | 20 | 0 | 24 | 208 | 64 | 40 | 1,176 | 17 | 0 |
-| `restarts` | 2,460 | 60 | 60 | 120 | 1,560 | 300 | 120 | 4,680 | 26 | 1 |
-| `roles` | 1,640 | 40 | 0 | 60 | 780 | 170 | 80 | 2,770 | 5 | 5 |
-| `room` | 820 | 20 | 20 | 10 | 270 | 80 | 40 | 1,260 | 0 | 0 |
-| all | 23,476 | 536 | 330 | 798 | 13,510 | 2,686 | 1,216 | 42,552 | 245 | 103 |
+| focus | 6bbf6871 | 7f3d9c18 | 99328138 | e736d685 | b18ecb1f | d2f412ab | 39abf3c3 | b05acde0 | in all | only late | other violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `contacts` | 4,100 | 100 | 100 | 100 | 2,700 | 400 | 300 | 300 | 8,100 | 0 | 2 |
+| `detours` | 400 | 0 | 10 | 20 | 260 | 50 | 20 | 30 | 790 | 0 | 54 |
+| `disks` | 4,100 | 100 | 100 | 100 | 2,600 | 500 | 200 | 400 | 8,100 | 21 | 1 |
+| `docks` | 246 | 6 | 0 | 2 | 54 | 22 | 12 | 18 | 360 | 3 | 1 |
+| `everything` | 820 | 20 | 20 | 16 | 216 | 56 | 40 | 80 | 1,268 | 30 | 3 |
+| `full` | 800 | 0 | 20 | 40 | 520 | 100 | 40 | 60 | 1,580 | 0 | 24 |
+| `guests` | 1,200 | 30 | 0 | 60 | 780 | 150 | 60 | 120 | 2,400 | 0 | 5 |
+| `hops` | 1,230 | 30 | 0 | 20 | 260 | 90 | 60 | 90 | 1,780 | 9 | 0 |
+| `keys` | 800 | 20 | 0 | 5 | 135 | 70 | 40 | 60 | 1,130 | 13 | 4 |
+| `large` | 410 | 0 | 0 | 1 | 27 | 14 | 8 | 12 | 472 | 1 | 3 |
+| `living` | 2,400 | 60 | 0 | 200 | 2,600 | 500 | 200 | 400 | 6,360 | 124 | 1 |
+| `messages` | 1,230 | 30 | 0 | 20 | 540 | 120 | 60 | 90 | 2,090 | 7 | 1 |
+| `radios` | 820 | 20 | 0 | 24 | 208 | 64 | 40 | 80 | 1,256 | 19 | 2 |
+| `restarts` | 2,460 | 60 | 60 | 120 | 1,560 | 300 | 120 | 180 | 4,860 | 28 | 1 |
+| `roles` | 1,640 | 40 | 0 | 60 | 780 | 170 | 80 | 120 | 2,890 | 6 | 5 |
+| `room` | 820 | 20 | 20 | 10 | 270 | 80 | 40 | 60 | 1,320 | 0 | 0 |
+| all | 23,476 | 536 | 330 | 798 | 13,510 | 2,686 | 1,320 | 2,100 | 44,756 | 261 | 107 |
 
 Seeds are sorted by their violations. A case that no longer shows, with no fix for it, counts as open.
 
@@ -140,9 +140,11 @@ Seeds are sorted by their violations. A case that no longer shows, with no fix f
 | --- | --- | --- | --- |
 | A burst is slow beside a detour | 54 | `detours-5`, `detours-111036737` | 53 were on 6bbf6871, before the fix. The last is open. |
 | `OverRate` with air to spare | 25 | `full-107000024`, `keys-111019460` | The 24 of `full` were on 6bbf6871, before the fix. The last is open. |
-| Claims are slow in a large team | 6 | `everything-111008076`, and the others of its known issue | open |
+| Claims are slow in a large team | 7 | `everything-111008076`, and the others of its known issue | open |
 | Records stand still, or bytes stay owed | 5 | `docks-111003282`, `roles-111025388`, three of `large` | open |
-| A small relay passes little, or keeps a wanted value | 3 | `guests-111006874`, `guests-111033921`, `guests-111027244` | open |
+| A small relay passes little, or keeps a wanted value | 4 | `guests-111006874`, `guests-111033921`, `guests-111027244`, `guests-111043708` | open |
+| A step exceeds its bound on work | 1 | `keys-111043442` | open |
+| A pose expires unreplicated beside a neighbour | 1 | `radios-111045039` | open |
 | An image's time-sensitive value beats its successor | 2 | `restarts-111004290`, `disks-111027781` | fixed |
 | A needless gap beyond a type's `hops` | 1 | `living-111005118` | fixed |
 | A gap for what an observer had pruned before its promotion | 1 | `guests-111040106` | Open. By reading, the checker wrongly counts that copy. |
@@ -164,7 +166,7 @@ Later runs had `--mixed --upkeep --upgrade-from` 0.6.0 together, at loads of 30 
 | 7f3d9c18 | two whole | Cut off after 17 minutes, as judging took time with the square of the record. One was judged afterwards: 204 objections, all to `NotRun`. |
 | e736d685 | one short | 154 objections, all to `NotRun`. That answer is documented, and the audit now takes it. No such command was served. |
 | b18ecb1f | one short | A revoke with a higher fence took a grant away. Its node still ran 0.6.0, which has that bug. The load now names wrong fences only after the upgrade. |
-| d2f412ab | two short | They held, in about five minutes each. |
+| d2f412ab | four short | They held, in about five minutes each. |
 
 That is not ten of ten, so CI still plays none of these options.
 
