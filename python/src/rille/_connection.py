@@ -88,10 +88,6 @@ class _Route:
         return socket, None
 
 
-# A child of `fork` must not close its parent's connections, not even by dropping them.
-_inherited: list[_Route] = []
-
-
 class Connection:
     def __init__(self, node: Path, patience: float, transport: type[Transport]) -> None:
         """`node` is a socket or a node's directory, and need not exist yet."""
@@ -103,7 +99,6 @@ class Connection:
     @property
     def transport(self) -> Transport:
         if self.is_inherited():
-            _inherited.append(self._route)
             self._route = _Route(self._node, type(self._route.transport))
         return self._route.transport
 

@@ -4,6 +4,7 @@ The coroutines of `BlockingTransport` block instead of suspending, so they run w
 """
 
 import asyncio
+import ctypes
 import os
 import queue
 import threading
@@ -50,6 +51,17 @@ def _check_process() -> None:
             "this process is a fork of one that has called a node, so it cannot; "
             'start it with multiprocessing\'s "spawn" or "forkserver"'
         )
+
+
+def _keep_in_forks(owner: object, part: T) -> T:
+    """A child of `fork` must never destroy a part of gRPC, even at exit: absent threads may hold its locks."""
+
+    def release() -> None:
+        if _first_user() != os.getpid():
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(part))
+
+    weakref.finalize(owner, release)
+    return part
 
 
 class Stream(Protocol):
@@ -112,7 +124,7 @@ class AsyncioTransport:
     def _channel(self) -> grpc.aio.Channel:
         # Made at first use, because a channel belongs to the event loop that is running then.
         _check_process()
-        channel = grpc.aio.insecure_channel(self._target, _OPTIONS)
+        channel = _keep_in_forks(self, grpc.aio.insecure_channel(self._target, _OPTIONS))
         self._on_abandon = weakref.finalize(self, _close_abandoned, asyncio.get_running_loop(), channel)
         return channel
 
@@ -154,7 +166,7 @@ class AsyncioTransport:
 
 class _AsyncioStream:
     def __init__(self, call: "grpc.aio.UnaryStreamCall[bytes, bytes]") -> None:
-        self._call = call
+        self._call = _keep_in_forks(self, call)
         # Cancelling gRPC's read would cancel the whole call, so it runs as a task that outlives a wait.
         self._reading: asyncio.Future[Any] | None = None
 
@@ -186,7 +198,8 @@ class BlockingTransport:
         if not (opened := self._opened):
             _check_process()
             channel = grpc.insecure_channel(self._target, _OPTIONS)
-            opened = self._opened = self._opened or (channel, cache(channel.unary_unary))
+            methods = cache(channel.unary_unary)
+            opened = self._opened = self._opened or (_keep_in_forks(methods, channel), methods)
         return opened
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
@@ -199,9 +212,13 @@ class BlockingTransport:
 
     def tell(self, method: str, request: bytes) -> None:
         _, methods = self._open()
-        with suppress(ValueError):  # Another thread has closed the channel.
-            # A call that is collected is cancelled.
-            self._telling = methods(_SERVICE + method).future(request)
+
+        def call() -> None:
+            with suppress(grpc.RpcError, ValueError):  # The latter, if the channel has been closed.
+                methods(_SERVICE + method)(request)
+
+        # A future's destructor could hang the program's exit: see `_BlockingStream._pump`.
+        threading.Thread(target=call, name="rille-tell", daemon=True).start()
 
     def stream(self, method: str, request: Message) -> Stream:
         channel, _ = self._open()
@@ -246,6 +263,12 @@ class _BlockingStream:
             self._messages.put(None)
         except grpc.RpcError as error:
             self._messages.put(error)
+        # The call's destructor takes a lock, which gRPC's thread never gives back if the program's exit
+        # stops it there. So this thread keeps the call until that one has done with it.
+        ended = threading.Event()
+        self._call.initial_metadata()
+        if self._call.add_callback(ended.set):
+            ended.wait()
 
     async def read(self, timeout: float | None) -> bytes | None:
         try:
