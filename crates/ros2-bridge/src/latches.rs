@@ -34,6 +34,8 @@ pub struct Change {
     pub position: Option<Position>,
     /// The place that the message moves from. If it has been deleted there, it must not come back.
     pub from: Option<usize>,
+    /// The message that goes, if it is the topic's newest and [may come back](crate::withdrawn).
+    pub withdraws: Option<Bytes>,
 }
 
 pub struct Latches {
@@ -61,7 +63,7 @@ impl Latch {
 
     fn written_to(&self, place: usize, from: Option<usize>) -> Change {
         let position = self.position.map(|position| Position { place: Some(place), ..position });
-        Change { place, payload: self.message.clone(), position, from }
+        Change { place, payload: self.message.clone(), position, from, withdraws: None }
     }
 }
 
@@ -78,6 +80,11 @@ impl Latches {
             (latch.position, latch.is_alive, latch.turn) = (Some(position), true, latches.turns);
         }
         latches
+    }
+
+    /// Takes the topic's newest message, which an earlier run has withdrawn.
+    pub fn recall_withdrawn(&mut self, position: Position, message: Bytes) {
+        self.withdrawn = Some(Latch { position: Some(position), is_alive: false, message, turn: self.turns });
     }
 
     pub fn put(&mut self, position: Position, message: Bytes) -> Result<Change, &'static str> {
@@ -138,7 +145,14 @@ impl Latches {
         let gone = |_: &_, latch: &mut Latch| !(latch.is_alive || is_deserted && Some(latch.turn) == newest);
         let vacate = |(place, latch): (usize, Latch)| {
             let position = latch.position.map(|position| Position { place: None, ..position });
-            Change { place, position, ..Change::default() }
+            let withdraws = is_newest(&latch).then_some(latch.message);
+            Change {
+                place,
+                position,
+                from: withdraws.as_ref().and(Some(place)),
+                withdraws,
+                ..Change::default()
+            }
         };
         changes.extend(self.places.extract_if(.., gone).map(vacate));
         // A publisher that was started again beside its predecessor gets the topic's own name.

@@ -82,10 +82,11 @@ impl<'a> Ledger<'a> {
         let Bridge { me, state, owner, .. } = bridge;
         let [file, old] = ["ledger", "saved"].map(|it| state.file_of_type(&route.topic, &route.kind, it));
         let mut entries = file.find().unwrap_or_else(|| Entries::upgraded(&old));
-        if !route.has_history() {
+        // A volatile topic keeps its positions too, since it may become transient-local.
+        let file = (route.has_history() || route.has_backlog()).then_some(file);
+        if file.is_none() {
             entries.saved = Positions::default();
         }
-        let file = (route.has_history() || route.has_backlog()).then_some(file);
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
         ledger.settle().await;
         // A node cannot tell when a refill has brought all of a backlog, so that one's absence proves no new team.
@@ -136,13 +137,14 @@ impl<'a> Ledger<'a> {
         let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
         // A stream ends with its boot, whereas a call would wait for the next.
         let (writer, mut receipts) = self.client.write_stream().await?;
-        let positions = batch.iter().filter_map(|waiting| waiting.change.position);
+        let mut positions = Positions::default();
+        positions.extend(batch.iter().filter_map(|waiting| waiting.change.position));
         self.entries.open = Some(Attempt {
             after,
             boot: Some(self.client.status().await?.boot),
             first_place: batch[0].change.place,
             first_checksum: crc32fast::hash(&records[0].payload),
-            positions: positions.filter(|_| self.route.has_history()).collect(),
+            positions: positions.iter().collect(),
             turn: batch[batch.len() - 1].turn,
         });
         self.store().await;

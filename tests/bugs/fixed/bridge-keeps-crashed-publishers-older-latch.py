@@ -3,8 +3,11 @@
 
 The rover's mapper publishes "old" on the transient-local /map, and crashes. Its next run publishes "new", which reaches the lander, and ends 3 s later.
 The bridge erases "new" on all nodes, as the graph still lists the dead run. "old" stays for good. --control: the first run ends cleanly.
+--restart: the bridge restarts after the second run.
 """
+# Variants: --restart
 
+import sys
 import time
 
 from clients_lab import CONTROL, robots
@@ -20,6 +23,9 @@ for text in "old", "new":
     time.sleep(3)
     mapper.kill() if text == "old" and not CONTROL else mapper.quit()
     time.sleep(2)
+if "--restart" in sys.argv:
+    rover.stop_bridge()
+    rover.start_bridge()
 time.sleep(LEASE + 5)
 late = lander.program().subscriber("/n1/map", latched=True)
 need(lambda: late.got, "a late subscriber gets a map")
