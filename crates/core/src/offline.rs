@@ -63,6 +63,8 @@ pub struct Archive {
     store: Store,
     /// The next step of each open run, earliest first.
     heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
+    /// Each run that has had its turn, with the time of its head if it has one.
+    started: BTreeMap<RunNo, Option<u64>>,
     damaged: bool,
     /// Each time-sensitive record of a teammate so far, with its key. A node logs the living ones again after a restart, and
     /// when they come again under higher versions.
@@ -115,7 +117,13 @@ impl Archive {
         let damaged = damaged || store.opened_damaged() || !store.take_undecodable().is_empty();
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();
-        let mut archive = Self { store, heads: BTreeMap::new(), damaged, copies: BTreeSet::new() };
+        let mut archive = Self {
+            store,
+            heads: BTreeMap::new(),
+            started: BTreeMap::new(),
+            damaged,
+            copies: BTreeSet::new(),
+        };
         archive.start(firsts)?;
         Ok(archive)
     }
@@ -128,15 +136,16 @@ impl Archive {
     /// Reads the first step of each run. A run without one gives its turn to the runs that follow it.
     fn start(&mut self, mut runs: Vec<RunNo>) -> io::Result<()> {
         while let Some(no) = runs.pop() {
+            self.started.insert(no, None);
             self.skip_holes(no);
             let mut cursor = Cursor { no, plan: self.plan(no)?, ..Cursor::default() };
             match self.advance(&mut cursor)? {
                 Some(step) => {
                     // There may be thousands of runs that wait for their turn.
                     cursor.reader.rest();
-                    self.queue(step, cursor);
+                    runs.extend(self.queue(step, cursor));
                 }
-                None => runs.extend(self.followers(&cursor)),
+                None => runs.extend(self.followers(&cursor, u64::MAX)),
             }
         }
         Ok(())
@@ -172,9 +181,14 @@ impl Archive {
         Ok(Some(steps.into_iter().map(|(_, place)| place).collect::<Vec<_>>().into_iter()))
     }
 
-    /// The runs whose turn comes when a cursor is at its end.
-    fn followers(&self, cursor: &Cursor) -> Vec<RunNo> {
-        if cursor.plan.is_some() { Vec::new() } else { self.store[cursor.no].children.clone() }
+    /// The further runs whose turn has come once a cursor has `passed` an offset.
+    fn followers(&self, cursor: &Cursor, passed: u64) -> Vec<RunNo> {
+        let is_due = |no: &RunNo| {
+            cursor.plan.is_none()
+                && !self.started.contains_key(no)
+                && self.store[*no].parent.is_none_or(|(_, len)| len <= passed)
+        };
+        self.store[cursor.no].children.iter().copied().filter(is_due).collect()
     }
 
     /// A cursor's next step, or `None` at its end.
@@ -208,8 +222,27 @@ impl Archive {
         }
     }
 
-    fn queue(&mut self, step: Archived, cursor: Cursor) {
-        self.heads.insert((step.saved_ms().unwrap_or(0), cursor.no), (step, cursor));
+    /// Returns the branches that leave the run before this step.
+    fn queue(&mut self, step: Archived, cursor: Cursor) -> Vec<RunNo> {
+        let saved_ms = step.saved_ms().unwrap_or(0);
+        let mut branches = Vec::new();
+        if self.store.has_records(cursor.no) {
+            branches = self.followers(&cursor, cursor.start);
+            self.started.insert(cursor.no, Some(saved_ms));
+        }
+        self.heads.insert((saved_ms, cursor.no), (step, cursor));
+        branches
+    }
+
+    /// Takes the earliest head, or that of the branch of its stream which subscribers get first.
+    fn pop(&mut self) -> Option<(Archived, Cursor)> {
+        let earliest = *self.heads.keys().next()?;
+        let others =
+            self.store.other_branches(earliest.1).filter_map(|no| Some(((*self.started.get(&no)?)?, no)));
+        let order = |key: &(u64, RunNo)| (self.store.reading_rank(key.1, self.heads[key].1.start), key.1);
+        let first = others.fold(earliest, |first, other| std::cmp::min_by_key(first, other, order));
+        self.started.insert(first.1, None);
+        self.heads.remove(&first)
     }
 
     /// Gives up the run's missing bytes, in memory only, so that the reader goes on to what lies behind them.
@@ -334,13 +367,13 @@ impl Iterator for Archive {
     type Item = io::Result<Archived>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (_, (step, mut cursor)) = self.heads.pop_first()?;
-        let refilled = self.advance(&mut cursor).and_then(|next| match next {
-            Some(next) => {
-                self.queue(next, cursor);
-                Ok(())
-            }
-            None => self.start(self.followers(&cursor)),
+        let (step, mut cursor) = self.pop()?;
+        let refilled = self.advance(&mut cursor).and_then(|next| {
+            let due = match next {
+                Some(next) => self.queue(next, cursor),
+                None => self.followers(&cursor, u64::MAX),
+            };
+            self.start(due)
         });
         Some(refilled.map(|()| step))
     }
