@@ -5,14 +5,18 @@ The coroutines of `BlockingTransport` block instead of suspending, so they run w
 
 import asyncio
 import ctypes
+import math
 import os
 import queue
+import sys
 import threading
 import time
 import weakref
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import cache, cached_property
+from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 import grpc
@@ -35,6 +39,8 @@ _OPTIONS = [
     # Each transport has its own connection, so that a stream that is not read holds up nothing else.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# A stream reads this far ahead, so that a reader that does not wait gets all that has come.
+_AHEAD_BYTES = 64 << 10
 
 T = TypeVar("T")
 
@@ -44,17 +50,28 @@ def _first_user() -> int:
     return os.getpid()
 
 
+def _note_other_users() -> None:
+    """The program may have started gRPC for calls of its own, which only the names of its threads show."""
+    for thread in Path("/proc/self/task").glob("*"):
+        with suppress(OSError):  # The thread has ended.
+            if (thread / "comm").read_bytes() == b"event_engine\n":
+                _first_user()
+
+
+os.register_at_fork(before=_note_other_users)
+
+
 def _check_process() -> None:
     """gRPC's threads are in the process that has used it first."""
     if _first_user() != os.getpid():
         raise Invalid(
-            "this process is a fork of one that has called a node, so it cannot; "
+            "this process is a fork of one that has used gRPC, so it cannot call a node; "
             'start it with multiprocessing\'s "spawn" or "forkserver"'
         )
 
 
 def _keep_in_forks(owner: object, part: T) -> T:
-    """A child of `fork` must never destroy a part of gRPC, even at exit: absent threads may hold its locks."""
+    """A child of `fork` must destroy no part of gRPC, even at exit: absent threads may hold its locks."""
 
     def release() -> None:
         if _first_user() != os.getpid():
@@ -167,21 +184,36 @@ class AsyncioTransport:
 class _AsyncioStream:
     def __init__(self, call: "grpc.aio.UnaryStreamCall[bytes, bytes]") -> None:
         self._call = _keep_in_forks(self, call)
-        # Cancelling gRPC's read would cancel the whole call, so it runs as a task that outlives a wait.
-        self._reading: asyncio.Future[Any] | None = None
+        # Cancelling gRPC's read would cancel the whole call, so each runs as a task that outlives a wait.
+        self._reads: deque[asyncio.Future[Any]] = deque()
+        self._held, self._is_reading = 0, False
+        self._read_ahead()
+
+    def _read_ahead(self) -> None:
+        if not self._is_reading and self._held <= _AHEAD_BYTES:
+            self._is_reading = True
+            self._reads.append(_start(self._call.read()))
+            self._reads[-1].add_done_callback(self._note_read)
+
+    def _note_read(self, done: "asyncio.Future[Any]") -> None:
+        if not done.cancelled() and not done.exception() and isinstance(done.result(), bytes):
+            self._held, self._is_reading = self._held + sys.getsizeof(done.result()), False
+            self._read_ahead()
 
     async def read(self, timeout: float | None) -> bytes | None:
-        reading = self._reading = self._reading or _start(self._call.read())
-        if not (await asyncio.wait([reading], timeout=timeout))[0]:
+        if not (await asyncio.wait([self._reads[0]], timeout=timeout))[0]:
             raise TimeoutError
-        self._reading = None
-        message = None if reading.cancelled() else reading.result()
-        return message if isinstance(message, bytes) else None
+        done = self._reads.popleft()
+        if done.cancelled() or not isinstance(message := done.result(), bytes):
+            return None
+        self._held -= sys.getsizeof(message)
+        self._read_ahead()
+        return message
 
     def close(self) -> None:
         self._call.cancel()
-        if self._reading:
-            self._reading.cancel()
+        for each in self._reads:
+            each.cancel()
 
 
 _Methods = Callable[[str], "grpc.UnaryUnaryMultiCallable[bytes, bytes]"]
@@ -245,20 +277,22 @@ class BlockingTransport:
 
 
 class _BlockingStream:
-    """gRPC's blocking read has no timeout, so a thread does the reading, one message ahead."""
+    """gRPC's blocking read has no timeout, so a thread does the reading."""
 
     def __init__(self, call: "grpc._CallIterator[bytes]") -> None:
         self._call = call
         self._messages: queue.SimpleQueue[bytes | grpc.RpcError | None] = queue.SimpleQueue()
-        # Unlike a semaphore, this queue may be used by a signal handler.
-        self._room: queue.SimpleQueue[None] = queue.SimpleQueue()
-        self._room.put(None)
+        # The sizes of those that have been read. Unlike a semaphore, a signal handler may use this queue.
+        self._room: queue.SimpleQueue[float] = queue.SimpleQueue()
         threading.Thread(target=self._pump, name="rille-stream", daemon=True).start()
 
     def _pump(self) -> None:
+        held = 0.0
         try:
             for message in self._call:
-                self._room.get()
+                while held > _AHEAD_BYTES:
+                    held -= self._room.get()
+                held += sys.getsizeof(message)
                 self._messages.put(message)
             self._messages.put(None)
         except grpc.RpcError as error:
@@ -275,12 +309,11 @@ class _BlockingStream:
             message = self._messages.get(timeout=timeout)
         except queue.Empty:
             raise TimeoutError from None
-        self._room.put(None)
+        self._room.put(sys.getsizeof(message))
         if isinstance(message, grpc.RpcError):
             raise message
         return message
 
     def close(self) -> None:
         self._call.cancel()
-        for _ in range(2):  # For the message that the thread holds, and one that may be on its way.
-            self._room.put(None)
+        self._room.put(math.inf)

@@ -1,11 +1,13 @@
 """Threads may share `rille.Client`, and in a child of `fork` its calls fail at once (api.md).
 
 A thread scans 2,000 values again and again, while the program forks 40 workers in turn that each read one value. Expected: each ends.
---control: there is no such thread.
+--control: there is no such thread. --reads: each worker must get its value, as on 0.6.0.
 """
+# Open variants: --reads
 
 import faulthandler
 import os
+import sys
 import threading
 import time
 
@@ -33,8 +35,9 @@ for workers in range(1, 41):
             client.get("map.coarse", "tile-1")
         except rille.Invalid as error:
             assert "fork" in str(error)
+            os._exit("--reads" in sys.argv)
         os._exit(0)
     hung += os.waitpid(child, 0)[1] != 0
     if hung == 3:
         break
-lab.verdict(not hung, f"{hung} of {workers} workers hung")
+lab.verdict(not hung, f"{hung} of {workers} workers hung or failed")

@@ -1,0 +1,13 @@
+# A Python loop that never waited fell ever further behind
+
+**Found by** a model tester.
+
+**How it showed.** At 10 turns and 20 warnings a second, it got 39 records and 147 gaps.
+
+**Cause.** A stream was read only one message ahead, so `next(0)` gave one message for each turn.
+
+**Fix.** Both transports read 64 KiB ahead.
+
+**Cost.** Up to 64 KiB more lie between the node and a slow reader.
+
+**Test.** `test_a_reader_that_does_not_wait_gets_many_messages_in_a_turn`, which fails without the fix.
