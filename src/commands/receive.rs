@@ -69,7 +69,9 @@ async fn take(client: &Client, args: &Args, name: &str, id: Option<u64>) -> rill
 
 /// A file that cannot be saved is named, stays on the node, and holds up no other. It is tried again once its name is free.
 async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode> {
-    let (mut saved, mut failed_at, mut status) = (BTreeSet::new(), BTreeMap::new(), ExitCode::SUCCESS);
+    let (mut kept, mut failed_at, mut status) = (BTreeSet::new(), BTreeMap::new(), ExitCode::SUCCESS);
+    // A file that is sent again keeps its id, and takes its name back.
+    let mut last_kept = BTreeMap::new();
     loop {
         // Until then the node cannot tell which files are superseded.
         while client.status().await?.catching_up.iter().any(|kind| kind == rille_types::FILE_NOTES) {
@@ -83,15 +85,21 @@ async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode
         for file in client.transfers().await? {
             let is_free = || args.into.join(&file.name).symlink_metadata().is_err();
             let is_due = |at: &Instant| at.elapsed() >= RETRY_INTERVAL && is_free();
-            let is_wanted =
-                file.kind == args.kind && file.state() == State::Whole && !saved.contains(&file.id);
+            let is_kept = match file.superseded {
+                true => kept.contains(&file.id),
+                false => last_kept.get(&file.name) == Some(&file.id),
+            };
+            let is_wanted = file.kind == args.kind && file.state() == State::Whole && !is_kept;
             if !is_wanted || !failed_at.get(&file.id).is_none_or(is_due) {
                 continue;
             }
             let outcome = if file.superseded {
                 Err(superseded(&file))
             } else {
-                take(client, args, &file.name, Some(file.id)).await
+                tokio::select! {
+                    outcome = take(client, args, &file.name, Some(file.id)) => outcome,
+                    outcome = fail_if_damaged(client, &file) => outcome,
+                }
             };
             match outcome {
                 Err(error @ (Error::File(_) | Error::Invalid(_) | Error::DiskFull(_))) => {
@@ -99,13 +107,37 @@ async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode
                         status = rille_program::failure(anyhow::anyhow!(text::safe(error)));
                     }
                 }
-                outcome => _ = saved.insert(outcome.map(|()| file.id)?),
+                Err(error) => return Err(error),
+                Ok(()) if args.keep => {
+                    kept.insert(file.id);
+                    last_kept.insert(file.name, file.id);
+                }
+                Ok(()) => _ = failed_at.remove(&file.id),
             }
         }
         if args.no_follow {
             return Ok(status);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Never succeeds. The node may find a whole file damaged, and a call for that waits until it has come again.
+async fn fail_if_damaged(
+    client: &Client,
+    Transfer { name, origin, id, .. }: &Transfer,
+) -> rille_client::Result<()> {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if client
+            .transfer(*id)
+            .await?
+            .is_some_and(|it| matches!(it.state(), State::Receiving | State::NoRoom))
+        {
+            return Err(Error::File(format!(
+                "the node's copy of {name:?} was damaged, and comes again from {origin}"
+            )));
+        }
     }
 }
 

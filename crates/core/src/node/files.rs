@@ -27,6 +27,16 @@ impl Node {
         runs.any(|(no, run)| run.prefix() < self.store.known_end(no))
     }
 
+    /// Whether it holds records of that stream which a recipient is not known to have.
+    pub fn carries_records(&self, origin: NodeId, kind: TypeId) -> bool {
+        let mut runs = self.store.runs_of(kind).filter(|(_, run)| run.name.origin == origin);
+        runs.any(|(no, run)| {
+            let recipients = self.store.keepers(no).iter().filter(|node| *node != origin);
+            let mut unacked = recipients.map(|node| run.ack(node).to..run.end);
+            unacked.any(|range| !range.is_empty() && self.store.held(no).overlaps(&range))
+        })
+    }
+
     /// Says how many bytes of each type have yet to be written for each recipient, so that status counts them as owed.
     pub fn set_unwritten(&mut self, unwritten: Vec<(TypeId, NodeId, u64)>) {
         self.bulk.unwritten = unwritten;

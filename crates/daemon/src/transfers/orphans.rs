@@ -5,6 +5,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rille_core::Node;
+use rille_types::{NodeId, TypeId};
 
 use super::notes::{FileId, Manifest, Note, Progress, Source, Stage};
 use super::receiver::Incoming;
@@ -40,11 +42,15 @@ impl Worker {
             self.receiver.give_up(&self.shelf, *id)?;
         }
 
-        let catalog = &mut self.catalog;
-        let is_new = |id: &FileId| {
-            !catalog.is_relay() && catalog.unheard_since_loss(*id).any(|node| node == catalog.me)
+        // The answer says that this node has no more to bring. A recipient forgets in a crash what it has only heard of.
+        let is_due = |(id, (file, _)): &(&FileId, &(Manifest, Source))| {
+            !self.catalog.is_relay()
+                && self.catalog.unheard_since_loss(**id).any(|node| node == self.catalog.me)
+                && !self.ask_of_stream(file, Node::carries_records)
         };
-        for id in catalog.manifests.keys().copied().filter(is_new).collect::<Vec<_>>() {
+        let due: Vec<_> = self.catalog.manifests.iter().filter(is_due).map(|(id, _)| *id).collect();
+        let catalog = &mut self.catalog;
+        for id in due {
             // A log that is behind may have yet to regain this node's last note.
             if catalog.read(id).await.is_some() {
                 let blank = Progress {
@@ -64,9 +70,14 @@ impl Worker {
 
     /// Whether the node knows of records in a file's stream that have neither come nor become a gap.
     fn awaits_chunks(&self, file: &Manifest) -> bool {
+        self.catalog.is_for_me(file) && self.ask_of_stream(file, Node::awaits_records)
+    }
+
+    /// True also while the node cannot tell.
+    fn ask_of_stream(&self, file: &Manifest, question: fn(&Node, NodeId, TypeId) -> bool) -> bool {
         let team = &self.catalog.team;
         let stream = team.node_id(&file.origin).zip(team.type_id(&file.lane()));
-        let awaits = |(origin, lane)| self.shared.with_boot(|boot, _| boot.node.awaits_records(origin, lane));
-        self.catalog.is_for_me(file) && stream.is_some_and(|stream| awaits(stream).unwrap_or(true))
+        let ask = |(origin, lane)| self.shared.with_boot(|boot, _| question(&boot.node, origin, lane));
+        stream.is_some_and(|stream| ask(stream).unwrap_or(true))
     }
 }

@@ -126,7 +126,12 @@ impl Sender {
 
     /// Gives a file that is sent again its new time, since a teammate may have sent another of its name meanwhile.
     pub fn renew(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
-        self.keep(shelf, id, Outgoing { manifest, ..self.files[&id].clone() })
+        let mut file = Outgoing { manifest, ..self.files[&id].clone() };
+        // A recipient may have taken it, and could ask again only by a carrier.
+        if file.manifest.carry && !file.manifest.offered && file.queue.is_empty() {
+            file = Outgoing { pass: file.pass.wrapping_add(1), ..Outgoing::new(file.manifest) };
+        }
+        self.keep(shelf, id, file)
     }
 
     /// Durably cancels a file, also one that has ended: its recipients may have yet to take it by its name.

@@ -113,7 +113,7 @@ impl Worker {
                     let is_due = self.unacknowledged >= Some(UNSYNCED_BYTES) && self.failure.is_none();
                     if is_due { self.acknowledge(&chunks).await } else { Ok(()) }
                 }
-                (id, found) = self.receiver.checked(), if self.failure.is_none() => {
+                (id, found) = self.receiver.checked() => {
                     self.receiver.finish_check(&self.shelf, id, found).and_then(|()| self.mark_superseded(id))
                 }
                 () = self.sender.replicated() => Ok(()),
