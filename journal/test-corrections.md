@@ -606,7 +606,7 @@ A model read the changes from 6bbf6871 to 679a686f. It built and ran nothing. Fi
 | `version-limits.md`, "Real faults" | No fixed version keeps both rules. | Sound for fixed versions and writes that do not wait. It also uses a third rule, that a node's later write beats its earlier ones. It does not rule out copies. It is about a new disk, and does not cover a copied or moved directory. |
 | `upgrade-after-power-cut-stops-claims` | A disk of 0.5.0 after `chown -R` looks like a backup. | **Incomplete.** The disks may well look alike. But all three voters meet in the test, and no second history is given in which a grant then does harm. It seems to need most disks put back at once, which is beyond P7's assumptions. Call it open. |
 
-`hops-95603829` is an expected failure again. One call in it gets no answer for 176 s. It passed on b18ecb1f, failed on d2f412ab, passed on d4ffccd1, and fails since 9285ba13 took out a raised bid, which may thus be worth another try. On 6bbf6871 the same scenario shows that fault with one of the seeds 1 to 6,
-so it is the open bug of slow claims in large teams, and no fix was undone for it. The case no longer guards the jam for which it was saved. Nobody else has checked this.
+`hops-95603829` passed on 6bbf6871, began to fail with 9285ba13, and was then marked as an expected failure. That was wrong: a test that has passed is not marked so.
+It is back among the regressions, byte for byte as on 6bbf6871, and [the system is fixed](bugs/radio/crowd-wastes-its-air.md). The raised bid that 9285ba13 took out had only changed the timing.
 
 `test_a_file_survives_kills_at_both_ends` timed out once on e736d685, at a load of 40 to 70. It passed 66 times of 66 afterwards. The cause is not known, and the test is unchanged.

@@ -74,6 +74,9 @@ pub struct Claims {
     /// The bytes of messages after which one is sent unasked.
     pub(crate) until_snapshot: u64,
     pub(crate) next_snapshot: Time,
+    /// The size of the last snapshot that was due, and of the messages that wait for the radio.
+    pub(crate) snapshot_bytes: u64,
+    pub(crate) unsent_bytes: u64,
     pub(crate) views_before: BTreeMap<String, TaskView>,
     pub(crate) outputs: VecDeque<Output>,
     #[cfg(test)]
@@ -130,6 +133,8 @@ impl Claims {
             snapshot_wanted: false,
             until_snapshot: 0,
             next_snapshot: Time::ZERO,
+            snapshot_bytes: u64::MAX,
+            unsent_bytes: 0,
             views_before: BTreeMap::new(),
             outputs: VecDeque::new(),
             config,

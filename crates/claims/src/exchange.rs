@@ -11,6 +11,8 @@ use crate::{Capacity, Claims, Output, Roster};
 
 /// Snapshots are large and one serves every listener, so requests that come close together share one.
 const SNAPSHOT_GAP: Duration = Duration::from_secs(2);
+/// The next waits for up to this much longer, while as many bytes as the last had have yet to leave the node.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
 /// A node also sends one unasked, after this many bytes of messages or four times its last snapshot's. So the end of its stream
 /// stands by itself, and older messages need not be kept for an absent teammate.
 pub const SNAPSHOT_SPACING: u64 = 8 << 10;
@@ -118,7 +120,17 @@ impl Claims {
 
     /// When a snapshot that somebody has asked for may go out.
     pub(crate) fn snapshot_at(&self) -> Time {
-        if self.snapshot_wanted { self.next_snapshot } else { Time::NEVER }
+        let is_queued = self.until_snapshot > 0 && self.unsent_bytes >= self.snapshot_bytes;
+        match self.snapshot_wanted {
+            true if is_queued => self.next_snapshot + SNAPSHOT_PATIENCE,
+            true => self.next_snapshot,
+            false => Time::NEVER,
+        }
+    }
+
+    /// Takes how many bytes of this node's messages it has yet to send to anybody.
+    pub fn note_unsent(&mut self, bytes: u64) {
+        self.unsent_bytes = bytes;
     }
 
     /// Saves what has changed, and broadcasts what there is to say. `must_speak` sends even a bare header.
@@ -172,6 +184,9 @@ impl Claims {
                 true => SNAPSHOT_SPACING.max(size * 4),
                 false => self.until_snapshot.saturating_sub(size),
             };
+            if snapshot && is_due {
+                self.snapshot_bytes = size;
+            }
             self.snapshot_wanted |= self.until_snapshot == 0;
             let position = Position { boot: self.config.boot, number: message.link.number() };
             self.sent = Some(position);

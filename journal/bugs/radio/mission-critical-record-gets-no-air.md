@@ -2,10 +2,15 @@
 
 **Found by** the swarm, with docks.
 
-**How it shows.** A node's 45 mission-critical bytes stay with it for over 20 s, while a teammate sends a backlog of key records. The node sends only reports meanwhile.
+**How it showed.** A node's few mission-critical bytes stayed with it for over 20 s, while a teammate sent a backlog of key records. The node sent only reports meanwhile.
 
-**Cause.** Not known. A node bids what its last large frames were worth, so a low bid may win no frame in which to show a higher one.
+**Cause.** The election took one cell off each node's due, since a node's first cell is its own. But where a cell has several home slots, only the last one's node owns it: on 414 kbps, six nodes have four cells.
+A node without a cell and with a short backlog thus got a hundredth of its due.
 
-**Tried, and taken out.** After 5 s without bulk, a node raised its bid for overdue mission-critical bytes. The case passed once, but only because other changes had hidden it: on the next build it failed with and without that.
+**Fix.** Only a node that has a cell of its own has that taken off.
 
-**Test.** The case `docks-111003282` shows it. It is open.
+**Tried, and taken out.** After 5 s without bulk, a node raised its bid for overdue mission-critical bytes. The bid was not the cause: the case failed with and without that.
+
+**Cost.** The other nodes give up the cells that were not their due. Eight nodes on 1 Mbps each have a cell, and fare as before.
+
+**Tests.** `a_short_backlog_wins_its_cells_though_its_node_has_none_of_its_own`, and the case `docks-111003282`.

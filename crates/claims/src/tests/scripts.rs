@@ -216,6 +216,23 @@ fn a_restart_resends_no_settled_task_and_a_pruned_past_comes_as_snapshots() {
 }
 
 #[test]
+fn no_snapshot_is_queued_behind_one_that_has_yet_to_leave() {
+    let world = &mut World::settled(3, 1, None);
+    for asker in [B, C] {
+        world.tell(asker, |claims| claims.missed(Time::ZERO, A));
+        world.deliver_each(A, group([asker]), usize::MAX);
+        world.run(A);
+    }
+    let soon = world.claims(A).poll_at();
+    assert_ne!(soon, Time::NEVER);
+    world.tell(A, |claims| claims.note_unsent(1000));
+    let wait = world.claims(A).poll_at() - soon;
+    assert_eq!(wait.as_secs(), 60);
+    world.tell(A, |claims| claims.note_unsent(1));
+    assert_eq!(world.claims(A).poll_at(), soon);
+}
+
+#[test]
 fn a_boot_heard_before_the_end_of_its_predecessor_is_still_followed() {
     let world = &mut World::settled(2, 0, None);
     world.ask(A, claim());

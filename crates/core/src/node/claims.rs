@@ -20,6 +20,7 @@ use super::write::check_name;
 use crate::intervals::Class;
 use crate::store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
 use crate::subscription::{Floors, RunCursor, cursors};
+use crate::wire::RunName;
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
 /// By then a neighbour has told a new boot of its runs.
@@ -207,6 +208,13 @@ impl Node {
             }
             _ => self.knows(named_in(&task)).then_some(task),
         }
+    }
+
+    /// Tells the machine how much of what it has said still waits for the radio.
+    pub(super) fn count_unsent_claims(&mut self) {
+        let name = RunName { kind: self.schema.claims, origin: self.store.me, boot: self.store.boot };
+        let run = self.store.find(&name).map(|no| &self.store[no]);
+        self.claims.machine.note_unsent(run.map_or(0, |run| run.end.saturating_sub(run.sent)));
     }
 
     /// Gives the machine the messages in `grown`, and does what it then asks.

@@ -356,6 +356,7 @@ impl Node {
             self.runs_grew(now, &unread);
         }
         self.watch_claims(now);
+        self.count_unsent_claims();
         self.commands.courier.sweep(now);
         self.follow_crowd(now);
         self.store.sweep_leads(TICK);

@@ -97,6 +97,20 @@ fn nodes_within_two_hops_never_have_the_same_instant_and_far_ones_do() {
 }
 
 #[test]
+fn a_short_backlog_wins_its_cells_though_its_node_has_none_of_its_own() {
+    let grid = grid(6, 414_000, 1500);
+    assert!(grid.cells < 6, "{grid:?}");
+    for node in NodeSet::all(5).iter() {
+        let mut bids = [Bid::default(); 6];
+        (bids[node.index()], bids[5]) = (Bid { backlog: 1, ..ENDLESS }, ENDLESS);
+        let election = Election::among(NodeSet::all(6), &bids, &grid, 28.0, TUNING);
+        let won =
+            (0..28_000).filter(|cell| election.winners(*cell, grid.owners(*cell)).contains(node)).count();
+        assert!((700..1300).contains(&won), "{node:?} won {won} cells, and was due 1,000");
+    }
+}
+
+#[test]
 fn cells_follow_worth_but_none_are_held_for_a_backlog_that_cannot_fill_them() {
     let grid = grid(3, 1_000_000, 1500);
     let shares = |bids: [Bid; 3]| {

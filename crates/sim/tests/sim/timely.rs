@@ -69,3 +69,17 @@ fn the_table_of_bids_leaves_a_crowd_air_for_its_bulk() {
         assert!(report.delivered_share > 0.31, "{report}");
     }
 }
+
+#[test]
+fn bulk_takes_the_home_slots_where_those_leave_it_no_bodies() {
+    for report in play_seeds("crowd-fills-round-with-homes") {
+        assert!(report.delivered_share > 0.4, "{report}");
+    }
+}
+
+#[test]
+fn repeated_answers_about_being_level_leave_a_crowd_air_for_its_bulk() {
+    for report in play_seeds("crowd-asks-to-be-level") {
+        assert!(report.delivered_share > 0.93, "{report}");
+    }
+}

@@ -18,6 +18,11 @@ use crate::store::Store;
 use crate::wire::{Draft, Item};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
+/// A node asks until it has every type, so it mostly has an answer that is given again. That waits for this many times its age.
+const REPEAT_AGES: u32 = 3;
+/// It waits no longer than holds a whole team's repeated answers, of about this size, to this share of the air.
+const ANSWER_BYTES: usize = 6;
+const REPEAT_SHARE: f64 = 0.02;
 
 pub struct Level {
     /// The types that have not been level with a peer.
@@ -70,11 +75,26 @@ struct LevelQuestion {
     /// The time-sensitive types to name too.
     urgent: Vec<TypeId>,
     due: bool,
+    told: Option<GivenAnswer>,
+}
+
+/// The last answer to a question.
+struct GivenAnswer {
+    /// The types that it named, without and with those in which this node is behind.
+    kinds: [Vec<u8>; 2],
+    first_at: Time,
+    again_at: Time,
 }
 
 /// The runs of a type, and how much of each is here.
 fn held_of(store: &Store, kind: TypeId) -> impl Iterator<Item = (RunNo, u64)> {
     store.runs_of(kind).map(|(no, run)| (no, run.durable())).filter(|(_, held)| *held > 0)
+}
+
+/// The most that an answer waits before it is given again.
+fn longest_pause(cx: &Context) -> Duration {
+    let near = cx.radio.neighbours;
+    cx.radio.rate(near).bytes_time(ANSWER_BYTES * near.len() * (near.len() + 1)).div_f64(REPEAT_SHARE)
 }
 
 impl Level {
@@ -158,6 +178,7 @@ impl Level {
                     asked_at: cx.now,
                     urgent: Vec::new(),
                     due: true,
+                    told: None,
                 });
             }
         }
@@ -225,12 +246,22 @@ impl Level {
             kinds.retain(|kind| !question.unlisted.contains(kind));
             kinds.retain(|kind| question.owed.iter().all(|(no, _)| cx.store[*no].name.kind != *kind));
             kinds.extend(&question.urgent);
-            question.due = ![false, true].into_iter().all(|behind| {
-                let kinds: Vec<u8> =
-                    kinds.iter().filter(|kind| is_behind(kind) == behind).map(|kind| kind.0).collect();
-                kinds.is_empty()
-                    || draft.push(&Item::Level { node, round: question.round, behind, kinds: &kinds })
+            let kinds: [Vec<u8>; 2] = [false, true].map(|behind| {
+                kinds.iter().filter(|kind| is_behind(kind) == behind).map(|kind| kind.0).collect()
             });
+            let same = question.told.as_ref().filter(|told| told.kinds == kinds);
+            if same.is_some_and(|told| cx.now < told.again_at) {
+                question.due = false;
+                continue;
+            }
+            question.due = ![false, true].into_iter().zip(&kinds).all(|(behind, kinds)| {
+                kinds.is_empty() || draft.push(&Item::Level { node, round: question.round, behind, kinds })
+            });
+            if !question.due {
+                let first_at = same.map_or(cx.now, |told| told.first_at);
+                let again_at = cx.now + ((cx.now - first_at) * REPEAT_AGES).min(longest_pause(cx));
+                question.told = Some(GivenAnswer { kinds, first_at, again_at });
+            }
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Election {
     phases: [NodeSet; PHASES as usize],
     /// How many times its due counts for a node's own cell.
     home_claim: f64,
+    /// The nodes that have an own cell.
+    all_owners: NodeSet,
 }
 
 impl Election {
@@ -77,6 +79,7 @@ impl Election {
             rivals,
             phases: Default::default(),
             home_claim,
+            all_owners: grid.cells_of(0).fold(NodeSet::EMPTY, |nodes, cell| nodes | grid.owners(cell)),
         }
     }
 
@@ -101,7 +104,8 @@ impl Election {
                 () if due == 0.0 => 1e9 * (1.0 + draw),
                 () if owners.contains(node) && draw < due * self.home_claim => draw / due - self.home_claim,
                 () if favoured.contains(node) => -draw.ln() / due / PHASE_FAVOUR,
-                () => -draw.ln() / (due - 1.0).max(due / 100.0),
+                () if self.all_owners.contains(node) => -draw.ln() / (due - 1.0).max(due / 100.0),
+                () => -draw.ln() / due,
             };
             (rank, node)
         };

@@ -31,6 +31,8 @@ pub struct Plan {
     end: i64,
     /// How long a frame may outlast its cell.
     overrun: i64,
+    /// Whether the home slots that are kept free leave the bodies less than half of the round.
+    pub is_mostly_homes: bool,
 }
 
 /// The round to plan, and the node to plan it for.
@@ -65,7 +67,7 @@ impl Plan {
                 windows.push(Window { span: body, kind: Kind::Won(None) });
             }
         }
-        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun }
+        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun, is_mostly_homes: false }
     }
 
     /// For a node with hidden rivals. Its bodies leave the home slots of the `near` nodes free, and `margin` beside them.
@@ -73,7 +75,7 @@ impl Plan {
     /// A home slot is free even while its owner is out of range, so a link that comes up needs no agreement.
     pub fn guarded(round: &Round, near: NodeSet, margin: i64) -> Self {
         let Round { me, grid, election, .. } = *round;
-        let mut windows = Vec::<Window>::new();
+        let (mut windows, mut bodies) = (Vec::<Window>::new(), 0);
         for cell in grid.cells_of(round.number) {
             let (mut body, mut before) = (grid.cell(cell), None);
             let is_other =
@@ -87,6 +89,7 @@ impl Plan {
                     windows.push(Window { span: home, kind: Kind::Borrowed });
                 }
             }
+            bodies += body.end - body.start;
             if election.winners(cell, grid.owners(cell)).contains(me) {
                 // A frame may go on into the body, but the home frame must start with its slot.
                 let touching = windows
@@ -98,7 +101,8 @@ impl Plan {
                 windows.push(Window { span: body.start..body.end - margin, kind: Kind::Won(before) });
             }
         }
-        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun: 0 }
+        let is_mostly_homes = bodies * 2 < grid.round_micros();
+        Self { windows, end: (round.number + 1) * grid.round_micros(), overrun: 0, is_mostly_homes }
     }
 
     pub fn check_invariants(&self) {

@@ -42,7 +42,7 @@ const UNHEARD_HOME_BYTES: usize = 120;
 const USUAL_GAIN: f64 = 0.1;
 
 /// For each so many bytes of a full frame, a home frame repeats one entry of a node that all its listeners hear. Eight took a quarter of
-/// the air of 28 nodes on 100 kbps.
+/// the air of 28 nodes on 100 kbps. Where bulk has little but home slots, it repeats only one.
 const BYTES_A_CENTRAL_ENTRY: usize = 200;
 
 pub struct Slots {
@@ -151,6 +151,11 @@ impl Slots {
     /// Whether the radio alone cannot keep this node's frames apart from its present rivals'.
     pub fn has_hidden_rivals(&self) -> bool {
         self.has_hidden_rivals
+    }
+
+    /// Whether most of the air is in home slots. The bodies may then all be too short for a frame of bulk.
+    pub fn is_mostly_homes(&self) -> bool {
+        self.plan.is_mostly_homes
     }
 
     /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`].
@@ -359,10 +364,12 @@ impl Slots {
             self.table.publish(self.me, Entry { round: self.round, bid, hears: self.heard, slot });
             let hearing = links.heard.iter().map(|node| links.session(node).hears | NodeSet::of(node));
             let central = hearing.fold(links.heard, |central, hears| central & hears);
+            let most_central =
+                if self.is_mostly_homes() { 1 } else { self.intervals.frame_bytes / BYTES_A_CENTRAL_ENTRY };
             let entries = self.table.tell(
                 self.round,
                 if is_brief { NodeSet::of(self.me) } else { self.relayed },
-                (central, self.intervals.frame_bytes / BYTES_A_CENTRAL_ENTRY),
+                (central, most_central),
             );
             if !entries.is_empty() {
                 draft.push(&Item::Schedule(Schedule::Table(entries)));

@@ -147,6 +147,12 @@ impl Asking<'_> {
         let is_table_due = slotted.slots.has_table()
             && now + round * 9 / 10 > slotted.home_at + medium.pace(self.traffic).min(round * 2);
         let is_bid_due = slotted.has_bid != has_backlog || has_backlog && is_table_due;
+        let bulk_at = match has_backlog {
+            // This only has the node look for bulk, so that it can bid.
+            false => medium.pacer.ready_at(0.0),
+            true if slotted.slots.is_mostly_homes() => self.bulk_at(0.0),
+            true => Time::NEVER,
+        };
         let wanted = [
             (demand.overflow, Reason::Overflow),
             (demand.record, Reason::Record),
@@ -155,11 +161,7 @@ impl Asking<'_> {
             (demand.value, Reason::Value),
             (if is_bid_due { now } else { demand.report }, Reason::Report),
             (self.beacon() - round * 9 / 10, Reason::Beacon),
-            // This only has the node look for bulk, so that it can bid.
-            (
-                if has_backlog { Time::NEVER } else { demand.bulk.max(medium.pacer.ready_at(0.0)) },
-                Reason::Bulk,
-            ),
+            (demand.bulk.max(bulk_at), Reason::Bulk),
         ];
         let home = self.home_from(soonest(now, wanted).0);
         (home, soonest(home, wanted).1)
