@@ -1,11 +1,13 @@
 //! A copy of a node is granted nothing where it can see that it runs elsewhere, and nothing else needs an operator.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
-use rille_types::NodeSet;
+use rille_types::{NodeSet, Role};
 
-use super::scripts::{A, B, C, D, call, call_within, claim, group, release};
+use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release};
 use super::world::{Disk, World};
 use crate::{Claims, DiskState, Fingerprint, Obstacle, Outcome, Request};
 
@@ -212,6 +214,55 @@ fn a_clone_is_not_given_what_its_original_was_granted_after_the_cloning() {
         world.settle(world.team());
         assert_eq!(world.answers[D.index()], Some(GRANTED));
     }
+}
+
+#[test]
+fn a_clone_and_its_original_never_share_a_later_grant() {
+    let mut granted_to_each = 0;
+    for seed in 0..2000 {
+        let random = &mut Pcg64::seed_from_u64(seed);
+        let roles = [A, B, C, D, E].map(|node| if node > C && random.random() { Role::Member } else { Role::Voter });
+        let world = &mut World::with_roles(&roles, 1, None);
+        start(world, None, &guest(1));
+        world.settle(world.team());
+        let mut other = world.clone_machine(D);
+        // The first of each pair is about the machine that acts as the node.
+        let (mut kernels, mut grants) = ([1, 2], [BTreeSet::new(), BTreeSet::new()]);
+        let heard = if random.random() { world.team() } else { world.team() - group([D]) };
+        for step in 3..600 {
+            let node = *[A, B, C, D, D, E].choose(random).unwrap();
+            let origins = NodeSet::from_bits(random.random_range(0..32));
+            match random.random_range(0..60) {
+                _ if !world.is_up(node) => start(world, None, &guest(kernels[0])),
+                0 if node == D => {
+                    kernels[0] = *[kernels[0], step].choose(random).unwrap();
+                    world.move_to(D, &guest(kernels[0]));
+                    world.boot(D);
+                }
+                1 => {
+                    let unread = world.unread(node, origins);
+                    unread.into_iter().for_each(|(stream, count)| world.prune(node, stream, count));
+                    world.run(node);
+                }
+                2..=5 => {
+                    world.swap_machine(D, &mut other);
+                    kernels.reverse();
+                    grants.reverse();
+                }
+                6..=14 if node >= C && world.claims(node).pending().is_empty() => {
+                    world.ask(node, [claim(), claim(), release()].choose(random).unwrap().clone())
+                }
+                15..=22 if world.has_timer(node) => world.fire_timer(node),
+                _ => world.deliver_each(node, if node == D { origins & heard } else { origins }, 9),
+            }
+            if let Some(Outcome::Granted { fence }) = world.answers[D.index()].take() {
+                grants[0].insert(fence);
+                assert!(!grants[1].contains(&fence), "seed {seed}");
+            }
+        }
+        granted_to_each += usize::from(grants.iter().all(|it| !it.is_empty()));
+    }
+    assert!(granted_to_each > 0);
 }
 
 #[test]

@@ -248,6 +248,17 @@ impl World {
         self.recovering_from_fault |= NodeSet::of(node) - self.voteless;
     }
 
+    /// A second machine with the node's disk, switched off.
+    pub fn clone_machine(&self, node: NodeId) -> Machine {
+        let Machine { disk, boots, calls, .. } = self.machine(node);
+        Machine { disk: disk.clone(), boots: boots + 10_000, calls: calls + 10_000, ..Machine::default() }
+    }
+
+    /// Lets `other` act as the node, and leaves the machine that has done so far in its place, still running.
+    pub fn swap_machine(&mut self, node: NodeId, other: &mut Machine) {
+        std::mem::swap(self.machine_mut(node), other);
+    }
+
     /// Has the node's next boots run where they see these hashes, each with its source.
     pub fn move_to(&mut self, node: NodeId, hashes: &[(u8, u32)]) {
         let fingerprint = &mut self.machine_mut(node).fingerprint;
