@@ -105,8 +105,8 @@ impl Claims {
             return;
         }
         self.propose_roster();
-        // A claim before the recovery would make a copy's grant pass for this boot's.
-        if self.past.may_be_shared() || self.own_grants.is_some() && !self.recovered {
+        // A claim before the takeover would make a copy's grant pass for this boot's.
+        if self.past.may_be_shared() || self.is_taking_over() {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();

@@ -192,6 +192,7 @@ impl Claims {
         self.confirm_own_tasks(!was_recovered);
         let acks_needed = self.roster.majority() - usize::from(self.votes());
         if self.barriers.advance(acks_needed, &self.peers) {
+            self.finish_takeover();
             self.calls.stir_all();
         }
         self.accept_intents();

@@ -14,6 +14,7 @@ use std::mem::take;
 use rille_types::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
+use crate::own_grants::OwnGrants;
 use crate::saved::Key;
 use crate::wire::Item;
 use crate::{Claims, Output};
@@ -171,7 +172,8 @@ impl Claims {
         let is_kept = |(source, _): &&(u8, _)| *source < Fingerprint::UNSEEN && !visible.contains(source);
         let kept = known().flat_map(|known| &known.0).filter(is_kept);
         merged.0.extend(kept.flat_map(|&mark| [mark, Fingerprint::unseen(mark.0)]));
-        if !merged.0.is_empty() && !known().eq([&merged]) {
+        let has_changed = !merged.0.is_empty() && !known().eq([&merged]);
+        if self.own_grants.as_mut().is_some_and(OwnGrants::begin_takeover) || has_changed {
             self.start_generation(merged);
         }
     }

@@ -3,34 +3,86 @@
 //! A clone of a running virtual machine has its original's fingerprint, and knows its boot. Only a later grant shows it that it
 //! lacks some of that boot.
 //!
-//! Invariant: a boot that cannot show that its node's last run has ended answers no call about tasks while its node has a grant
-//! that its disk has not asked for.
+//! Invariants, for a boot that cannot show that its node's last run has ended:
+//! - It answers no call about tasks while its node has a grant that its disk has not asked for.
+//! - It asks for none before it has *taken over*: a majority has its new generation. It has then heard of every grant of a copy that
+//!   has not heard of it. And a copy that does hear of it forgets what it has asked for, and must take over in turn.
 
 use std::collections::BTreeMap;
 
 use crate::Claims;
+use crate::saved::Key;
 use crate::value::Value;
 use crate::wire::Fact;
 
-/// For each task, the highest fencing number that this disk may have asked for.
-#[derive(Clone, Debug, Default, Hash)]
-pub struct OwnGrants(BTreeMap<String, u64>);
+#[derive(Clone, Debug, Hash)]
+pub struct OwnGrants {
+    /// For each task, the highest fencing number that this disk may have asked for.
+    asked: BTreeMap<String, u64>,
+    takeover: Takeover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Takeover {
+    Due,
+    Begun,
+    Done,
+}
+
+impl OwnGrants {
+    pub fn new(asked: BTreeMap<String, u64>) -> Self {
+        Self { asked, takeover: Takeover::Due }
+    }
+
+    /// Tells whether it needs a new generation, which then counts as started.
+    pub fn begin_takeover(&mut self) -> bool {
+        let is_due = self.takeover == Takeover::Due;
+        if is_due {
+            self.takeover = Takeover::Begun;
+        }
+        is_due
+    }
+}
 
 impl Claims {
-    /// Starts to watch for foreign grants, unless this boot can show that the last one has ended.
+    /// Starts to watch for foreign grants, unless this boot can show that the last one has ended, and that one had taken over.
     pub(crate) fn watch_grants(&mut self) {
-        let asked = self.tasks.iter().filter_map(|(task, register)| {
-            let value = register.accepted_value();
+        if self.own_grants.is_none() && self.last_run_may_go_on() {
             // A round that is open may have been this disk's.
-            let next = register.open_ballot().map(|_| value.fence.saturating_add(1));
-            Some((task.clone(), next.or(value.grant_of(self.config.me))?))
-        });
-        self.own_grants = self.last_run_may_go_on().then(|| OwnGrants(asked.collect()));
+            let open = self.tasks.iter().filter(|(_, register)| register.open_ballot().is_some());
+            let next = open.map(|(task, it)| (task.clone(), it.accepted_value().fence.saturating_add(1)));
+            self.expect_only(next.collect());
+        }
+        let Some(OwnGrants { asked, .. }) = &mut self.own_grants else { return };
+        for (task, register) in self.tasks.iter() {
+            if let Some(fence) = register.accepted_value().grant_of(self.config.me) {
+                asked.entry(task.clone()).or_insert(fence);
+            }
+        }
+    }
+
+    /// Takes all new grants but these for foreign until this disk has taken over, across restarts too.
+    pub(crate) fn expect_only(&mut self, asked: BTreeMap<String, u64>) {
+        self.outputs.push_back(Key::Asked.save(&asked));
+        self.own_grants = Some(OwnGrants::new(asked));
+    }
+
+    pub(crate) fn finish_takeover(&mut self) {
+        if let Some(OwnGrants { takeover: takeover @ Takeover::Begun, .. }) = &mut self.own_grants
+            && self.barriers.has_passed(self.fingerprint_barrier)
+        {
+            *takeover = Takeover::Done;
+            self.outputs.push_back(Key::Asked.remove());
+        }
+    }
+
+    pub(crate) fn is_taking_over(&self) -> bool {
+        self.own_grants.as_ref().is_some_and(|it| it.takeover != Takeover::Done)
     }
 
     /// Notes a step of a claim of this boot.
     pub(crate) fn note_own_claim(&mut self, task: &str) {
-        if let Some(OwnGrants(asked)) = &mut self.own_grants {
+        if let Some(OwnGrants { asked, .. }) = &mut self.own_grants {
             let most = asked.entry(task.into()).or_default();
             *most = self.tasks.get(task).accepted_value().fence.saturating_add(1).max(*most);
         }
@@ -38,7 +90,7 @@ impl Claims {
 
     /// Looks at a fact that has been heard, before it is merged.
     pub(crate) fn check_for_foreign_grant(&mut self, task: &str, fact: &Fact) {
-        let Some(OwnGrants(asked)) = &self.own_grants else { return };
+        let Some(OwnGrants { asked, .. }) = &self.own_grants else { return };
         let (me, register, ballot) = (self.config.me, self.tasks.get(task), fact.ballot());
         // A disk has promised each of its own ballots.
         let is_foreign_round = ballot.node == me && Some(ballot) > register.promised;

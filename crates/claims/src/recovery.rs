@@ -12,7 +12,6 @@
 use rille_types::{NodeSet, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::own_grants::OwnGrants;
 use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
@@ -114,8 +113,8 @@ impl Claims {
     /// A copy can be working only on a task that the node holds. Its later grants would be foreign.
     pub(crate) fn end_needless_doubt(&mut self) {
         if self.past == Past::Unplaced && self.recovered && !self.may_hold_tasks() {
+            self.expect_only(Default::default());
             self.set_past(Past::Lost);
-            self.own_grants = Some(OwnGrants::default());
             self.calls.stir_all();
         }
     }
@@ -136,6 +135,7 @@ impl Claims {
         }
         if was_waiting {
             (self.has_ruled_out_copy, self.woken, self.own_grants) = (true, true, None);
+            self.outputs.push_back(Key::Asked.remove());
             self.calls.stir_all();
         }
         was_waiting

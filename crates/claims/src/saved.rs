@@ -3,6 +3,7 @@
 use rille_types::{BootId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::own_grants::OwnGrants;
 use crate::peers::Head;
 use crate::register::Register;
 use crate::roster::Roster;
@@ -34,6 +35,8 @@ pub enum Key {
     Capacity(NodeId),
     /// The newcomers that may have run, though this node has not heard of that.
     Unwitnessed,
+    /// The grants that may still come of this disk's claims. It is there until the disk has taken over.
+    Asked,
 }
 
 impl Key {
@@ -49,7 +52,7 @@ impl Key {
 impl Claims {
     /// Whether the host must keep an entry through damage to its disk. It records a doubt, and stands by itself.
     pub fn outlasts_damage(key: &[u8]) -> bool {
-        matches!(decode(key), Some(Key::Past | Key::Generation(_) | Key::Unwitnessed))
+        matches!(decode(key), Some(Key::Past | Key::Generation(_) | Key::Unwitnessed | Key::Asked))
     }
 
     /// The node whose retirement an entry is about, if it is.
@@ -90,6 +93,7 @@ impl Claims {
             Key::Generation(node) => self.generations.restore(node, decode(value)?),
             Key::Capacity(node) => self.capacities.restore(node, decode(value)?),
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
+            Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }
