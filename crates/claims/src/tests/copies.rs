@@ -217,11 +217,33 @@ fn a_clone_is_not_given_what_its_original_was_granted_after_the_cloning() {
 }
 
 #[test]
+fn a_restart_does_not_end_a_clones_watch_before_the_team_knows_of_it() {
+    let world = &mut World::settled(4, 1, None);
+    start(world, None, &guest(1));
+    world.settle(world.team());
+    let mut other = world.clone_machine(D);
+    world.swap_machine(D, &mut other);
+    start(world, None, &guest(2));
+    while !world.claims(D).recovered() {
+        assert!(world.trip(world.team()));
+    }
+    world.swap_machine(D, &mut other);
+    world.lose_past(D, world.team());
+    // The original goes on as if it had been the only one.
+    start(world, None, &guest(1));
+    assert_eq!(call(world, D, claim()), GRANTED);
+    world.swap_machine(D, &mut other);
+    start(world, None, &guest(2));
+    assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+}
+
+#[test]
 fn a_clone_and_its_original_never_share_a_later_grant() {
     let mut granted_to_each = 0;
     for seed in 0..2000 {
         let random = &mut Pcg64::seed_from_u64(seed);
-        let roles = [A, B, C, D, E].map(|node| if node > C && random.random() { Role::Member } else { Role::Voter });
+        let roles =
+            [A, B, C, D, E].map(|node| if node > C && random.random() { Role::Member } else { Role::Voter });
         let world = &mut World::with_roles(&roles, 1, None);
         start(world, None, &guest(1));
         world.settle(world.team());
@@ -229,6 +251,9 @@ fn a_clone_and_its_original_never_share_a_later_grant() {
         // The first of each pair is about the machine that acts as the node.
         let (mut kernels, mut grants) = ([1, 2], [BTreeSet::new(), BTreeSet::new()]);
         let heard = if random.random() { world.team() } else { world.team() - group([D]) };
+        let hear = |world: &mut World, node, origins| {
+            world.deliver_each(node, if node == D { origins & heard } else { origins }, 9)
+        };
         for step in 3..600 {
             let node = *[A, B, C, D, D, E].choose(random).unwrap();
             let origins = NodeSet::from_bits(random.random_range(0..32));
@@ -253,7 +278,14 @@ fn a_clone_and_its_original_never_share_a_later_grant() {
                     world.ask(node, [claim(), claim(), release()].choose(random).unwrap().clone())
                 }
                 15..=22 if world.has_timer(node) => world.fire_timer(node),
-                _ => world.deliver_each(node, if node == D { origins & heard } else { origins }, 9),
+                23..=30 => {
+                    let met = origins | NodeSet::from_bits(random.random_range(0..32));
+                    met.iter()
+                        .cycle()
+                        .take(random.random_range(0..20))
+                        .for_each(|node| hear(world, node, met));
+                }
+                _ => hear(world, node, origins),
             }
             if let Some(Outcome::Granted { fence }) = world.answers[D.index()].take() {
                 grants[0].insert(fence);
