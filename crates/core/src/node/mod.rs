@@ -197,7 +197,7 @@ impl Node {
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
-            commands: CommandState::load(&store),
+            commands: CommandState::load(&mut store),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),

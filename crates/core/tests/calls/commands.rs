@@ -10,6 +10,7 @@ use rille_core::{CallId, Node, Notice};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
+use crate::false_alarms::{chown, copy_over};
 use crate::team::Script;
 
 const EXPIRY: Duration = Duration::from_secs(20);
@@ -23,6 +24,10 @@ enum Fault {
     Copied,
     Announced,
     Unnoticed,
+    /// A kill and `chown -R`.
+    Chown,
+    /// `cp -a` of the backup over the files, which leaves the same signs.
+    CopiedOver,
 }
 
 const DISK_FAULTS: [Fault; 4] = [Fault::Emptied, Fault::NewLog, Fault::Copied, Fault::Announced];
@@ -50,6 +55,14 @@ struct Serving {
 impl Serving {
     fn new(size: usize, expiry: Duration) -> Self {
         Self::of(Script::new(size, None), expiry)
+    }
+
+    /// Its files have birth times.
+    fn with_file_times(size: usize) -> Self {
+        let mut team = Script::new(size, None);
+        team.disks.iter().for_each(SimDisk::keep_times);
+        (0..size).for_each(|node| team.restart(node));
+        Self::of(team, EXPIRY)
     }
 
     fn of(mut team: Script, expiry: Duration) -> Self {
@@ -123,6 +136,8 @@ impl Serving {
         let disk = match fault {
             Fault::Kill => return self.team.restart_process(node),
             Fault::PowerCut => return self.team.restart(node),
+            Fault::Chown => return chown(&mut self.team, node),
+            Fault::CopiedOver => return copy_over(&mut self.team, node, &self.backups[node]),
             Fault::Emptied | Fault::NewLog => SimDisk::new(self.team.now.0),
             Fault::Copied => self.backups[node].copy_files(),
             Fault::Announced | Fault::Unnoticed => self.backups[node].snapshot(),
@@ -323,6 +338,45 @@ fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
 #[should_panic(expected = "comes twice")]
 fn a_command_does_not_come_again_when_both_disks_go_back_unnoticed() {
     strike_both_after_hand_over(Fault::Unnoticed, Fault::Unnoticed);
+}
+
+#[test]
+fn a_waiting_command_outlasts_crashes_with_chown() {
+    for (robot, struck) in [(1, &[0][..]), (1, &[0, 0]), (1, &[0, 1]), (1, &[1, 0, 1, 0]), (0, &[0])] {
+        let mut serving = Serving::with_file_times(3);
+        serving.work = Duration::from_secs(8);
+        for _ in 0..2 {
+            serving.call(0, robot, EXPIRY);
+            serving.run(1_000);
+        }
+        for &node in struck {
+            serving.strike(node, Fault::Chown);
+            serving.run(1_000);
+        }
+        serving.run(8_000);
+        assert_eq!(serving.handed, [0, 1], "{struck:?}");
+    }
+}
+
+#[test]
+fn a_backup_that_looks_like_chown_repeats_no_command() {
+    use Fault::{CopiedOver, Unnoticed};
+    let pairs = [[CopiedOver, Unnoticed], [Unnoticed, CopiedOver], [CopiedOver; 2]];
+    for (faults, millis) in pairs.into_iter().flat_map(|it| (0..100).step_by(10).map(move |ms| (it, ms))) {
+        let mut serving = Serving::with_file_times(3);
+        serving.busy_until[1] = serving.team.now + Duration::from_secs(1);
+        serving.call(0, 1, EXPIRY);
+        serving.run(990);
+        serving.backups = serving.team.disks.iter().map(SimDisk::snapshot).collect();
+        serving.run(millis);
+        for node in (0..2).filter(|node| matches!(faults[*node], CopiedOver)) {
+            serving.backups[node] = serving.team.disks[node].snapshot();
+        }
+        serving.run(300);
+        assert_eq!(serving.handed, [0]);
+        (0..2).for_each(|node| serving.strike(node, faults[node]));
+        serving.run(5_000);
+    }
 }
 
 fn strike_both_after_hand_over(callers: Fault, robots: Fault) {

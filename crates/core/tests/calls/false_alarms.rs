@@ -33,14 +33,14 @@ fn pass(team: &mut Script, seconds: u64) {
     }
 }
 
-fn chown(team: &mut Script, node: usize) {
+pub fn chown(team: &mut Script, node: usize) {
     team.disks[node].touch();
     team.restart_process(node);
     team.wall_ms += team.nodes[node].start_delay(team.wall_ms).as_millis() as u64;
 }
 
 /// As `cp -a` does, which keeps the birth times of the files that are there.
-fn copy_over(team: &mut Script, node: usize, backup: &SimDisk) {
+pub fn copy_over(team: &mut Script, node: usize, backup: &SimDisk) {
     for name in backup.list().unwrap() {
         let (from, disk) = (backup.open(&name).unwrap(), &team.disks[node]);
         let mut bytes = vec![0; from.size().unwrap() as usize];

@@ -39,7 +39,7 @@ impl FaultSigns {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct LastFault {
     /// The running time by which all commands from before it have expired, and how long after it that is.
     ends: Duration,
@@ -49,9 +49,18 @@ struct LastFault {
 }
 
 impl FaultWatch {
-    pub fn load(store: &Store) -> Self {
-        let seen = (store.first_stage() != Some(Stage::Behind)).then(|| FaultSigns::of(store));
-        Self { last: store.load(Section::Commands, KEY), seen }
+    pub fn load(store: &mut Store) -> Self {
+        let (mut last, signs) = (store.load(Section::Commands, KEY), FaultSigns::of(store));
+        let seen = match store.first_stage() {
+            // As after `chown -R`, it lacks no question and no release, so the hold that begins now is no fault.
+            Some(Stage::Behind) if store.has_last_lease() => {
+                store.save(Section::Commands, KEY, last.get_or_insert_with(LastFault::default));
+                Some(FaultSigns { is_held: true, ..signs })
+            }
+            Some(Stage::Behind) => None,
+            _ => Some(signs),
+        };
+        Self { last, seen }
     }
 }
 

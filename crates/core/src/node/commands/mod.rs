@@ -2,7 +2,7 @@
 //!
 //! `rille-commands` says which commands to ask for. This keeps both sides' state, and carries their words.
 //!
-//! Invariant: a question or an answer leaves only after the commit that has its effect on the disk.
+//! Invariant: a question or an answer leaves only after the commit that has its effect on the disk, and has outdated every backup.
 
 mod courier;
 mod faults;
@@ -59,7 +59,7 @@ struct AskedCaller {
 }
 
 impl CommandState {
-    pub fn load(store: &Store) -> Self {
+    pub fn load(store: &mut Store) -> Self {
         Self {
             courier: Courier::default(),
             faults: FaultWatch::load(store),
@@ -139,6 +139,9 @@ impl Node {
         // This also has the running time saved until a fault's commands have expired.
         self.command_memory(now);
         self.commands.committing = std::mem::take(&mut self.commands.staged);
+        if !self.commands.committing.is_empty() {
+            self.store.end_lease();
+        }
     }
 
     pub(super) fn finish_commands_commit(&mut self, now: Time) {

@@ -39,6 +39,8 @@ struct PastBound {
 pub struct PastBounds {
     /// What this boot has noted last.
     noted: Option<(Lease, VersionLimits)>,
+    /// The next commit ends that lease, whatever versions it has.
+    is_lease_ending: bool,
     /// The highest versions given out that may be in no commit yet.
     pub(super) given: VersionLimits,
     past: Option<PastBound>,
@@ -59,7 +61,8 @@ struct Showable {
 impl PastBounds {
     pub(in crate::store) fn load(log: &Log) -> Self {
         let (noted, given, waiting, showable, showable_next) = Default::default();
-        Self { noted, given, past: table::load(log, &table::BOUND), waiting, showable, showable_next }
+        let past = table::load(log, &table::BOUND);
+        Self { noted, is_lease_ending: false, given, past, waiting, showable, showable_next }
     }
 
     pub(in crate::store) fn finish_commit(&mut self) {
@@ -71,12 +74,13 @@ impl Store {
     /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
     pub(in crate::store) fn renew_limits(&mut self) {
         let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
+        let is_ending = std::mem::take(&mut self.bounds.is_lease_ending);
         let is_passed = |limits: VersionLimits| {
             given.bulk > limits.bulk
                 || given.urgent > limits.urgent
                 || self.log.has_stamp() && self.may_show_above(limits, now)
         };
-        if noted.is_none_or(|(_, limits)| is_passed(limits)) {
+        if is_ending || noted.is_none_or(|(_, limits)| is_passed(limits)) {
             let limits = VersionLimits {
                 bulk: now.max(self.above_past()) + LEASE_VERSIONS,
                 urgent: now.max(self.clock.lowest_of(false)) + LEASE_VERSIONS,
@@ -90,6 +94,21 @@ impl Store {
         }
         let bulk = if self.versions.has_pending_below(u64::MAX) { given.bulk } else { 0 };
         self.bounds.given = VersionLimits { bulk, urgent: 0 };
+    }
+
+    /// Has the next commit outdate every backup from before it, with one more fsync.
+    pub fn end_lease(&mut self) {
+        self.bounds.is_lease_ending = true;
+    }
+
+    /// Whether the log, if it is a backup at all, has each commit that has [ended a lease](Self::end_lease). The last boot's witness must still be there.
+    pub fn has_last_lease(&self) -> bool {
+        self.last_limits().is_some()
+    }
+
+    fn last_limits(&self) -> Option<VersionLimits> {
+        let (lease, limits) = table::load(&self.log, &table::LIMITS)?;
+        (self.is_of_last_boot() && self.log.has_lease(lease)).then_some(limits)
     }
 
     /// Whether the next commit may let teammates' values be shown that neither the `limits` nor a backup under their lease covers.
@@ -128,9 +147,8 @@ impl Store {
             (Some(Stage::Behind), Some(past)) => (false, past.is_new),
             _ => (true, false),
         };
-        let noted = table::load::<(Lease, VersionLimits)>(&self.log, &table::LIMITS);
-        match noted.filter(|(lease, _)| !owes_epoch && self.is_of_last_boot() && self.log.has_lease(*lease)) {
-            Some((_, limits)) => {
+        match self.last_limits().filter(|_| !owes_epoch) {
+            Some(limits) => {
                 let past = PastBound { top: limits.bulk, is_new };
                 table::save(&mut self.log, &table::BOUND, &past);
                 self.bounds.past = Some(past);
