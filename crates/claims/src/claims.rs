@@ -192,9 +192,9 @@ impl Claims {
         self.confirm_own_tasks(!was_recovered);
         let acks_needed = self.roster.majority() - usize::from(self.votes());
         if self.barriers.advance(acks_needed, &self.peers) {
-            self.finish_takeover();
             self.calls.stir_all();
         }
+        self.finish_takeover();
         self.accept_intents();
         self.advance_calls();
         self.advance_succession();

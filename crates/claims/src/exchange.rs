@@ -172,7 +172,7 @@ impl Claims {
                 has_lost_disk: self.past.is_lost(),
                 may_lack_boots: self.past.may_lack_boots(),
             },
-            barrier: self.barriers.raise(!self.calls.changes.is_empty()),
+            barrier: self.barriers.raise(!self.calls.changes.is_empty() || self.is_taking_over()),
             items,
         });
 

@@ -68,12 +68,22 @@ impl Claims {
     }
 
     pub(crate) fn finish_takeover(&mut self) {
-        if let Some(OwnGrants { takeover: takeover @ Takeover::Begun, .. }) = &mut self.own_grants
+        if self.own_grants.as_ref().is_some_and(|it| it.takeover == Takeover::Begun)
             && self.barriers.has_passed(self.fingerprint_barrier)
+            && !self.takeover_lacks_listeners()
+            && let Some(grants) = &mut self.own_grants
         {
-            *takeover = Takeover::Done;
+            grants.takeover = Takeover::Done;
             self.outputs.push_back(Key::Asked.remove());
+            self.calls.stir_all();
         }
+    }
+
+    /// A copy has this node's vote too. So its majorities are met only by as many teammates as a recovery takes.
+    pub(crate) fn takeover_lacks_listeners(&self) -> bool {
+        // A boot that was vouched for has recovered with fewer.
+        let needed = self.roster.replies_needed(&self.config, 0).min(self.peers.repliers().0.len());
+        self.votes() && self.barriers.listeners(self.fingerprint_barrier, &self.peers).len() < needed
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {

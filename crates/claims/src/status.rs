@@ -169,6 +169,10 @@ impl Claims {
         if !self.barriers.has_passed(self.fingerprint_barrier) {
             return self.explain_barrier(self.fingerprint_barrier);
         }
+        if self.is_taking_over() && self.takeover_lacks_listeners() {
+            let silent = self.teammates() - self.barriers.listeners(self.fingerprint_barrier, &self.peers);
+            return ("more teammates must hear where this node runs since its restart".into(), silent);
+        }
         let (mut reason, mut silent) = self.explain(job.answered(&self.peers, &self.barriers));
         if let Some(rival) = job.rival() {
             reason += "; another node has a round open on this task";

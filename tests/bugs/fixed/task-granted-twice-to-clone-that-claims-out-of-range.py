@@ -60,7 +60,7 @@ need(lambda: one.get("outcome") == "granted", 0, f"the original: {one}")
 switch(original, clone)
 meet(voters, [original, mule])
 if not CONTROL:
-    # It shows in about every other run, probably by the order of the two random boots.
+    # This hides the original's round if the clone's random boot is the higher, so in every other run.
     clone.call("claim", "site-7", "--timeout", "2s")
     claim()
     time.sleep(3)

@@ -240,7 +240,10 @@ fn a_restart_does_not_end_a_clones_watch_before_the_team_knows_of_it() {
 #[test]
 fn a_clone_and_its_original_never_share_a_later_grant() {
     let mut granted_to_each = 0;
-    for seed in 0..2000 {
+    // In the last, the only voter that their majorities share is their own node.
+    for seed in
+        (0..std::env::var("RILLE_CLONE_SEEDS").map_or(2000, |count| count.parse().unwrap())).chain([58196])
+    {
         let random = &mut Pcg64::seed_from_u64(seed);
         let roles =
             [A, B, C, D, E].map(|node| if node > C && random.random() { Role::Member } else { Role::Voter });
