@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use crate::commands::Line;
 use crate::connection::{Connection, Repeat, repeated};
 use crate::floors::Floors;
 use crate::proto::Empty;
@@ -17,12 +18,17 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Client {
     pub(crate) connection: Connection,
     floors: Arc<Mutex<Floors>>,
+    pub(crate) unsaved_commands: Arc<Line>,
 }
 
 impl Client {
     /// A client of the node at `socket`, which need not be running yet. Call it inside a Tokio runtime.
     pub fn new(socket: impl AsRef<Path>) -> Self {
-        Self { connection: Connection::new(socket.as_ref(), DEFAULT_PATIENCE), floors: Arc::default() }
+        Self {
+            connection: Connection::new(socket.as_ref(), DEFAULT_PATIENCE),
+            floors: Arc::default(),
+            unsaved_commands: Arc::default(),
+        }
     }
 
     /// Like [`new`](Self::new), but returns only once the node has answered.
@@ -107,7 +113,7 @@ impl Client {
 
     /// A client with the same floors, on [another connection](Connection::separate).
     pub(crate) fn separate(&self) -> Self {
-        Self { connection: self.connection.separate(), floors: Arc::clone(&self.floors) }
+        Self { connection: self.connection.separate(), ..self.clone() }
     }
 
     pub(crate) fn floors(&self) -> MutexGuard<'_, Floors> {

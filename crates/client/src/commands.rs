@@ -1,14 +1,16 @@
 //! Commands: requests to one robot, with a deadline and a reply.
 
 use std::pin::Pin;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tonic::Code;
 
 use crate::connection::{Repeat, check_size};
-use crate::proto::{NewCommand, TakeCommandRequest, TakenCommand};
+use crate::proto::{NewCommand, SentCommand, TakeCommandRequest, TakenCommand};
 use crate::{Client, Error, Receipt, Result, clock};
 
 /// How long the node keeps one request for a command open.
@@ -52,14 +54,12 @@ impl Client {
             timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
             called_us: called.as_micros() as u64,
             given_up_us: called.saturating_add(saving).as_micros().try_into().ok(),
-            sent_us: None,
+            ..Default::default()
         };
         check_size(command)?;
         let silence = || Error::OutcomeUnknown(format!("{to} has not replied in time"));
-        let send = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
-            node.send_command(NewCommand { sent_us, ..command.clone() }).await
-        });
-        let sent = &tokio::time::timeout(saving, send).await.map_err(|_| silence())??;
+        let sent =
+            &tokio::time::timeout(saving, self.send_in_line(command)).await.map_err(|_| silence())??;
 
         let mut connection = self.connection.clone();
         connection.patience = Duration::MAX;
@@ -74,6 +74,21 @@ impl Client {
             // A refusal would pass for a command that was never sent.
             Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
         }
+    }
+
+    async fn send_in_line(&self, command: &NewCommand) -> Result<SentCommand> {
+        let place = &self.unsaved_commands.join(command);
+        let send = self.connection.call_in_order(Repeat::Never, |mut node, mut sent_us| async move {
+            loop {
+                let follows_us = place.follows_us();
+                match node.send_command(NewCommand { sent_us, follows_us, ..command.clone() }).await {
+                    Err(refusal) if refusal.code() == Code::AlreadyExists && follows_us.is_some() => {}
+                    outcome => return outcome,
+                }
+                sent_us = sent_us.and(Some(clock::now().as_micros() as u64));
+            }
+        });
+        send.await
     }
 
     /// Takes the commands of one type that are for this node. It waits out any restart of the node. If several programs
@@ -95,6 +110,39 @@ impl Client {
         self.connection
             .call(Repeat::Safe, |mut node| async move { node.take_command(request.clone()).await })
             .await
+    }
+}
+
+/// A client's commands that its node has yet to save, in the order of their calls: each one's type, addressee and `called_us`.
+#[derive(Debug, Default)]
+pub(crate) struct Line(Mutex<Vec<(String, String, u64)>>);
+
+/// A command's place in that, until this is dropped.
+struct Place<'a>(&'a Line, (String, String, u64));
+
+impl Line {
+    fn join(&self, command: &NewCommand) -> Place<'_> {
+        let entry = (command.kind.clone(), command.to.clone(), command.called_us);
+        self.entries().push(entry.clone());
+        Place(self, entry)
+    }
+
+    fn entries(&self) -> MutexGuard<'_, Vec<(String, String, u64)>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Place<'_> {
+    fn follows_us(&self) -> Option<u64> {
+        let (entries, own @ (kind, to, _)) = (self.0.entries(), &self.1);
+        let earlier = entries.iter().take_while(|it| *it != own);
+        earlier.filter(|it| (&it.0, &it.1) == (kind, to)).last().map(|it| it.2)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.entries().extract_if(.., |it| *it == self.1).next();
     }
 }
 

@@ -46,6 +46,7 @@ class AsyncClient:
         """
         path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
         self._connection = Connection(path, patience, self._transport)
+        self._line = _commands.Line()
         self._floors = Floors()
         self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch | AsyncRequests | AsyncWant] = WeakSet()
 
@@ -173,7 +174,7 @@ class AsyncClient:
         It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout,
         the expiry is one. Silence raises `OutcomeUnknown`: the command may have been carried out.
         """
-        return await _commands.call(self._connection, kind, to, payload, timeout)
+        return await _commands.call(self._connection, self._line, kind, to, payload, timeout)
 
     async def serve(self, kind: str) -> AsyncRequests:
         """Takes the commands of one type that are for this node. It waits out any restart of the node.

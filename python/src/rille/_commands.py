@@ -2,15 +2,18 @@
 
 import math
 import secrets
+import threading
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
-from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown
+from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown, Overtaken
 from ._records import Receipt
+from ._transport import BlockingTransport
 from ._writes import Payload, now_us
 
 # How many seconds the node keeps one request for a command open.
@@ -39,7 +42,43 @@ class Request(Generic[Saved]):
     """Saves the reply, as `write` does. With an `AsyncClient`, await it."""
 
 
-async def call(connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None) -> bytes:
+class Line:
+    """A client's commands that its node has yet to save, in the order of their calls."""
+
+    def __init__(self) -> None:
+        self._commands: dict[object, tuple[proto.NewCommand, object]] = {}
+
+    async def send(
+        self, connection: Connection, command: proto.NewCommand, deadline: Deadline
+    ) -> proto.SentCommand:
+        place = object()
+        # A signal handler must not wait for the call that it has interrupted.
+        caller = threading.get_ident() if isinstance(connection.transport, BlockingTransport) else place
+
+        def stamped(sent_us: int | None) -> proto.NewCommand:
+            request = proto.NewCommand(sent_us=sent_us)
+            request.MergeFrom(command)
+            for other, (earlier, its_caller) in self._commands.copy().items():
+                if other is place:
+                    break
+                if (earlier.kind, earlier.to) == (command.kind, command.to) and its_caller != caller:
+                    request.follows_us = earlier.called_us
+            return request
+
+        try:
+            self._commands[place] = command, caller
+            while True:
+                with suppress(Overtaken):
+                    return await connection.call_in_order(
+                        "SendCommand", stamped, proto.SentCommand, timeout=deadline.left(), once=True
+                    )
+        finally:
+            self._commands.pop(place, None)
+
+
+async def call(
+    connection: Connection, line: Line, kind: str, to: str, payload: Payload, timeout: float | None
+) -> bytes:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
@@ -49,16 +88,8 @@ async def call(connection: Connection, kind: str, to: str, payload: Payload, tim
     if saving is not None:
         command.given_up_us = command.called_us + int(saving * 1e6)
     silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
-
-    def stamped(sent_us: int | None) -> proto.NewCommand:
-        request = proto.NewCommand(sent_us=sent_us)
-        request.MergeFrom(command)
-        return request
-
     try:
-        sent = await connection.call_in_order(
-            "SendCommand", stamped, proto.SentCommand, timeout=saving, once=True
-        )
+        sent = await line.send(connection, command, Deadline(saving))
     except TimeoutError:
         raise silence from None
     while (left := (sent.deadline_us - now_us()) / 1e6) > 0:

@@ -12,9 +12,9 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Result, Status};
+use tonic::{Code, Result, Status};
 
-use super::order::Subject;
+use super::order::{Arrivals, Subject};
 use super::streams::Subscriber;
 use super::writes::Writer;
 use super::{replies, requests, roles};
@@ -32,6 +32,7 @@ type Turns = Mutex<Option<Served>>;
 
 pub struct Commands {
     shared: Arc<Shared>,
+    arrivals: Arrivals,
     served: HashMap<TypeId, Arc<Turns>>,
     /// For each type, the task that has followed the last take.
     interludes: std::sync::Mutex<HashMap<TypeId, AbortOnDropHandle<()>>>,
@@ -49,13 +50,21 @@ struct Served {
 impl Commands {
     pub fn new(shared: Arc<Shared>) -> Self {
         let served = shared.team().type_ids().map(|kind| (kind, Arc::default())).collect();
-        Self { served, interludes: Default::default(), shared }
+        Self { arrivals: Arrivals::default(), served, interludes: Default::default(), shared }
     }
 
     /// Returns once the command is saved.
     pub async fn send(&self, writer: &Writer, command: proto::NewCommand) -> Result<proto::SentCommand> {
-        let proto::NewCommand { kind: type_name, to, payload, timeout_us, called_us, given_up_us, sent_us } =
-            command;
+        let proto::NewCommand {
+            kind: type_name,
+            to,
+            payload,
+            timeout_us,
+            called_us,
+            given_up_us,
+            sent_us,
+            ..
+        } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
         let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
         let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
@@ -64,6 +73,9 @@ impl Commands {
             return Err(Status::invalid_argument(
                 "a command needs `called_us`, from which its timeout counts",
             ));
+        }
+        if let Some(earlier) = command.follows_us {
+            self.arrivals.follow(earlier).await?;
         }
         if given_up_us.is_some_and(|at| Duration::from_micros(at) <= clock::now()) {
             return Err(Status::deadline_exceeded(
@@ -88,7 +100,11 @@ impl Commands {
         let records = vec![proto::NewRecord { kind: type_name, key, payload, after: 0 }];
         let write =
             proto::WriteRequest { records, called_us: Some(called_us), sent_us, ..Default::default() };
-        let receipt = writer.write_decoded(write, Subject::of((kind, addressee))).await?.receipts.pop();
+        let saved = writer.submit_decoded(write, Subject::of((kind, addressee))).await;
+        if !saved.as_ref().is_err_and(|refusal| refusal.code() == Code::AlreadyExists) {
+            self.arrivals.note(called_us);
+        }
+        let receipt = saved?.await?.receipts.pop();
         let deadline_us = called_us.saturating_add(limit.as_micros() as u64);
         Ok(proto::SentCommand { receipt, to, deadline_us, after })
     }

@@ -2,19 +2,23 @@
 //!
 //! The node reads its connections in any order, as after a pause. A release that had timed out would then undo a later
 //! claim, and a write a later write. So an overtaken call goes back to its client, which sends it again only if it still
-//! waits. The two calls then overlap, and may run in either order.
+//! waits. The two calls then overlap, and may run in either order, unless they are [one client's commands](Arrivals).
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tonic::Status;
 
 /// At least this many subjects are remembered. A call that is older than those is at worst sent again for nothing.
 const SUBJECTS: usize = 50_000;
 /// The longest that a call about every subject waits for one that is to be sent again.
 const LONGEST_WAIT_US: u64 = 2_000_000;
+/// How many commands are remembered, and how long one waits for the one that it follows.
+const ARRIVALS: usize = 4096;
+const FOLLOWING: Duration = Duration::from_millis(100);
 
 /// A task, a cursor, a node, or a type and a key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -101,6 +105,30 @@ impl Order {
 
     fn latest(&self) -> std::sync::MutexGuard<'_, Latest> {
         self.0.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+/// Keeps the order of one client's commands, although it sends each without waiting for the last one's save.
+#[derive(Default)]
+pub struct Arrivals(watch::Sender<BTreeSet<u64>>);
+
+impl Arrivals {
+    /// Notes that the command with this `called_us` has its place, or has been refused for good.
+    pub fn note(&self, called_us: u64) {
+        self.0.send_modify(|calls| {
+            if calls.len() >= ARRIVALS {
+                calls.pop_first();
+            }
+            calls.insert(called_us.min(now_us()));
+        });
+    }
+
+    /// Waits for that. Only the client can tell whether a command that stays away has been given up.
+    pub async fn follow(&self, called_us: u64) -> Result<(), Status> {
+        let mut calls = self.0.subscribe();
+        let arrival = tokio::time::timeout(FOLLOWING, calls.wait_for(|calls| calls.contains(&called_us)));
+        let refusal = |_| Status::already_exists("an earlier command has yet to come; send this one again");
+        arrival.await.map(drop).map_err(refusal)
     }
 }
 

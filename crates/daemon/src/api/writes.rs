@@ -58,10 +58,15 @@ impl Writer {
         self.saved(self.submit(self.shared.boot_id()?, request, admission, None).await).await
     }
 
-    /// The same for a request that the daemon has made of another call, which keeps its order among those on `subject`.
-    pub async fn write_decoded(&self, request: WriteRequest, subject: Subject) -> Result<WriteReply> {
-        self.saved(self.submit(self.shared.boot_id()?, request, Admission::default(), Some(subject)).await)
-            .await
+    /// Takes a request that the daemon has made of another call, in its order among those on `subject`. Returns the wait for the save.
+    pub async fn submit_decoded(
+        &self,
+        request: WriteRequest,
+        subject: Subject,
+    ) -> Result<impl Future<Output = Result<WriteReply>>> {
+        let accepted =
+            self.submit(self.shared.boot_id()?, request, Admission::default(), Some(subject)).await?;
+        Ok(self.saved(Ok(accepted)))
     }
 
     /// Returns once the deletion is saved.
