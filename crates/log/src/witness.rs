@@ -120,6 +120,14 @@ impl Log {
         self.disk.times(&stamp_of(&witness.file)).ok()?.born
     }
 
+    /// Whether a witness of 0.5.0, which noted no birth, has the stamp that was made with it. Its noted time then lies between
+    /// the two files' births, and no copy's does. That version left the stamp when it voided a witness.
+    pub fn has_first_stamp(&self, witness: &Witness) -> bool {
+        let born = self.disk.times(&format!("{}{VOID}", witness.file)).ok().and_then(|times| times.born);
+        let births = born.zip(self.stamp_birth(witness));
+        !self.opened_void && births.is_some_and(|(first, second)| (first..=second).contains(&witness.changed))
+    }
+
     /// Whether this boot keeps a stamp. It is false while a commit runs.
     pub fn has_stamp(&self) -> bool {
         self.writer.as_ref().is_some_and(|writer| writer.stamp.is_some())
@@ -128,7 +136,7 @@ impl Log {
     /// Whether [`mark_restored`] was called, or a sign was found, since a witness was last noted. A power cut can bring an
     /// earlier one back, so this is only for a log in which none is noted.
     pub fn has_void_witness(&self) -> bool {
-        witnesses(&*self.disk).is_ok_and(|mut files| files.any(|file| file.ends_with(VOID)))
+        self.disk.list().is_ok_and(|files| has_void(&files))
     }
 
     /// Makes a witness under a new `id`, in place of the `noted` one. The caller must put it in the table: the next commit
@@ -208,6 +216,10 @@ pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
         // A directory that is moved back has its own stamp, however many boots have run elsewhere.
         _ => remove_stamps(disk),
     }
+}
+
+pub(crate) fn has_void(files: &[String]) -> bool {
+    files.iter().any(|file| file.starts_with(PREFIX) && file.ends_with(VOID))
 }
 
 fn remove_stamps(disk: &dyn Disk) -> io::Result<()> {

@@ -35,6 +35,10 @@ impl Store {
             Some((RestoreNote::Witness(witness), born @ Some(_))) => {
                 !self.log.opened_damaged() && self.log.stamp_birth(&witness) == born
             }
+            // In 0.5.0 all nodes vote, and a growth begins a new boot. No other change of the team can be forgotten to any harm.
+            Some((RestoreNote::Witness(witness), None)) if self.stored_format == 3 => {
+                !self.log.opened_damaged() && self.log.has_first_stamp(&witness)
+            }
             _ => false,
         }
     }
