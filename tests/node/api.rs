@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rille_client::proto::node_client::NodeClient;
 use rille_client::proto::{self, RecordGroup, WriteRequest};
-use rille_client::{Error, NewRecord, Receipt, Record, Start};
+use rille_client::{Client, Error, NewRecord, Receipt, Record, Start};
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 
 use crate::harness::{Team, eventually, in_time, next_record, random_bytes};
@@ -184,4 +184,21 @@ async fn tiles_that_shrink_a_lot_come_back_whole_by_get_scan_and_subscription() 
         assert!(record.payload == tile(index) && next_record(&mut tiles).await == *record, "tile {index}");
     }
     assert!(node.client.get("map.coarse", "150").await.unwrap().record.as_ref() == Some(&scanned[150]));
+}
+
+#[tokio::test]
+async fn commands_that_wait_for_their_node_keep_their_order() {
+    let team = Team::pair();
+    let client = Client::new(team.dir("a").path()).with_patience(Duration::MAX);
+    for number in 0..10_u8 {
+        // One of them is given up, and must hold up no other.
+        let (client, timeout) = (client.clone(), (number == 4).then_some(Duration::from_millis(20)));
+        tokio::spawn(async move { client.call("command", "b", vec![number], timeout).await });
+        tokio::time::sleep(Duration::from_millis(40)).await;
+    }
+    let a = team.start("a").await;
+    let mut commands = a.follow("command").await;
+    for number in (0..10).filter(|number| *number != 4) {
+        assert_eq!(next_record(&mut commands).await.payload[..], [number]);
+    }
 }

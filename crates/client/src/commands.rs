@@ -1,7 +1,7 @@
 //! Commands: requests to one robot, with a deadline and a reply.
 
 use std::pin::Pin;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,14 +78,14 @@ impl Client {
 
     async fn send_in_line(&self, command: &NewCommand) -> Result<SentCommand> {
         let place = &self.unsaved_commands.join(command);
-        let send = self.connection.call_in_order(Repeat::Never, |mut node, mut sent_us| async move {
+        let send = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
             loop {
-                let follows_us = place.follows_us();
+                let now_us = clock::now().as_micros() as u64;
+                let (sent_us, follows_us) = (sent_us.and(Some(now_us)), place.follows_us(now_us));
                 match node.send_command(NewCommand { sent_us, follows_us, ..command.clone() }).await {
                     Err(refusal) if refusal.code() == Code::AlreadyExists && follows_us.is_some() => {}
                     outcome => return outcome,
                 }
-                sent_us = sent_us.and(Some(clock::now().as_micros() as u64));
             }
         });
         send.await
@@ -113,36 +113,41 @@ impl Client {
     }
 }
 
-/// A client's commands that its node has yet to save, in the order of their calls: each one's type, addressee and `called_us`.
+/// A client's commands that its node has yet to save, in the order of their calls.
 #[derive(Debug, Default)]
-pub(crate) struct Line(Mutex<Vec<(String, String, u64)>>);
+pub(crate) struct Line(Mutex<Vec<Arc<NewCommand>>>);
 
 /// A command's place in that, until this is dropped.
-struct Place<'a>(&'a Line, (String, String, u64));
+struct Place<'a> {
+    line: &'a Line,
+    command: Arc<NewCommand>,
+}
 
 impl Line {
     fn join(&self, command: &NewCommand) -> Place<'_> {
-        let entry = (command.kind.clone(), command.to.clone(), command.called_us);
-        self.entries().push(entry.clone());
-        Place(self, entry)
+        let command = Arc::new(command.clone());
+        self.commands().push(command.clone());
+        Place { line: self, command }
     }
 
-    fn entries(&self) -> MutexGuard<'_, Vec<(String, String, u64)>> {
+    fn commands(&self) -> MutexGuard<'_, Vec<Arc<NewCommand>>> {
         self.0.lock().expect("no holder panics")
     }
 }
 
 impl Place<'_> {
-    fn follows_us(&self) -> Option<u64> {
-        let (entries, own @ (kind, to, _)) = (self.0.entries(), &self.1);
-        let earlier = entries.iter().take_while(|it| *it != own);
-        earlier.filter(|it| (&it.0, &it.1) == (kind, to)).last().map(|it| it.2)
+    /// A call that is no longer polled stays in the line beyond its time, and must hold up nothing then.
+    fn follows_us(&self, now_us: u64) -> Option<u64> {
+        let (commands, own) = (self.line.commands(), &self.command);
+        let earlier = commands.iter().take_while(|it| !Arc::ptr_eq(it, own));
+        let open = earlier.filter(|it| it.given_up_us.is_none_or(|at| now_us < at));
+        open.filter(|it| (&it.kind, &it.to) == (&own.kind, &own.to)).last().map(|it| it.called_us)
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.0.entries().extract_if(.., |it| *it == self.1).next();
+        self.line.commands().retain(|it| !Arc::ptr_eq(it, &self.command));
     }
 }
 

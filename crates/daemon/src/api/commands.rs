@@ -181,7 +181,7 @@ struct Sequel<'a> {
 
 impl Drop for Sequel<'_> {
     fn drop(&mut self) {
-        let Commands { shared, served, interludes } = self.commands;
+        let Commands { shared, served, interludes, .. } = self.commands;
         let task = interlude(shared.clone(), served[&self.kind].clone(), self.appetite, self.closed.clone());
         let task = AbortOnDropHandle::new(tokio::spawn(task));
         interludes.lock().expect("no holder panics").insert(self.kind, task);
