@@ -112,8 +112,6 @@ pub struct Log {
     /// Whether the checkpoints are being rewritten for the room that this frees.
     is_condensing: bool,
     opened_damaged: bool,
-    /// A witness was void before opening could void any.
-    opened_void: bool,
     /// The keys that opening found put after the last commit that it had to skip.
     put_since_damage: BTreeSet<Vec<u8>>,
     undecodable: std::sync::Mutex<BTreeSet<Vec<u8>>>,

@@ -38,7 +38,6 @@ impl Log {
         let (mut log, mut checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
         log.drop_lost();
-        log.opened_void = witness::has_void(&files);
         witness::void_witnesses_if_handled(&*disk, &files)?;
         log.void_witnesses_if_gone_back(&files)?;
         log.remove_leftovers(&files);
@@ -165,7 +164,6 @@ impl Log {
             seal_soon: false,
             is_condensing: false,
             opened_damaged: false,
-            opened_void: false,
             put_since_damage: BTreeSet::new(),
             undecodable: Default::default(),
             damaged_runs: BTreeSet::new(),

@@ -28,6 +28,8 @@ use crate::{Disk, FileTimes, Log};
 const PREFIX: &str = "witness-";
 const STAMP_PREFIX: &str = "stamp-";
 const VOID: &str = "-void";
+/// The modification time of a void witness whose stamp has been kept on purpose. 0.5.0 kept all, whatever the sign.
+const STAMP_KEPT: Duration = Duration::from_secs(Stamp::FIRST_SECOND);
 /// A rename sets the times of the directory and of its parent within so many nanoseconds.
 const ONE_MOMENT: u64 = 1_000_000_000;
 
@@ -120,12 +122,13 @@ impl Log {
         self.disk.times(&stamp_of(&witness.file)).ok()?.born
     }
 
-    /// Whether a witness of 0.5.0, which noted no birth, has the stamp that was made with it. Its noted time then lies between
-    /// the two files' births, and no copy's does. That version left the stamp when it voided a witness.
-    pub fn has_first_stamp(&self, witness: &Witness) -> bool {
-        let born = self.disk.times(&format!("{}{VOID}", witness.file)).ok().and_then(|times| times.born);
-        let births = born.zip(self.stamp_birth(witness));
-        !self.opened_void && births.is_some_and(|(first, second)| (first..=second).contains(&witness.changed))
+    /// Whether a witness of 0.5.0, which noted no birth, has the stamp that was made with it, and this version has kept that.
+    /// Its noted time then lies between the two files' births, as it does for no copy.
+    pub fn has_first_stamp(&self, Witness { file, changed }: &Witness) -> bool {
+        let times = [format!("{file}{VOID}"), stamp_of(file)].map(|file| self.disk.times(&file));
+        let [Ok(witness), Ok(stamp)] = times else { return false };
+        Duration::from_nanos(witness.modified) == STAMP_KEPT
+            && witness.born.zip(stamp.born).is_some_and(|(first, second)| (first..=second).contains(changed))
     }
 
     /// Whether this boot keeps a stamp. It is false while a commit runs.
@@ -136,7 +139,7 @@ impl Log {
     /// Whether [`mark_restored`] was called, or a sign was found, since a witness was last noted. A power cut can bring an
     /// earlier one back, so this is only for a log in which none is noted.
     pub fn has_void_witness(&self) -> bool {
-        self.disk.list().is_ok_and(|files| has_void(&files))
+        witnesses(&*self.disk).is_ok_and(|mut files| files.any(|file| file.ends_with(VOID)))
     }
 
     /// Makes a witness under a new `id`, in place of the `noted` one. The caller must put it in the table: the next commit
@@ -209,17 +212,17 @@ pub fn mark_restored(disk: &dyn Disk) -> io::Result<()> {
 /// The same for a log that has one, on a sign that may be a false alarm.
 pub fn void_witnesses(disk: &dyn Disk) -> io::Result<()> {
     // Their number still shows a [mixture](crate::mixture).
-    let mut valid = witnesses(disk)?.filter(|file| !file.ends_with(VOID));
-    valid.try_for_each(|file| unless_gone(disk.rename(&file, &format!("{file}{VOID}"))))?;
+    let valid: Vec<_> = witnesses(disk)?.filter(|file| !file.ends_with(VOID)).collect();
+    valid.iter().try_for_each(|file| unless_gone(disk.rename(file, &format!("{file}{VOID}"))))?;
     match newest_segment(&disk.list()?).and_then(|tail| disk.times(&tail.file()).ok()) {
-        Some(tail) if !tail.are_from_a_write() => disk.sync_names(),
+        Some(tail) if !tail.are_from_a_write() => {
+            // If this fails, a log of 0.5.0 counts as one from an earlier boot.
+            valid.iter().for_each(|file| drop(disk.set_modified(&format!("{file}{VOID}"), STAMP_KEPT)));
+            disk.sync_names()
+        }
         // A directory that is moved back has its own stamp, however many boots have run elsewhere.
         _ => remove_stamps(disk),
     }
-}
-
-pub(crate) fn has_void(files: &[String]) -> bool {
-    files.iter().any(|file| file.starts_with(PREFIX) && file.ends_with(VOID))
 }
 
 fn remove_stamps(disk: &dyn Disk) -> io::Result<()> {
