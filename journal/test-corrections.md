@@ -610,3 +610,5 @@ A model read the changes from 6bbf6871 to 679a686f. It built and ran nothing. Fi
 It is back among the regressions, byte for byte as on 6bbf6871, and [the system is fixed](bugs/radio/crowd-wastes-its-air.md). The raised bid that 9285ba13 took out had only changed the timing.
 
 `test_a_file_survives_kills_at_both_ends` timed out once on e736d685, at a load of 40 to 70. It passed 66 times of 66 afterwards. The cause is not known, and the test is unchanged.
+
+`clone-takes-task-that-its-disk-held` no longer kills the original. That is paused while the clone is in range, and then runs on out of range, so two processes show the task as held. It is still expected to fail. It needs a second reader.
