@@ -81,6 +81,8 @@ pub struct Store {
     bounds: values::bound::PastBounds,
     /// The hold that this boot is to begin, until it has.
     first_stage: Option<Stage>,
+    /// Whether this boot has found signs of a restore on a log that still has [its last lease](Self::has_last_lease), as `chown -R` leaves it.
+    pub is_only_suspected: bool,
     /// The format that this boot has found.
     pub stored_format: u32,
     chains: deltas::bases::Chains,

@@ -67,6 +67,7 @@ impl Store {
             hold: Hold::load(&log),
             bounds: PastBounds::load(&log),
             first_stage: None,
+            is_only_suspected: false,
             stored_format: stored_format.unwrap_or(table::FORMAT),
             chains: Default::default(),
             spares: Default::default(),
@@ -107,6 +108,7 @@ impl Store {
         missed_damage.into_iter().for_each(|kind| store.read_values(kind));
         store.take_shelved_writes();
         if is_behind {
+            store.is_only_suspected = store.has_last_lease();
             store.bound_past();
         }
         store.load_overdraft();

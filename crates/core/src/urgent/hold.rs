@@ -14,6 +14,7 @@
 //! - The hold of a node that has lost a past outlasts a restart, and ends in the commit that writes its values again.
 //! - A hold on a backup or an image may have ended since, and its values been replaced. They keep their versions if a teammate
 //!   [knows of that](names). After a noticed restore they rise only above a past that was written before them by the clock.
+//! - Its end outdates every backup from before. So on a disk that is not outdated, as after `chown -R`, it goes on as after a restart.
 
 mod names;
 
@@ -83,9 +84,12 @@ impl ValueHold {
     pub fn begin(store: &mut Store) -> Self {
         // Older versions saved no such hold, and raised what they had written during the bulk one.
         let was_behind = store.stored_format < 4 && store.hold_stage() == Some(Stage::Behind);
+        let was_new =
+            store.is_only_suspected && store.is_log_new() && store.versions.standing().met.is_empty();
         // A damaged disk revives no value, and its floors must still rise.
-        let is_restored = store.first_stage() == Some(Stage::Behind) && !store.opened_damaged();
-        let saved = store.load(Section::UrgentHold, &[]).or(was_behind.then_some(0));
+        let is_restored =
+            store.first_stage() == Some(Stage::Behind) && !store.is_only_suspected && !store.opened_damaged();
+        let saved = store.load(Section::UrgentHold, &[]).or((was_behind || was_new).then_some(0));
         let (restored, saved) = if is_restored { (saved, None) } else { (None, saved) };
         let (stage, first_version) = match [store.first_stage(), store.hold_stage()] {
             _ if store.schema.urgent_latest().next().is_none() => (ValueStage::Ended, 0),
@@ -117,7 +121,7 @@ impl ValueHold {
             was_misled: false,
         };
         if stage == ValueStage::Behind {
-            if saved.is_none() {
+            if saved.is_none() || was_new {
                 hold.names.begin(store, restored);
             }
             hold.save(store);
@@ -201,6 +205,7 @@ impl Urgent {
         let stage = self.hold.stage;
         if matches!(stage, ValueStage::Behind | ValueStage::NewLog) {
             self.hold.settle_earlier(store, greeting);
+            store.end_lease();
         }
         let top = if let ValueStage::Intact(top) = stage { top } else { store.clock.top() };
         if greeting.top > top {

@@ -182,3 +182,70 @@ fn a_write_beats_what_its_node_had_shown_before_a_restore_like_chown() {
     put(&mut team, 0, kinds, "new");
     assert_all_read(&mut team, kinds, "new");
 }
+
+/// Leaves node 0 alone, with a new disk and a clock that is an hour behind.
+fn lose_disk(team: &mut Script, is_formatted: bool) {
+    let disk = SimDisk::new(9);
+    disk.keep_times();
+    if is_formatted {
+        Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    }
+    team.group(&[]);
+    team.wall_ms -= HOUR_MS;
+    team.replace_disk(0, disk);
+}
+
+#[test]
+fn a_held_write_beats_the_lost_past_after_a_crash_and_chown() {
+    for case in 0..8 {
+        let [is_formatted, is_past_far, is_repeated] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut team, kinds) = met(3);
+        team.group(if is_past_far { &[0, 2] } else { &[0, 1] });
+        put(&mut team, 0, kinds, "lost");
+        pass(&mut team, 2);
+        lose_disk(&mut team, is_formatted);
+        put(&mut team, 0, kinds, &format!("case {case}"));
+        for _ in 0..=u8::from(is_repeated) {
+            chown(&mut team, 0);
+            pass(&mut team, 1);
+        }
+        team.group(&[0, 1]);
+        pass(&mut team, 5);
+        assert_all_read(&mut team, kinds, &format!("case {case}"));
+    }
+}
+
+#[test]
+fn a_held_write_stays_below_its_successor_after_a_restore_like_chown() {
+    for is_formatted in [false, true] {
+        let (mut team, [_, kind]) = met(3);
+        lose_disk(&mut team, is_formatted);
+        team.write(0, kind, "key", b"held");
+        let backup = team.disks[0].snapshot();
+        team.group(&[0, 1]);
+        team.run(5);
+        team.write(1, kind, "key", b"reply");
+        team.group(&[0, 2]);
+        copy_over(&mut team, 0, &backup);
+        pass(&mut team, 5);
+        assert_all_read(&mut team, [kind; 2], "reply");
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "on node 0")]
+fn a_clock_that_is_put_right_after_chown_leaves_no_lead() {
+    let (mut team, _) = met(2);
+    team.wall_ms += HOUR_MS;
+    team.write(0, LATEST, "other", b"");
+    chown(&mut team, 0);
+    pass(&mut team, 5);
+    team.group(&[]);
+    team.wall_ms -= HOUR_MS;
+    team.restart(0);
+    team.write(0, LATEST, "key", b"earlier");
+    pass(&mut team, 5);
+    team.write(1, LATEST, "key", b"later");
+    assert_all_read(&mut team, [LATEST; 2], "later");
+}

@@ -74,7 +74,7 @@ impl Store {
     /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
     pub(in crate::store) fn renew_limits(&mut self) {
         let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
-        let is_ending = std::mem::take(&mut self.bounds.is_lease_ending);
+        let is_ending = std::mem::take(&mut self.bounds.is_lease_ending) && self.log.has_stamp();
         let is_passed = |limits: VersionLimits| {
             given.bulk > limits.bulk
                 || given.urgent > limits.urgent

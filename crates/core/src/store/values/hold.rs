@@ -101,7 +101,10 @@ impl Store {
         match self.first_stage.take() {
             Some(Stage::Behind) => {
                 // Damage or a backup may have brought back a hold that had ended, with an epoch that has been used since.
-                if matches!(self.hold_stage(), Some(Stage::Copying(_))) {
+                // A new log's hold goes on only if it cannot have ended.
+                if matches!(self.hold_stage(), Some(Stage::Copying(_)))
+                    || self.is_only_suspected && self.is_log_new()
+                {
                     self.set_stage(Stage::Behind);
                 }
                 self.hold_as_behind();
@@ -153,6 +156,9 @@ impl Store {
     }
 
     fn set_stage(&mut self, stage: Stage) {
+        if self.is_log_new() {
+            self.end_lease();
+        }
         self.hold.iter_mut().for_each(|hold| (hold.stage, hold.lap) = (stage, None));
         self.save_hold();
         self.events.insert(StoreEvent::HoldMoved);
@@ -174,6 +180,11 @@ impl Store {
 
     pub fn hold_stage(&self) -> Option<Stage> {
         self.hold.as_ref().map(|hold| hold.stage)
+    }
+
+    /// Whether the log is still in the hold of its first start.
+    pub fn is_log_new(&self) -> bool {
+        matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer))
     }
 
     /// Whether the hold goes on only because every neighbour that has answered is behind too.
@@ -274,9 +285,8 @@ impl Store {
         if has_more && matches!(self.hold_stage(), Some(Stage::Start | Stage::Behind)) {
             self.unbound_past();
         }
-        let is_new = matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer));
         let has_met = self.versions.standing().met.contains(self.me);
-        if is_new && (has_more || has_met) {
+        if self.is_log_new() && (has_more || has_met) {
             self.take_held_writes_for_fresh();
         } else if !has_more || self.hold_stage() != Some(Stage::Start) {
             return;

@@ -4,10 +4,12 @@
 n0 writes a time-sensitive key, which n1 gets. It loses its log, and starts alone with its clock an hour behind. It writes the key again,
 is killed, gets `chown -R`, and meets n1.
 --control: no chown. --right: its clock is right. --resume: `rille resume` is run before the write.
+--unused: it gets an unused log from `rille init` in place of none.
 """
 
+# Variants: --right --resume --unused
+
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -27,13 +29,14 @@ def read(name: str, kind: str) -> str | None:
     return record and record.payload.decode()
 
 
+team.backup("n0")
 team.start(*team.names)
 time.sleep(6)
 for kind in TYPES:
     team.client("n0").write(kind, "key", b"old")
 time.sleep(2)
 team.kill("n0")
-shutil.rmtree(f"{team.dir('n0')}/log")
+team.restore("n0") if "--unused" in sys.argv else team.wipe("n0")
 team.groups(["n0"], ["n1"])
 if "--right" not in sys.argv:
     team.skew["n0"] = -3600
