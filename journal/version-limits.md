@@ -29,3 +29,26 @@ A new disk has no such bound, and these two histories are the same to it and to 
 The new disk writes the key, and B replies. In the first history both versions must be above the hour, and in the second below the minute. So either a version changes later, which is lifting,
 or the write waits for C, who may be dead, or one of the two rules gives way. An epoch only where clocks have been seen to disagree gets the second right, and loses B's reply in the first.
 That would trade a stated exception for a broken promise, so it was not built. An epoch for the faulty node's writes alone gets the second wrong as today.
+
+## Copied and moved directories
+
+A lease works because the lost past ran *in these very files*, and so had to end it. A past that ran in other files leaves no trace here, whatever the format.
+
+| | harmless | with a lost past |
+| --- | --- | --- |
+| A copy | `cp -a old new`, and `new` starts. | `cp -a old new`, `old` runs, and then `new` starts. |
+| A move | `cp -a old spare`, `mv old new`, and `new` starts. | The same, but `spare` runs first. That is how a directory is moved back. |
+
+In each row `new` has the same bytes, inodes and times. The run beside C alone is history 1 above, and the other column is history 2, so the argument for a new disk holds unchanged.
+A copy's lease does not even hold, since its files have new births. A move's does, and trusting it would break the promise for a directory that is moved back.
+Only an operator's word could tell the columns apart. This is reasoned, and has had no second reader.
+
+## A clock that is put right after `chown -R`
+
+A node's clock is an hour ahead. It writes, crashes, gets `chown -R` and meets B. Its clock is put right, and it writes a key alone.
+
+1. It was `cp -a` of a backup. Within its lease the node had written that key, which only C has.
+2. It was `chown -R`. C writes the key a minute from now.
+
+The version must be above the hour in the first, and below the minute in the second. An epoch in place of the bound fails the second too. So this is the choice of the real faults again, and
+`a_clock_that_is_put_right_after_chown_leaves_no_lead` stays open. Dropping the bound once the node has been level with every teammate would narrow it, and was not built.

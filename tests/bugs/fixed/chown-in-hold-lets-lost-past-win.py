@@ -7,7 +7,7 @@ is killed, gets `chown -R`, and meets n1.
 --unused: it gets an unused log from `rille init` in place of none.
 """
 
-# Variants: --right --resume --unused
+# Variants: --right, --resume, --unused
 
 import os
 import subprocess
@@ -29,14 +29,16 @@ def read(name: str, kind: str) -> str | None:
     return record and record.payload.decode()
 
 
-team.backup("n0")
 team.start(*team.names)
 time.sleep(6)
 for kind in TYPES:
     team.client("n0").write(kind, "key", b"old")
 time.sleep(2)
 team.kill("n0")
-team.restore("n0") if "--unused" in sys.argv else team.wipe("n0")
+team.wipe("n0")
+if "--unused" in sys.argv:
+    subprocess.run([RILLE, "init", team.folder / "spare", "--from", team.folder / "team.toml"], check=True)
+    (team.folder / "spare/n0/log").rename(team.dir("n0") / "log")
 team.groups(["n0"], ["n1"])
 if "--right" not in sys.argv:
     team.skew["n0"] = -3600
