@@ -10,6 +10,10 @@
 
 Going by the epoch of the teammate's highest version was weighed, and not built. It fails if the first teammate lacks the lost past.
 
+A suspected new log now starts an epoch only if its node has been met, and not because the team is in a later one. That would lift its held writes above later ones.
+
+**What is left.** `chown -R` on a newcomer that has met nobody always starts an epoch. So its hold is still dropped, or every such newcomer's earlier writes would beat later ones.
+
 **Cost.** One more fsync at the first meeting after a disk fault, and up to two at a new log's.
 
 **Test.** `a_held_write_beats_the_lost_past_after_a_crash_and_chown` failed for the time-sensitive type, and with only that half of the fix for the bulk one. `chown-in-hold-lets-lost-past-win` was an expected failure.

@@ -84,8 +84,7 @@ impl ValueHold {
     pub fn begin(store: &mut Store) -> Self {
         // Older versions saved no such hold, and raised what they had written during the bulk one.
         let was_behind = store.stored_format < 4 && store.hold_stage() == Some(Stage::Behind);
-        let was_new =
-            store.is_only_suspected && store.is_log_new() && store.versions.standing().met.is_empty();
+        let was_new = store.is_suspected_new_log();
         // A damaged disk revives no value, and its floors must still rise.
         let is_restored =
             store.first_stage() == Some(Stage::Behind) && !store.is_only_suspected && !store.opened_damaged();

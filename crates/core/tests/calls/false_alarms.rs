@@ -13,8 +13,8 @@ use crate::team::*;
 const TODAY_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
 
-/// A team that has met, with a bulk and a time-sensitive type.
-fn met(size: usize) -> (Script, [TypeId; 2]) {
+/// A team that is apart, with a bulk and a time-sensitive type.
+fn unmet(size: usize) -> (Script, [TypeId; 2]) {
     let mut team = Script::new(size, None);
     let urgent = team.add_urgent_type(Policy::Latest, Duration::from_secs(3600));
     for node in 0..size {
@@ -22,8 +22,15 @@ fn met(size: usize) -> (Script, [TypeId; 2]) {
         team.restart(node);
     }
     team.wall_ms = TODAY_MS;
-    pass(&mut team, 7);
+    team.group(&[]);
     (team, [LATEST, urgent])
+}
+
+fn met(size: usize) -> (Script, [TypeId; 2]) {
+    let (mut team, kinds) = unmet(size);
+    team.in_range.fill(true);
+    pass(&mut team, 7);
+    (team, kinds)
 }
 
 fn pass(team: &mut Script, seconds: u64) {
@@ -190,6 +197,10 @@ fn lose_disk(team: &mut Script, is_formatted: bool) {
     if is_formatted {
         Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
     }
+    start_alone_on(team, disk);
+}
+
+fn start_alone_on(team: &mut Script, disk: SimDisk) {
     team.group(&[]);
     team.wall_ms -= HOUR_MS;
     team.replace_disk(0, disk);
@@ -230,6 +241,35 @@ fn a_held_write_stays_below_its_successor_after_a_restore_like_chown() {
         pass(&mut team, 5);
         assert_all_read(&mut team, [kind; 2], "reply");
     }
+}
+
+#[test]
+fn chown_lifts_no_write_of_a_node_that_has_met_nobody() {
+    let (mut team, kinds) = unmet(3);
+    put(&mut team, 0, kinds, "earlier");
+    chown(&mut team, 0);
+    team.group(&[1, 2]);
+    pass(&mut team, 5);
+    team.replace_disk(2, SimDisk::new(9));
+    pass(&mut team, 5);
+    put(&mut team, 1, kinds, "later");
+    assert_all_read(&mut team, kinds, "later");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "on node 0")]
+fn a_newcomers_second_log_beats_its_first_after_chown() {
+    let (mut team, kinds) = met(2);
+    put(&mut team, 0, kinds, "lost");
+    pass(&mut team, 2);
+    let disk = SimDisk::new(9);
+    disk.keep_times();
+    Node::format_newcomer(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    start_alone_on(&mut team, disk);
+    put(&mut team, 0, kinds, "new");
+    chown(&mut team, 0);
+    assert_all_read(&mut team, kinds, "new");
 }
 
 /// An open bug.

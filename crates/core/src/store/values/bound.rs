@@ -171,12 +171,12 @@ impl Store {
     }
 
     /// Gives the bound up for an epoch if the clock has gone back, since every key would get that lead. During the hold, the same
-    /// goes if another log of this node may have run, as a team in a later epoch suggests.
+    /// goes if another log of this node may have run, as a team in a later epoch suggests, or one that has met a new log's node.
     pub(in crate::store) fn review_bound(&mut self, wall_ms: u64) {
         let (Some(past), standing) = (self.bounds.past, self.versions.standing()) else { return };
         let has_gone_back = past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS;
         let may_have_twin =
-            epoch_of(past.top) < standing.epoch || past.is_new && standing.met.contains(self.me);
+            if past.is_new { standing.met.contains(self.me) } else { epoch_of(past.top) < standing.epoch };
         match self.hold_stage() {
             Some(Stage::Behind) if has_gone_back || may_have_twin => self.unbound_past(),
             // A boot that has met nobody leaves that until it can tell of the epoch.

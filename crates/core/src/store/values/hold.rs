@@ -101,10 +101,7 @@ impl Store {
         match self.first_stage.take() {
             Some(Stage::Behind) => {
                 // Damage or a backup may have brought back a hold that had ended, with an epoch that has been used since.
-                // A new log's hold goes on only if it cannot have ended.
-                if matches!(self.hold_stage(), Some(Stage::Copying(_)))
-                    || self.is_only_suspected && self.is_log_new()
-                {
+                if matches!(self.hold_stage(), Some(Stage::Copying(_))) || self.is_suspected_new_log() {
                     self.set_stage(Stage::Behind);
                 }
                 self.hold_as_behind();
@@ -156,7 +153,7 @@ impl Store {
     }
 
     fn set_stage(&mut self, stage: Stage) {
-        if self.is_log_new() {
+        if self.hold_stage() == Some(Stage::NewLog) {
             self.end_lease();
         }
         self.hold.iter_mut().for_each(|hold| (hold.stage, hold.lap) = (stage, None));
@@ -182,9 +179,11 @@ impl Store {
         self.hold.as_ref().map(|hold| hold.stage)
     }
 
-    /// Whether the log is still in the hold of its first start.
-    pub fn is_log_new(&self) -> bool {
-        matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer))
+    /// Whether a start is behind only by suspicion, on a log that has met nobody. All its writes stay held.
+    pub fn is_suspected_new_log(&self) -> bool {
+        self.is_only_suspected
+            && self.hold_stage() == Some(Stage::NewLog)
+            && self.versions.standing().met.is_empty()
     }
 
     /// Whether the hold goes on only because every neighbour that has answered is behind too.
@@ -285,8 +284,9 @@ impl Store {
         if has_more && matches!(self.hold_stage(), Some(Stage::Start | Stage::Behind)) {
             self.unbound_past();
         }
+        let is_new = matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer));
         let has_met = self.versions.standing().met.contains(self.me);
-        if self.is_log_new() && (has_more || has_met) {
+        if is_new && (has_more || has_met) {
             self.take_held_writes_for_fresh();
         } else if !has_more || self.hold_stage() != Some(Stage::Start) {
             return;
