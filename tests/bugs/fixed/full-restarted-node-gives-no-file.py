@@ -8,11 +8,15 @@ import os
 import subprocess
 import time
 
-from files_lab import CONTROL, Team, folder, made, need, own_mounts, small_disk, verdict
+import lab
+from files_lab import CONTROL, Team, folder, made, need, own_mounts, verdict
 
 own_mounts()
 team = Team("rover", "lander", "away", rate_bps=10_000_000)
-small_disk(team.nodes[1], 128)
+# The log has another disk, so that the second file's note is sure to arrive.
+(files := team.nodes[1].dir / "files").mkdir(exist_ok=True)
+subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "disk", files], check=True)
+lab.mounts.append(files)
 rover, lander, away = team.start()
 time.sleep(4)
 team.groups([rover, lander])
@@ -23,11 +27,10 @@ if not CONTROL:
     lander.stop()
     lander.start()
     time.sleep(3)
-fill = lambda: subprocess.run(f"cat /dev/zero >> {lander.dir}/others", shell=True, capture_output=True)
-fill()
-assert rover.call("send", "file", made("scan-2", os.urandom(40 << 20))).returncode == 0
+subprocess.run(["dd", "if=/dev/zero", f"of={files}/others", "bs=64k"], capture_output=True)
+assert rover.call("send", "file", made("scan-2", os.urandom(1000))).returncode == 0
 need(
-    lambda: fill() and [it["state"] for it in lander.transfers()] == ["whole", "no-room"],
+    lambda: [it["state"] for it in lander.transfers()] == ["whole", "no-room"],
     30,
     "the second does not wait",
 )
