@@ -10,4 +10,4 @@
 
 **Tests.** `copies_from_both_sides_of_their_origins_suspected_restores_are_given`, and `holder-withholds-copies-after-origins-chown`, which failed in 3 of 3 for its finder.
 
-**Still open.** With records around two faults the holder gives all, but a third node had only the first after 8 s. That is not traced: `copies_from_around_two_restores_are_passed_on`.
+The same holes [kept the copies from third nodes](restored-copies-stay-on-their-holder.md).

@@ -360,7 +360,25 @@ impl Urgent {
             return false;
         }
         records.into_iter().for_each(|copy| self.log_once(now, store, copy));
+        let feed = &mut self.feeds[index];
+        if !feed.is_latest && feed.frontier() <= seq {
+            feed.logged_early.get_or_insert(seq);
+        }
         true
+    }
+
+    /// Logs a record again once the survivors ahead of it have come. A restart would otherwise leave a hole of unknown age there.
+    pub(super) fn place_early_copies(&mut self, now: Time, store: &mut Store) {
+        for index in 0..self.feeds.len() {
+            let feed = &mut self.feeds[index];
+            let frontier = feed.frontier();
+            if let Some(seq) = feed.logged_early.take_if(|seq| *seq < frontier)
+                && let Some(parts) = feed.record_at(seq)
+            {
+                feed.parts[parts.start].saved = false;
+                self.log_asked(now, store, index, seq);
+            }
+        }
     }
 
     /// Logs a record, unless it has been from another feed. One that a feed has anew is logged again, since its old parts are dead.
@@ -381,7 +399,10 @@ impl Urgent {
             false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot) && !is_last_survivor,
         };
         if !is_repeat {
-            (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));
+            // A copy behind a hole does not say when that is dead, so it spares no later one.
+            if feed.is_latest || feed.parts[part.1].seq < feed.frontier() {
+                (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));
+            }
             logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
             let key = if feed.is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
             let (run, expiry) = (store.guest_run(RunName { kind, origin, boot }), self.limits(kind).expiry);

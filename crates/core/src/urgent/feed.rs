@@ -76,6 +76,10 @@ pub struct Feed {
     pub bases: Bases,
     /// Until when none of its records is logged, since the last had no room.
     pub roomless_until: Time,
+    /// The first part of a record that was logged before the survivors ahead of it had all come.
+    pub logged_early: Option<u64>,
+    /// The first parts of the [restored copies](super::confirm) behind a hole, each with the time by which all before it is dead.
+    pub dying_holes: BTreeMap<u64, Time>,
     /// The first part after the [survivors](super::survivors) that are here.
     pub survivors_end: u64,
     /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
@@ -199,6 +203,8 @@ impl Feed {
             sweeper: Sweeper::default(),
             bases: Bases::default(),
             roomless_until: Time::ZERO,
+            logged_early: None,
+            dying_holes: BTreeMap::new(),
             survivors_end: 0,
             youngest: i64::MIN,
             opened: Time::NEVER,
@@ -598,6 +604,9 @@ impl Feed {
         let ([_, last], noted_at) = self.were_oldest;
         if now >= noted_at + self.recent_time {
             self.were_oldest = ([last, self.parts.front().map_or(self.top(), |part| part.seq)], now);
+        }
+        if let Some((end, _)) = self.dying_holes.extract_if(.., |_, dead_at| *dead_at <= now).last() {
+            self.fill_holes(0..end);
         }
         self.relayed.retain(|_, relay| now < relay.last + RELAY_PATIENCE);
         self.parts.retain(|part| {

@@ -67,7 +67,7 @@ impl Urgent {
     }
 
     /// Drops the survivors of a boot that has ended, where an earlier feed has them behind no hole. It has not sent them all, so
-    /// each such restart would leave one more partial copy in memory.
+    /// each such restart would leave one more partial copy in memory. The last stays, to show what the boot's own records follow.
     pub(super) fn drop_partial_resend(&mut self, index: usize) {
         let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
         if feed.is_latest || !feed.is_lasting || feed.frontier() > feed.survivors_end {
@@ -81,11 +81,13 @@ impl Urgent {
         let copies: BTreeMap<_, _> = (parts.filter(|part| part.record_seq > 0 && !part.superseded))
             .map(|part| ((part.record_boot, part.record_seq), part.expires))
             .collect();
-        let margin = self.date_margin(kind);
+        let (margin, first_own) =
+            (self.date_margin(kind), Some(feed.survivors_end).filter(|end| feed.has(*end)));
         self.feeds[index].forget_records(|head| {
-            copies
-                .get(&(head.record_boot, head.record_seq))
-                .is_some_and(|expires| head.expires <= *expires + margin)
+            Some(head.seq + head.count) != first_own
+                && copies
+                    .get(&(head.record_boot, head.record_seq))
+                    .is_some_and(|expires| head.expires <= *expires + margin)
         });
     }
 

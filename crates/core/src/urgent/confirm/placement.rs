@@ -125,7 +125,8 @@ impl Urgent {
         let Placement { first, born, around: [before, after], .. } = &placement;
         let (first, expires, doubt) =
             (*first, self.expires(kind, *born), Duration::from_micros(placement.doubt));
-        let is_alone = self.expires(kind, born + placement.youngest_open) <= now;
+        let alone_at = self.expires(kind, born + placement.youngest_open);
+        let is_alone = alone_at <= now;
         // The next living copy tells that all before it are dead.
         if is_alone && expires + doubt <= now {
             return;
@@ -173,6 +174,10 @@ impl Urgent {
         feed.bury(0..first - placement.open);
         // What a teammate has sent meanwhile may have a better date, and stays.
         feed.fill_holes(if is_alone { 0 } else { first - placement.dead }..first);
+        if feed.frontier() < first {
+            let dead_at = feed.dying_holes.entry(first).or_insert(alone_at);
+            *dead_at = alone_at.min(*dead_at);
+        }
         let whole = is_new.then(|| assemble(feed, first)).flatten();
         self.take_record(now, store, (index, first), whole, Word::Relayed, false);
     }

@@ -94,9 +94,7 @@ fn copies_from_both_sides_of_their_origins_suspected_restores_are_given() {
     assert_given_across_restores(&[3, 3]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "node 2 lacks some")]
 fn copies_from_around_two_restores_are_passed_on() {
     assert_given_across_restores(&[2, 1, 2]);
 }
@@ -118,6 +116,40 @@ fn assert_given_across_restores(counts: &[usize]) {
     meet(&mut team, &[1, 2]);
     for node in 1..3 {
         assert!(team.history(node, kind).iter().flatten().eq(&written), "node {node} lacks some");
+    }
+}
+
+/// Node 2 meets only the holder, after the first records have expired.
+#[test]
+fn no_history_of_an_absent_origin_keeps_its_living_copies_on_their_holder() {
+    // In the last four the origin writes, or restarts again, while its survivors are still crossing.
+    for seed in (0..10).chain([17, 21, 141, 145]) {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(seed);
+        let (mut team, kind) = team(3, rng.random(), Policy::All, 120);
+        meet(&mut team, &[0, 1]);
+        let (start, expired) = (team.now, rng.random_range(0..6));
+        for number in 0..8 {
+            if number == expired {
+                team.run(60);
+            }
+            match rng.random_range(0..5) {
+                0 => team.restart(0),
+                1 => team.restart_process(0),
+                2 => super::boots::restart_suspected(&mut team, rng.random()),
+                _ => {}
+            }
+            team.run(rng.random_range(0..3));
+            confirm(&mut team, kind, "", &payload(number));
+        }
+        team.run(2);
+        team.group(&[]);
+        team.restart_process(1);
+        team.run(150 - (team.now - start).as_secs());
+        meet(&mut team, &[1, 2]);
+        for node in 1..3 {
+            let given = team.history(node, kind).into_iter().flatten();
+            assert!(given.eq((expired..8).map(payload)), "seed {seed}, node {node}");
+        }
     }
 }
 
