@@ -265,3 +265,32 @@ async fn a_replay_ends_with_every_key_while_its_client_rewrites_them() {
     keys.dedup();
     assert_eq!(keys, ["a", "b", "c"]);
 }
+
+#[tokio::test]
+async fn a_replays_token_passes_a_value_that_its_client_has_kept_rewriting() {
+    let (_team, node) = team::alone();
+    let client = node.client();
+    let write = |key| client.write("map.coarse", key, "tile");
+    for key in ["first", "index"] {
+        write(key).await.unwrap();
+    }
+    let (mut token, mut given) = (rille_client::Token::default(), Vec::new());
+    for _ in 0..3 {
+        let mut replay = client.replay(["map.coarse"], Start::Token(token)).await.unwrap();
+        while let Some(Event::Record(tile)) = replay.next().await.unwrap() {
+            assert!(!given.contains(&tile), "{tile:?} has come twice");
+            if tile.key == "first" {
+                write("second").await.unwrap();
+            }
+            if tile.key != "index" {
+                write("index").await.unwrap();
+            }
+            given.push(tile);
+        }
+        token = replay.token().clone();
+    }
+    assert_eq!(given.pop(), client.get("map.coarse", "index").await.unwrap().record);
+    write("index").await.unwrap();
+    let mut replay = client.replay(["map.coarse"], Start::Token(token)).await.unwrap();
+    assert!(matches!(replay.next().await, Ok(Some(Event::Record(tile))) if tile.key == "index"));
+}

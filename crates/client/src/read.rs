@@ -42,6 +42,15 @@ impl Client {
     }
 
     async fn read_key(&self, kind: &str, key: &str, each_origin: bool) -> Result<Values> {
+        self.hand_over(self.ask_for_key(kind, key, each_origin).await?)
+    }
+
+    pub(crate) async fn ask_for_key(
+        &self,
+        kind: &str,
+        key: &str,
+        each_origin: bool,
+    ) -> Result<proto::Values> {
         let get =
             self.connection.call(Repeat::Safe, |mut node| {
                 let floors = self.floors().of_key(kind, key);
@@ -49,10 +58,10 @@ impl Client {
                     node.get(GetRequest { kind: kind.into(), key: key.into(), each_origin, floors }).await
                 }
             });
-        self.hand_over(get.await?)
+        get.await
     }
 
-    fn hand_over(&self, values: proto::Values) -> Result<Values> {
+    pub(crate) fn hand_over(&self, values: proto::Values) -> Result<Values> {
         let mut records = values.records.into_iter().map(Record::try_from).collect::<Result<Vec<_>>>()?;
         let mut floors = self.floors();
         for record in records.iter().filter(|record| record.policy == Policy::Latest) {

@@ -142,17 +142,22 @@ impl Subscription {
         }
     }
 
-    /// The current value of the next key that is still skipped. The token does not pass it.
+    /// The current value of the next key that is still skipped. It lies beyond the replay's end, so the token gets a mark of its key.
     async fn read_skipped(&mut self) -> Result<Option<Event>> {
         while let Some((kind, key, origin)) = self.skipped.first() {
-            let values = match self.client.get_each_origin(kind, key).await {
+            let values = match self.client.ask_for_key(kind, key, true).await {
                 // A subscription skips what is below a floor.
-                Err(Error::CatchingUp(_)) => Vec::new(),
-                values => values?.records,
+                Err(Error::CatchingUp(_)) => proto::Values::default(),
+                values => values?,
             };
+            let (key_mark, values) = (values.key_mark, self.client.hand_over(values)?.records);
             let value = values.into_iter().find(|value| value.id.origin == *origin);
             self.skipped.pop_first();
             if let Some(value) = value {
+                if let Some(boot) = key_mark {
+                    let (kind, origin) = (value.id.kind.clone(), value.id.origin.clone());
+                    self.token.advance(&proto::RecordId { kind, origin, boot, seq: 0 }, &[], value.version);
+                }
                 return Ok(Some(Event::Record(value)));
             }
         }

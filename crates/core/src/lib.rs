@@ -40,5 +40,6 @@ pub use node::{Config, Node, Question, Sender, Transmit};
 pub use offline::{Archive, Archived};
 pub use scheduler::Tuning;
 pub use status::*;
+pub use subscription::mark_of_key;
 pub use urgent::{Coders, Legacy};
 pub use wire::CommandRange;

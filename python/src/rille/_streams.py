@@ -193,7 +193,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         return was_first and bool(self._skipped)
 
     async def _straggler(self, deadline: Deadline) -> Record | None:
-        """The current value of the next key that is still skipped. The token does not pass it."""
+        """The current value of the next key that is still skipped. The token gets a mark of that key."""
         while self._skipped and not self._connection.closed:
             kind, key, origin = slot = next(iter(self._skipped))
             floors = self._floors.of_key(kind, key)
@@ -206,6 +206,10 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             for record in map(record_from, values.records):
                 if record.id.origin == origin and not record.is_expired():
                     self._floors.lift(*slot, record.version)
+                    if self._token and values.HasField("key_mark"):
+                        self._token.advance(
+                            record.id._replace(boot=values.key_mark, seq=0), (), record.version
+                        )
                     return record
         return None
 

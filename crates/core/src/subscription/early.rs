@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId, Version};
 
-use super::keys::{MOST_KEYS, mark_of};
+use super::keys::{MOST_KEYS, mark_of_key};
 use super::meaning::{MarkMeaning, meanings};
 use crate::schema::Schema;
 use crate::{RecordId, Token};
@@ -35,7 +35,7 @@ impl EarlyMarks {
     }
 
     pub fn has(&self, (kind, origin, key): (TypeId, NodeId, &str), version: Version) -> bool {
-        self.versions.get(&(kind, origin)).and_then(|marks| marks.get(&mark_of(key))) == Some(&version)
+        self.versions.get(&(kind, origin)).and_then(|marks| marks.get(&mark_of_key(key))) == Some(&version)
     }
 
     /// The place of the event that gives an early value, and the mark that it crowds out.
@@ -44,7 +44,7 @@ impl EarlyMarks {
         (kind, origin, key): (TypeId, NodeId, &str),
         version: Version,
     ) -> (RecordId, Vec<BootId>) {
-        let (marks, boot) = (self.versions.entry((kind, origin)).or_default(), mark_of(key));
+        let (marks, boot) = (self.versions.entry((kind, origin)).or_default(), mark_of_key(key));
         let crowded_out = (marks.len() >= MOST_KEYS).then(|| marks.pop_first()).flatten();
         marks.insert(boot, version);
         (RecordId { kind, origin, boot, seq: 0 }, crowded_out.map(|(boot, _)| boot).into_iter().collect())
@@ -53,7 +53,7 @@ impl EarlyMarks {
     /// Notes that a run has been read past a version of a key.
     pub fn pass(&mut self, no: RunNo, (kind, origin, key): (TypeId, NodeId, &str), version: Version) {
         if let Some(marks) = self.versions.get_mut(&(kind, origin)) {
-            let boot = mark_of(key);
+            let boot = mark_of_key(key);
             let passed = marks.extract_if(boot..=boot, |_, marked| *marked <= version);
             self.passed.entry(no).or_default().extend(passed.map(|(boot, _)| boot));
         }

@@ -34,12 +34,12 @@ struct KeyMark {
 }
 
 /// What stands for the boot in a key's mark.
-pub(super) fn mark_of(key: &str) -> BootId {
+pub fn mark_of_key(key: &str) -> BootId {
     BootId::from_u64(key_hash(key) >> 16)
 }
 
 fn place(Record { id, key, .. }: &Record) -> RecordId {
-    RecordId { boot: mark_of(key), seq: 0, ..*id }
+    RecordId { boot: mark_of_key(key), seq: 0, ..*id }
 }
 
 /// How long a mark is kept. Nodes know a value's age only within bounds, so that is twice its life.

@@ -22,6 +22,7 @@ use self::checkpoints::{Checkpoints, RunProgress};
 pub use self::dead_marks::DeadMarks;
 pub use self::floors::Floors;
 use self::keys::KeyMarks;
+pub use self::keys::mark_of_key;
 use self::posts::PostCursor;
 pub use self::runs::RunCursor;
 use crate::store::Current;

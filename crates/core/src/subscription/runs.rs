@@ -418,6 +418,7 @@ impl RunCursor {
         tombstone: Record,
     ) -> Option<(RecordId, Option<Record>)> {
         let (end, key) = (tombstone.id, deleted_key(&tombstone.key)?);
+        self.early.pass(no, (end.kind, end.origin, key), tombstone.version.into());
         let begin = RecordId { seq: store[no].span_at(start).offset_at(start), ..end };
         let origins =
             store.values_of_deleted(end.kind, &tombstone.key).into_iter().map(|it| store[it.run].name.origin);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rille_claims::{self as claims, Newcomer, Objection, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
-use rille_core::{CallId, Deferred, Node, Notice, Read, Refusal};
+use rille_core::{CallId, Deferred, Keys, Node, Notice, Read, Refusal};
 use rille_types::{BootId, Role, Team, Time};
 use tokio_stream::Stream;
 use tonic::{Request, Response, Result, Streaming};
@@ -139,7 +139,11 @@ impl Calls {
         };
         let values =
             packing::inflate(values?.map_err(replies::refusal)?, deferred, Deferred::fill_values).await?;
-        Ok(self.outbox.reply(replies::values(&self.shared, values), share))
+        let key_mark = match &read.keys {
+            Keys::One(key) => Some(rille_core::mark_of_key(key).to_u64()),
+            Keys::Prefix { .. } => None,
+        };
+        Ok(self.outbox.reply(proto::Values { key_mark, ..replies::values(&self.shared, values) }, share))
     }
 
     async fn set_cursor(

@@ -124,6 +124,7 @@ pub fn values(shared: &Shared, Values { records, deletions, next, in_step }: Val
         deletions: deletions.into_iter().map(|each| deletion(shared.team(), each)).collect(),
         next,
         in_step,
+        key_mark: None,
     }
 }
 
