@@ -109,6 +109,7 @@ impl Bulk {
                 continue;
             };
             for range in cx.store[no].done.gaps(&term.range).collect::<Vec<_>>() {
+                let range = cx.store.before_refused(no, range, from);
                 let place = term.place_of(&range);
                 match unmix(cx, terms, body, index, &place).filter(|_| may_fill(cx, from, no, &range)) {
                     Some(_) if cx.store.limit(no).is_some_and(|limit| limit <= range.start) => {

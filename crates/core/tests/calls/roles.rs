@@ -818,6 +818,37 @@ fn the_parts_of_records_of_absent_observers_give_way_and_come_again() {
 }
 
 #[test]
+fn a_relay_may_fill_a_hole_after_a_later_one_has_been_given_up_without_it() {
+    let mut team = team_of(&[Member, Voter, Relay], None);
+    team.group(&[0, 2]);
+    team.write(0, ALL, "", &vec![1; 3 << 20]);
+    team.write(0, ALL, "", b"on the relay");
+    team.run(60);
+    team.group(&[1, 2]);
+    while team.nodes[1].counters().bulk_useful < 1 << 20 {
+        team.step();
+    }
+    team.group(&[]);
+    team.write(0, ALL, "", b"between");
+    team.write(0, ALL, "", b"never sent");
+    team.write(0, ALL, "", b"last");
+    team.damage_first(0, b"on the relay");
+    team.damage_first(0, b"never sent");
+    team.restart(0);
+    team.group(&[0, 1]);
+    while team.nodes[1].counters().bulk_useful < 3 << 20 {
+        team.step();
+    }
+    team.run(1);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(120);
+    team.group(&[0, 1, 2]);
+    team.run(60);
+    let lengths = team.history(1, ALL).into_iter().map(|event| event.map(|payload| payload.len()));
+    assert_eq!(Vec::from_iter(lengths), [Some(3 << 20), Some(12), Some(7), None, Some(4)]);
+}
+
+#[test]
 fn a_hole_waits_for_an_absent_relay_that_is_known_to_have_its_bytes() {
     let mut team = team_of(&[Member, Voter, Relay], None);
     team.group(&[0, 2]);

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet};
 
@@ -16,8 +17,7 @@ use crate::store::{Store, table};
 use crate::wire::Terms;
 
 pub struct Pledges {
-    /// For each run: before which offset, and from which nodes. Then the offset for guests.
-    given: BTreeMap<RunNo, ((u64, NodeSet), u64)>,
+    given: BTreeMap<RunNo, Pledge>,
     /// The runs whose pledges wait for the next commit, and for the running one.
     staged: BTreeSet<RunNo>,
     committing: BTreeSet<RunNo>,
@@ -25,12 +25,34 @@ pub struct Pledges {
     is_outgrown: bool,
 }
 
+/// What this node does not take of a run.
+#[derive(Clone, Default, PartialEq)]
+struct Pledge {
+    /// Before which offset, and from which nodes.
+    excused: (u64, NodeSet),
+    /// The holes that no guest may fill. One may have the only copy of bytes between them, and then signs no inquiry about those.
+    holes: RangeSet<u64>,
+    /// Those of an own run that bind only later boots. The origin gives a hole up as it signs, and until then must take its
+    /// bytes from a guest, which every other signer refuses.
+    deferred: RangeSet<u64>,
+}
+
+impl Pledge {
+    /// Format 4 had only the end of the last hole.
+    fn read(fields: &mut table::Fields) -> Option<Self> {
+        let (excused, end, holes): (_, u64, Vec<Range<u64>>) =
+            (fields.take()?, fields.take_later()?, fields.take_later()?);
+        let holes = holes.into_iter().chain((end > 0).then_some(0..end)).collect();
+        Some(Self { excused, holes, deferred: RangeSet::new() })
+    }
+}
+
 impl Pledges {
     pub fn load(log: &Log) -> Self {
         let given = table::tagged(log, table::PLEDGE).filter_map(|(key, _)| {
             Some((
                 RunNo::from_be_bytes(key.try_into().ok()?),
-                table::load_extended(log, &table::key(table::PLEDGE, key))?,
+                table::load_with(log, &table::key(table::PLEDGE, key), Pledge::read)?,
             ))
         });
         Self {
@@ -109,14 +131,19 @@ impl Store {
         if bars_guests && self.vouched_end(no) > hole.start {
             return false;
         }
-        let before @ ((end, nodes), guests_end) =
-            self.runs.pledges.given.get(&no).copied().unwrap_or_default();
-        let reach = |end: u64, is_raised| if is_raised { end.max(hole.end) } else { end };
-        let after =
-            ((reach(end, !terms.excused.is_empty()), nodes | terms.excused), reach(guests_end, bars_guests));
+        let before = self.runs.pledges.given.get(&no).cloned().unwrap_or_default();
+        let mut after = before.clone();
+        if !terms.excused.is_empty() {
+            after.excused = (before.excused.0.max(hole.end), before.excused.1 | terms.excused);
+        }
+        if bars_guests && self[no].name.origin == self.me && terms.boot.is_some() {
+            after.deferred.extend(before.holes.gaps(&hole));
+        }
+        after.holes.extend(bars_guests.then_some(hole));
         if after != before {
+            let entry = (after.excused, 0u64, Vec::from_iter(after.holes.iter()));
+            table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &entry);
             self.runs.pledges.given.insert(no, after);
-            table::save(&mut self.log, &table::key(table::PLEDGE, &no.to_be_bytes()), &after);
             self.stage_pledge(no);
         }
         self.is_pledged(no)
@@ -139,17 +166,26 @@ impl Store {
             .pledges
             .given
             .get(&no)
-            .is_some_and(|&((end, nodes), _)| offset < end && nodes.contains(node))
+            .is_some_and(|&Pledge { excused: (end, nodes), .. }| offset < end && nodes.contains(node))
             || self.roles().guests().contains(node) && self.refuses_guests(no, offset)
     }
 
     /// Whether this node has signed the second round of an inquiry about the byte at `offset`, in a team with guests.
     pub fn refuses_guests(&self, no: RunNo, offset: u64) -> bool {
-        self.runs
-            .pledges
-            .given
-            .get(&no)
-            .is_some_and(|(_, end)| (self.vouched_end(no)..*end).contains(&offset))
+        self.runs.pledges.given.get(&no).is_some_and(|pledge| {
+            pledge.holes.contains(&offset)
+                && !pledge.deferred.contains(&offset)
+                && offset >= self.vouched_end(no)
+        })
+    }
+
+    /// Cuts some `bytes` that `node` has sent before the next hole that it may not fill.
+    pub fn before_refused(&self, no: RunNo, bytes: Range<u64>, node: NodeId) -> Range<u64> {
+        let holes =
+            self.runs.pledges.given.get(&no).into_iter().flat_map(|pledge| pledge.holes.overlapping(&bytes));
+        let next =
+            holes.map(|hole| hole.start).find(|start| *start > bytes.start && self.refuses(no, *start, node));
+        bytes.start..next.unwrap_or(bytes.end)
     }
 
     /// The longest prefix of a run that a keeper or its origin has acknowledged.
