@@ -14,3 +14,5 @@ Keeping values out of the transit's room altogether would stop two full nodes fr
 **What is left.** A record above a sixteenth of the budget still waits there, and a value above an eighth may take the last room.
 
 **Tests.** `a_node_that_values_have_filled_takes_and_forwards_records` failed without the fix. The script of this name held in ten runs of ten.
+
+**Tried for large records.** Values were kept out of the transit's whole room. `--large` still failed in 3 of 3, and so did the test above. That was not traced. It would also take a fifth of the budget from values that fit today.

@@ -21,7 +21,7 @@ use rille_types::{NodeId, NodeSet, Time};
 use super::translate::Stretch;
 use crate::bucket::Bucket;
 use crate::bulk::{Bulk, Context};
-use crate::intervals::Intervals;
+use crate::intervals::{Class, Intervals};
 use crate::store::{Run, Store};
 use crate::wire::{Ack, Draft, Item};
 
@@ -185,6 +185,18 @@ impl Bulk {
             self.hearsay.plan((no, node), cx.store.teammates());
             if cx.store[no].name.origin == cx.store.me {
                 self.hearsay.note_own(no);
+            }
+            self.move_window(cx, no);
+        }
+    }
+
+    /// Has a relay that is short of room ask for more of a run at once. Only one window crosses it in each round.
+    fn move_window(&mut self, cx: &mut Context, no: RunNo) {
+        if cx.store.is_relayed(no) && !cx.store.has_room(Class::Key) {
+            let before = cx.store[no].delivered;
+            cx.store.follow_keepers(cx.now, no);
+            if cx.store[no].delivered != before {
+                self.introduce(cx, no);
             }
         }
     }

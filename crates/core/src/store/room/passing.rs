@@ -21,8 +21,6 @@ use rille_types::{Role, Time};
 use crate::intervals::Class;
 use crate::store::Store;
 
-/// A window takes this part of the room that is left, so there is always some for one more.
-const WINDOW_PARTS: u64 = 6;
 /// For how long one window is asked for while others are open too. Nobody may have its bytes.
 const TURN: Duration = Duration::from_secs(4);
 
@@ -129,14 +127,13 @@ impl Store {
         places
     }
 
-    /// How many bytes are kept ready at each of those places.
+    /// How many bytes are kept ready at each of those places. A relay's window shrinks as it fills, so it leaves as much room as it takes.
     fn window(&self, no: RunNo) -> u64 {
         if !self.is_relayed(no) {
             return self.step_window();
         }
         let for_more_urgent = if self.class_of(no) == Class::Key { self.step_window() } else { 0 };
-        let room = self.log.room().saturating_sub(self.least_room() + for_more_urgent);
-        (room / WINDOW_PARTS).min(self.step_room())
+        self.log.room().saturating_sub(self.least_room() + for_more_urgent).min(self.step_room())
     }
 
     /// What may go of some `ranges` of a run.
