@@ -6,6 +6,7 @@ use rille_log::RunNo;
 use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeDef, TypeId};
 use serde::{Deserialize, Serialize};
 
+use super::links::BootLink;
 use super::meaning::{MarkMeaning, STAMP, meanings};
 use super::{DeadMarks, RunCursor, keys, stamps};
 use crate::store::{Section, Store};
@@ -131,7 +132,7 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
             MarkMeaning::Stamp { .. } => stamped.contains(&key.0),
             MarkMeaning::Offset { .. } => others()
                 .chain(same.map(|same| (key, same)))
-                .any(|(at, other)| implies(store, MarkMeaning::of(&store.schema, &at, other), meaning)),
+                .any(|(at, other)| implies(store, &new, MarkMeaning::of(&store.schema, &at, other), meaning)),
             // A token that is further on has dropped the mark of an early value in its turn.
             MarkMeaning::Key { .. } if same.is_none() && store.schema.is_bulk_latest(key.0) => {
                 others().any(|(at, other)| other.seq > old.0.get(&at).map_or(0, |it| it.seq) && at.2 != STAMP)
@@ -149,8 +150,8 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     merged
 }
 
-/// Whether a subscriber that has passed one place of a stream is known to have passed another.
-fn implies(store: &Store, passed: MarkMeaning, other: MarkMeaning) -> bool {
+/// Whether a token that has passed one place of a stream is known to have passed another.
+fn implies(store: &Store, token: &Token, passed: MarkMeaning, other: MarkMeaning) -> bool {
     let (MarkMeaning::Offset { place, owed: next }, MarkMeaning::Offset { place: other, owed: other_next }) =
         (passed, other)
     else {
@@ -160,6 +161,7 @@ fn implies(store: &Store, passed: MarkMeaning, other: MarkMeaning) -> bool {
         return (other.seq, other_next) <= (place.seq, next);
     }
     store.locate(other).zip(store.locate(place)).is_some_and(|(other, place)| store.precedes(other, place))
+        || BootLink::of(store, token, place).is_some_and(|link| link.has_replaced(store, token, place, other))
 }
 
 /// Takes the dead marks of each time-sensitive stream out of a cursor, if it has one of the stream's last boot. That one stays,

@@ -84,6 +84,21 @@ impl BootLink {
         self.follows(place.boot) || token.others(place.boot_key()).any(|(boot, _)| self.follows(boot))
     }
 
+    /// Whether its mark, whose boot this disk does not know, has taken the place of one of an `earlier` boot in its token.
+    pub(super) fn has_replaced(
+        self,
+        store: &Store,
+        token: &Token,
+        place: RecordId,
+        earlier: RecordId,
+    ) -> bool {
+        let is_on_chain = |(no, _)| self.root.is_some() && self.may_share_chain(store, no);
+        store.find(&place.into()).is_none()
+            && !token.0.contains_key(&earlier.boot_key())
+            && !self.stands_alone(token, place)
+            && (self.follows(earlier.boot) || store.locate(earlier).is_some_and(is_on_chain))
+    }
+
     /// Whether a run may be on its chain. One that starts with a gap is on none.
     pub(super) fn may_share_chain(self, store: &Store, no: RunNo) -> bool {
         root_of(store, no).is_some_and(|root| self.root.is_none_or(|own| own == root))

@@ -407,3 +407,51 @@ fn a_dead_teammate_holds_up_no_token_that_has_just_read_anothers_lost_boot() {
         assert_eq!(resume(&mut team, 1, &mut token, 10), [Some(boot)]);
     }
 }
+
+#[test]
+fn a_mark_beyond_a_boot_that_teammates_have_brought_back_shows_no_further_fault() {
+    let mut team = Script::new(2, None);
+    team.write(1, LATEST, "tile", b"rock");
+    team.write(0, ALL, "", b"shared");
+    team.run(3);
+    team.group(&[]);
+    let lost = team.write(0, ALL, "", b"lost").id;
+    team.replace_disk(0, SimDisk::new(9));
+    team.group(&[0, 1]);
+    team.run(15);
+    team.group(&[]);
+    team.stop_and_start(0);
+    team.subscribe(0, ALL, token(0, lost.boot, lost.seq));
+    assert_eq!(team.get(0, LATEST, "tile").unwrap(), b"rock");
+}
+
+#[test]
+fn a_restored_cursor_repeats_nothing_that_a_token_of_unknown_boots_has_passed() {
+    for later_boots in [1, 3] {
+        let mut team = Script::new(2, None);
+        let (subscription, mut token) = team.subscribe(0, ALL, Start::Cursor("archive".into()));
+        let mut pass_on = |team: &mut Script| {
+            team.write(1, ALL, "", b"read");
+            team.run(3);
+            team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+            token.clone()
+        };
+        let first = pass_on(&mut team);
+        team.nodes[0].set_cursor(team.now, "archive", Some(&first)).unwrap();
+        let mut last = pass_on(&mut team);
+        let backup = team.disks[0].snapshot();
+        for _ in 0..later_boots {
+            team.restart(1);
+            last = pass_on(&mut team);
+        }
+        team.group(&[]);
+        team.replace_disk(0, backup);
+        team.nodes[0].set_cursor(team.now, "archive", Some(&last)).unwrap();
+        let (resumed, _) = team.subscribe(0, ALL, Start::Cursor("archive".into()));
+        assert_eq!(team.drain(0, resumed), []);
+        team.write(1, ALL, "", b"new");
+        team.group(&[0, 1]);
+        team.run(10);
+        assert_eq!(first_bytes(&team.drain(0, resumed)), [Some(b'n')]);
+    }
+}

@@ -185,12 +185,16 @@ impl Store {
         if end > self[no].end && !self.is_current(no) {
             self.runs.get_mut(no).end = end;
             // A hole can stand for many boots, and is news only in the first.
-            let key = || table::key(table::HEARD_END, &no.to_be_bytes());
-            if self.is_own_work(no) && table::load(&self.log, &key()).unwrap_or(0u64) < end {
-                table::save(&mut self.log, &key(), &end);
+            if self.is_own_work(no) && self.heard_end(no) < end {
+                table::save(&mut self.log, &table::key(table::HEARD_END, &no.to_be_bytes()), &end);
                 self.note_lost_past();
             }
         }
+    }
+
+    /// How far an own run has turned out to reach beyond what this disk had of it, or 0.
+    fn heard_end(&self, no: RunNo) -> u64 {
+        table::load(&self.log, &table::key(table::HEARD_END, &no.to_be_bytes())).unwrap_or(0)
     }
 
     /// Gives `content` the next place in a run that only this node writes, and adds its bytes to `out`. The caller

@@ -93,7 +93,10 @@ impl Store {
         let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
         let seq = self.nearest(name, place.seq).map_or(0, beyond);
         let (stored, is_unsure): (Option<StoredQuery>, _) = table::load_extended(&self.log, &key).unzip();
-        if stored.is_none() && place.origin == self.me && (is_vouched || self.find(&name).is_some()) {
+        // This disk may know already that it has lost the end of that boot.
+        let is_lost = |(no, span): (RunNo, Span)| self.heard_end(no) >= span.end.min(self[no].end).max(1);
+        let is_news = stored.is_none() && !self.nearest(name, place.seq).is_some_and(is_lost);
+        if is_news && place.origin == self.me && (is_vouched || self.find(&name).is_some()) {
             self.note_lost_past();
         }
         let asked_in =
