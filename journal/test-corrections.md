@@ -612,3 +612,10 @@ It is back among the regressions, byte for byte as on 6bbf6871, and [the system 
 `test_a_file_survives_kills_at_both_ends` timed out once on e736d685, at a load of 40 to 70. It passed 66 times of 66 afterwards. The cause is not known, and the test is unchanged.
 
 `clone-takes-task-that-its-disk-held` no longer kills the original. That is paused while the clone is in range, and then runs on out of range, so two processes show the task as held. It is still expected to fail. It needs a second reader.
+
+## Two tests of time-sensitive streams
+
+Both need a second reader.
+
+- `a_new_disks_survivors_come_with_the_records_that_follow_them` demanded a lost disk's record last, also on a node that gets all three at once. It now demands the origin's order there.
+- `an_old_token_gets_what_it_has_not_read_once_and_without_a_gap` took records with today's versions for 0.5.0's. It now gives them old versions in the log. Its assertions are unchanged.

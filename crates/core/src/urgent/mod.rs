@@ -80,6 +80,7 @@ use self::level::UrgentLevel;
 use self::lineage::OwnBoots;
 pub use self::lineage::{EarlierBoots, MOST_BOOTS, MOST_LIVING_BOOTS};
 use self::load::Load;
+use self::past::NearFeeds;
 use self::reports::TeamReports;
 use self::revival::Revivals;
 use self::rivals::Rivals;
@@ -112,6 +113,7 @@ pub struct Urgent {
     born: Time,
     /// In order of type, origin and boot.
     feeds: Vec<Feed>,
+    near_feeds: NearFeeds,
     pub board: Board,
     flags: FloorFlags,
     rivals: Rivals,
@@ -167,6 +169,7 @@ impl Urgent {
             boot: store.boot,
             born: now,
             feeds: Vec::new(),
+            near_feeds: NearFeeds::new(),
             board: Board::new(now, lineage::note_expiries(store)),
             flags: FloorFlags::default(),
             rivals: Rivals::load(store),

@@ -3,7 +3,7 @@
 //! Those named no boots. A boot's first sequence was a hash of the record before it, and the disk kept only that record's
 //! version. So the first boot that writes after an upgrade starts from such a hash too.
 
-use rille_types::{BootId, TypeId};
+use rille_types::{BootId, FIRST_VERSION, TypeId};
 
 use crate::Mark;
 use crate::store::{Section, Store};
@@ -23,7 +23,8 @@ pub(super) fn end(store: &mut Store, kind: TypeId) {
 pub fn is_next(boot: BootId, last: Mark, seq: u64) -> bool {
     // Records of a type with a `max_rate` above 1,000 could share a version, and so added their sequence.
     let versions = [last.version, last.version ^ last.seq.rotate_left(32)];
-    last.version > 0 && versions.into_iter().any(|version| seq_after(boot, version) + 1 == seq)
+    (1..FIRST_VERSION).contains(&last.version)
+        && versions.into_iter().any(|version| seq_after(boot, version) + 1 == seq)
 }
 
 fn seq_after(boot: BootId, version: u64) -> u64 {
@@ -35,6 +36,12 @@ fn seq_after(boot: BootId, version: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_record_follows_a_later_releases_mark_by_its_hash() {
+        let (boot, version) = (BootId::from_u64(7), FIRST_VERSION + 7);
+        assert!(!is_next(boot, Mark { seq: 1, version }, seq_after(boot, version) + 1));
+    }
 
     /// The numbers are from a node of version 0.5.0, for a type with the default `max_rate` and one with 4,000.
     #[test]

@@ -1,22 +1,28 @@
-//! Lets the records that an origin wrote before a power cut come ahead of its later ones.
+//! Lets the records that an origin wrote before a power cut or a disk fault come ahead of its later ones.
 //!
-//! If the origin cannot date them, only teammates send them. A node that meets both holds the later ones back for a moment,
+//! If the origin has lost them or cannot date them, only teammates send them. A node that meets both holds the later ones back for a moment,
 //! unless P6 covers one. That only spares gaps: a subscription keeps the order by itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{DEADLINE, NodeId, Time};
+use rille_types::{DEADLINE, NodeId, Policy, Time, TypeId};
 
 use super::Urgent;
 use super::feed::{Feed, Held};
 use super::lineage::names;
 use crate::RecordId;
+use crate::link::Session;
 use crate::store::Store;
+use crate::wire::{Feedback, Frontier, Item};
 
 /// How long relays are given to begin, and to go on.
 pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 /// The life that is left to a record when it stops waiting for absent teammates. Those in the hole before it have no more.
 const LAST_CHANCE: Duration = Duration::from_secs(3);
+
+/// When a neighbour last said that it has a feed of a lasting stream, by its type, its origin and its [boot](Feed::boot_bits).
+pub(super) type NearFeeds = BTreeMap<(TypeId, NodeId, u32), Time>;
 
 impl Urgent {
     /// Whether a feed's first records wait, because this node lacks the end of the boot before them and a relay may bring it.
@@ -24,9 +30,12 @@ impl Urgent {
     pub(super) fn awaits_past(&self, now: Time, index: usize) -> bool {
         let feed = &self.feeds[index];
         let Some((&first, (id, earlier))) = feed.waiting.first_key_value() else { return false };
-        let Some(&(boot, seq)) = earlier.as_ref().and_then(|earlier| earlier.last()) else { return false };
-        let ids = [RecordId { seq: 1, ..*id }, RecordId { boot, seq, ..*id }];
-        if !feed.is_lasting || ids.into_iter().any(|id| self.board.streams.has_reached(id)) {
+        let lacks = |&(boot, seq): &_| !self.board.streams.has_reached(RecordId { boot, seq, ..*id });
+        let lacks_past = || {
+            may_follow_fault(*id) && self.is_other_feed_near(feed)
+                || earlier.as_ref().and_then(|it| it.last()).is_some_and(lacks)
+        };
+        if !feed.is_lasting || !lacks(&(id.boot, 1)) || !lacks_past() {
             return false;
         }
         let is_due = |part: &Held| (self.born.max(now - DEADLINE)..).contains(&(part.born_at() + part.doubt));
@@ -35,6 +44,28 @@ impl Urgent {
         now < moved + PATIENCE
             && feed.parts.get(feed.position(first)).is_some_and(|part| now + PATIENCE * 2 < part.expires)
             && !feed.parts.back().is_some_and(is_due)
+    }
+
+    /// Must come before the frame's parts are taken.
+    pub fn note_near_feeds(&mut self, session: &Session, items: &[Item]) {
+        for item in items {
+            if let Item::Feedback(Feedback::Has { kind, holdings }) = item
+                && let Some(kind) = session.kinds.ours(&self.schema, *kind)
+                && self.schema[kind].policy == Policy::All
+                && self.schema.is_lasting(kind)
+            {
+                for holding in holdings {
+                    if let Frontier::OfBoot(boot, _) = holding.frontier {
+                        self.near_feeds.insert((kind, holding.origin, boot), session.heard_at);
+                    }
+                }
+            }
+        }
+    }
+
+    fn is_other_feed_near(&self, feed @ &Feed { kind, origin, .. }: &Feed) -> bool {
+        let mut near = self.near_feeds.range((kind, origin, 0)..=(kind, origin, u32::MAX));
+        near.any(|((.., boot), _)| *boot != feed.boot_bits())
     }
 
     /// The feeds that have records from before this one's first waiting record, be they survivors.
@@ -46,7 +77,8 @@ impl Urgent {
             (other.kind, other.origin) == (feed.kind, feed.origin)
                 && other.boot != feed.boot
                 && !other.follows.contains(&id.boot)
-                && other.follows.iter().chain([&other.boot]).any(|boot| names(earlier.as_ref(), *boot))
+                && (other.follows.iter().chain([&other.boot]).any(|boot| names(earlier.as_ref(), *boot))
+                    || may_follow_fault(*id) && other.boot != id.boot && other.youngest < feed.youngest)
         })
     }
 
@@ -63,6 +95,10 @@ impl Urgent {
 
     /// Posts the records that have waited for an earlier boot's long enough, or for a hole that will not be filled.
     pub(super) fn post_held(&mut self, now: Time, store: &Store) {
+        let is_waiting =
+            |stream| self.feeds.iter().any(|it| (it.kind, it.origin) == stream && !it.waiting.is_empty());
+        self.near_feeds
+            .retain(|&(kind, origin, _), told| now < *told + PATIENCE * 2 || is_waiting((kind, origin)));
         for feed in 0..self.feeds.len() {
             if self.feeds[feed].is_lasting {
                 self.feeds[feed].has_ended = has_ended(now, store, &self.feeds[feed]);
@@ -70,6 +106,11 @@ impl Urgent {
             }
         }
     }
+}
+
+/// Whether a record has the number of the [first after a disk fault](super::lineage), which cannot name the boots that were lost.
+fn may_follow_fault(id: RecordId) -> bool {
+    id.seq == 2
 }
 
 /// Whether a feed's origin cannot fill its holes, and no voter or member either, or only too late for the records behind them.

@@ -264,14 +264,15 @@ impl Urgent {
     }
 
     /// Posts the `all` records that nothing living precedes, after those of earlier boots that still wait for their own past.
-    pub(super) fn post_in_order(&mut self, now: Time, feed: usize) {
-        if self.feeds[feed].waiting.is_empty() || self.awaits_past(now, feed) {
+    pub(super) fn post_in_order(&mut self, now: Time, last: usize) {
+        if self.feeds[last].waiting.is_empty() || self.awaits_past(now, last) {
             return;
         }
-        for feed in self.feeds_before(feed).chain([feed]).collect::<Vec<_>>() {
+        for feed in self.feeds_before(last).chain([last]).collect::<Vec<_>>() {
             // One that directly follows a post does not wait for the parts before it, which are survivors that this node has had.
-            while let Some(first) =
-                self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
+            while (feed != last || !self.awaits_past(now, last))
+                && let Some(first) =
+                    self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
             {
                 if let Some(Whole { record, earlier, .. }) = assemble(&self.feeds[feed], first) {
                     self.post(now, Post::new(record, earlier));

@@ -222,3 +222,29 @@ fn the_next_boot_of_a_process_gives_and_relays_what_the_last_had_of_an_absent_or
         });
     }
 }
+
+#[test]
+fn a_returning_node_gets_the_records_that_their_origin_has_lost_before_its_later_ones() {
+    for (broadcast, is_wiped) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut team, kind) = team(3, broadcast, Policy::All, 600);
+        team.group(&[0, 1]);
+        let mut backup = rille_log::SimDisk::new(9);
+        for number in 0..12 {
+            match number {
+                4 if !is_wiped => backup = team.disks[0].snapshot(),
+                8 if is_wiped => team.replace_disk(0, backup.clone()),
+                8 => {
+                    Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
+                    team.replace_disk(0, backup.clone());
+                }
+                _ => {}
+            }
+            team.write(0, kind, "", &[number; 200]);
+            team.run(2);
+        }
+        team.group(&[0, 1, 2]);
+        team.run(8);
+        let given: Vec<_> = team.history(2, kind).into_iter().flatten().map(|payload| payload[0]).collect();
+        assert_eq!(given, Vec::from_iter(0..12), "{broadcast} {is_wiped}");
+    }
+}

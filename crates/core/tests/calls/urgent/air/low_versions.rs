@@ -134,9 +134,14 @@ fn a_new_disks_survivors_come_with_the_records_that_follow_them() {
         assert_eq!(payloads(&mut team, 1, kind), records(["old", "first", "second"]), "{broadcast}");
         meet(&mut team, &[0, 2]);
         for node in [0, 2] {
+            let gets_all_at_once = node == 2 && !is_met_early;
             assert_eq!(
                 payloads(&mut team, node, kind),
-                records(["first", "second", "old"]),
+                records(if gets_all_at_once {
+                    ["old", "first", "second"]
+                } else {
+                    ["first", "second", "old"]
+                }),
                 "{broadcast} {node}"
             );
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rille_core::{Mark, Receipt, Start, Token};
 use rille_log::Log;
+use rille_types::FIRST_VERSION;
 
 use super::*;
 use crate::team::records;
@@ -25,6 +26,29 @@ fn restart_from_format_3(team: &mut Script, last: &Receipt, tags: &[u8]) {
     team.restart_process(0);
 }
 
+/// Gives a record of one byte and no key a version of that release in the first node's log. Its number is padded, so that nothing moves.
+fn give_old_version(team: &Script, receipt: &mut Receipt, version: u8, place_in_boot: u64) {
+    team.disks[0].crash(0);
+    let mut log = Log::open(Arc::new(team.disks[0].clone()), None).unwrap();
+    let number = postcard::to_stdvec(&std::mem::replace(&mut receipt.version, version.into())).unwrap();
+    let find = |no| {
+        let mut bytes = Vec::new();
+        log.read(no, log.held(no).get(&0)?.clone(), &mut bytes).ok()?;
+        let start = bytes.windows(number.len()).position(|it| it == number)? - 2;
+        Some((no, start as u64, bytes[start..start + 11].to_vec()))
+    };
+    let (no, start, mut record) = (0..100).find_map(find).expect("the record");
+    record[2..10].copy_from_slice(&[version | 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0]);
+    let salt = receipt.id.boot.to_u64() + place_in_boot * 15 * 0x9e37_79b9;
+    let mut checksum = crc32fast::Hasher::new_with_initial((salt ^ salt >> 32) as u32);
+    checksum.update(&record);
+    record.extend(checksum.finalize().to_le_bytes());
+    log.discard(no, start..start + record.len() as u64);
+    log.commit(0).unwrap();
+    log.insert(no, start, &record);
+    log.commit(0).unwrap();
+}
+
 /// A token of that version had a mark of only the last boot that it had read.
 fn old_token(Receipt { id, version, .. }: &Receipt) -> Start {
     Start::Token(Token([((id.kind, id.origin, id.boot), Mark { seq: id.seq, version: *version })].into()))
@@ -37,6 +61,9 @@ fn an_old_token_gets_what_it_has_not_read_once_and_without_a_gap() {
     let mut receipts = Vec::new();
     for boot in [["1", "2"], ["3", "4"]] {
         receipts.extend(boot.map(|payload| team.write(0, kind, "", payload.as_bytes())));
+        for (version, receipt) in (1..).zip(&mut receipts).filter(|(_, it)| it.version >= FIRST_VERSION) {
+            give_old_version(&team, receipt, version, u64::from(version - 1) % 2);
+        }
         restart_from_format_3(&mut team, receipts.last().unwrap(), b"");
     }
     for payload in ["5", "6"] {
