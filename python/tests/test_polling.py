@@ -6,7 +6,7 @@ import inspect
 from typing import Any
 
 import pytest
-from conftest import Node
+from conftest import LONG, Node
 
 import rille
 
@@ -33,3 +33,20 @@ def test_a_reader_that_does_not_wait_gets_many_messages_in_a_turn(alone: Node, k
         return keys
 
     assert asyncio.run(poll()) == [str(number) for number in range(40)]
+
+
+def test_a_message_that_comes_as_a_wait_ends_is_followed_by_the_next(alone: Node) -> None:
+    async def poll() -> list[str]:
+        keys: list[str] = []
+        async with (
+            rille.AsyncClient(alone.directory) as client,
+            await client.subscribe("finding") as findings,
+        ):
+            while len(keys) < 100:
+                alone.client.write("finding", str(count := len(keys)), b"")
+                while len(keys) == count:
+                    with contextlib.suppress(TimeoutError):
+                        keys.append((await done(findings.next(0))).key)
+        return keys
+
+    assert asyncio.run(asyncio.wait_for(poll(), LONG)) == [str(number) for number in range(100)]

@@ -6,7 +6,7 @@
 
 **Cause.** A stream was read only one message ahead, so `next(0)` gave one message for each turn.
 
-**Fix.** Both transports read 64 KiB ahead.
+**Fix.** Both transports read 64 KiB ahead. At first asyncio's raised `IndexError` if a message came just as a wait ended. The audit found that, and `test_a_message_that_comes_as_a_wait_ends_is_followed_by_the_next` guards it.
 
 **Cost.** Up to 64 KiB more lie between the node and a slow reader.
 

@@ -186,19 +186,26 @@ class _AsyncioStream:
         self._call = _keep_in_forks(self, call)
         # Cancelling gRPC's read would cancel the whole call, so each runs as a task that outlives a wait.
         self._reads: deque[asyncio.Future[Any]] = deque()
-        self._held, self._is_reading = 0, False
+        # The last read, until `_held` counts its message.
+        self._last: asyncio.Future[Any] | None = None
+        self._held = 0
         self._read_ahead()
 
     def _read_ahead(self) -> None:
-        if not self._is_reading and self._held <= _AHEAD_BYTES:
-            self._is_reading = True
-            self._reads.append(_start(self._call.read()))
-            self._reads[-1].add_done_callback(self._note_read)
-
-    def _note_read(self, done: "asyncio.Future[Any]") -> None:
-        if not done.cancelled() and not done.exception() and isinstance(done.result(), bytes):
-            self._held, self._is_reading = self._held + sys.getsizeof(done.result()), False
-            self._read_ahead()
+        """Both a read's callback and its reader call this, in either order."""
+        if last := self._last:
+            if (
+                not last.done()
+                or last.cancelled()
+                or last.exception()
+                or not isinstance(last.result(), bytes)
+            ):
+                return
+            self._held, self._last = self._held + sys.getsizeof(last.result()), None
+        if self._held <= _AHEAD_BYTES:
+            self._last = _start(self._call.read())
+            self._last.add_done_callback(lambda _: self._read_ahead())
+            self._reads.append(self._last)
 
     async def read(self, timeout: float | None) -> bytes | None:
         if not (await asyncio.wait([self._reads[0]], timeout=timeout))[0]:
