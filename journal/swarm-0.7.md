@@ -103,7 +103,7 @@ The 52 are sorted by their violations. The named seeds were shrunk, but for thos
 | The same, after the only witness has had write errors | 1 | `living-108009706` | fixed. It failed with 7 of 30 seeds on b814f31c, and with none on 9d95e042. |
 | A wait says "received" too soon | 1 | `contacts-108003635` | fixed |
 | An image's value beats its successor | 1 | `keys-108002760` | open |
-| An intact disk is "catching up" | 1 | `room-108004261` | open, and hidden |
+| An intact disk is "catching up" | 1 | `room-108004261` | open, and hidden. Other seeds of its file did not show it on 498930fe either. |
 | A large team stalls after disk faults | 2 | `large-108005594`, `large-108004445` | open, the second hidden |
 | The checks' own faults, above | 5 | `guests-108004553` | fixed |
 | 25 nodes stand still on 64 kbps (`keys` 108002169) | 1 | `everything-30` | open |
