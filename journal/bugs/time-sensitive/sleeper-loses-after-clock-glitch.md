@@ -1,0 +1,20 @@
+# After a clock has been far ahead, a sleeper's later write loses (open)
+
+**Found by** the author of [the fix](stalled-clock-lets-earlier-write-win.md) that caused it. Reading then showed the same for a frozen process.
+
+**How it shows.** A node is off for 20 s, and writes a time-sensitive key alone. A teammate's write from 3 s before wins.
+
+**Cause.** The teammate's version clock runs on at half speed. The sleeper's counts only the ticks that its node has run.
+
+**Tried.** The clock ran by the kernel's time, and was brought up to date before a write. While it was far ahead, each commit noted its reading and both times, so a boot on the same kernel clock went on exactly.
+After a power cut the wall clock's move counted, if it was at most a day and no more than the lead that was left. A slow clock that is set makes up nearly all of its lead, so that moved nothing.
+
+Both tests below passed with that, the script in ten runs of ten with and without `--pause`, and `setting-slow-clock-lets-earlier-write-win` still held.
+But it changes the versions and commits of every simulated team with a wrong clock, and so their frames. In `everything` seed 25 a pose then took 862 ms over a link that loses 57% of its frames.
+Twenty other seeds of that case were clean with and without the change. Before another change of frames, `everything-7710450` also had two writes refused with air to spare. Neither was cured, so the change was not kept.
+
+**What it would leave.** A node goes off with versions 50 s ahead of its wall clock, and wakes with that 60 s further on. Either it has slept for 60 s after a teammate's glitch, and the team is now 20 s ahead of the wall clock.
+Or it was 50 s slow, has been set during 10 s without power, and the team is at the wall clock. Its disk and its clocks are the same. That comes from the half speed, and is no limit of every design.
+A far slower pace would shrink it, but a restart's headroom of 4 s would then stand for many minutes.
+
+**Tests.** `a_sleepers_later_write_wins_after_a_clock_has_been_a_day_ahead` and `sleeper-loses-after-clock-glitch`.
