@@ -15,7 +15,7 @@ import weakref
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
@@ -262,7 +262,7 @@ class BlockingTransport:
     def stream(self, method: str, request: Message) -> Stream:
         channel, _ = self._open()
         call: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(_SERVICE + method)
-        return _BlockingStream(call(request.SerializeToString()))
+        return _BlockingStream(partial(call, request.SerializeToString()))
 
     def note_failure(self) -> None:
         # With no call in progress, grpcio 1.66 takes seconds to reconnect a failed channel. A new one
@@ -284,16 +284,27 @@ class BlockingTransport:
 
 
 class _BlockingStream:
-    """gRPC's blocking read has no timeout, so a thread does the reading."""
+    """gRPC's blocking read has no timeout, so a thread does the reading.
 
-    def __init__(self, call: "grpc._CallIterator[bytes]") -> None:
-        self._call = call
-        self._messages: queue.SimpleQueue[bytes | grpc.RpcError | None] = queue.SimpleQueue()
+    That also starts the call: if a signal interrupts the start, closing the channel waits for ever.
+    """
+
+    def __init__(self, start: "Callable[[], grpc._CallIterator[bytes]]") -> None:
+        self._call: grpc._CallIterator[bytes] | None = None
+        self._is_closed = False
+        self._messages: queue.SimpleQueue[bytes | Exception | None] = queue.SimpleQueue()
         # The sizes of those that have been read. Unlike a semaphore, a signal handler may use this queue.
         self._room: queue.SimpleQueue[float] = queue.SimpleQueue()
-        threading.Thread(target=self._pump, name="rille-stream", daemon=True).start()
+        threading.Thread(target=self._pump, args=[start], name="rille-stream", daemon=True).start()
 
-    def _pump(self) -> None:
+    def _pump(self, start: "Callable[[], grpc._CallIterator[bytes]]") -> None:
+        try:
+            self._call = start()
+        except (grpc.RpcError, ValueError) as error:  # The latter, if the channel has been closed.
+            self._messages.put(error)
+            return
+        if self._is_closed:
+            self._call.cancel()
         held = 0.0
         try:
             for message in self._call:
@@ -317,10 +328,12 @@ class _BlockingStream:
         except queue.Empty:
             raise TimeoutError from None
         self._room.put(sys.getsizeof(message))
-        if isinstance(message, grpc.RpcError):
+        if isinstance(message, Exception):
             raise message
         return message
 
     def close(self) -> None:
-        self._call.cancel()
+        self._is_closed = True
+        if self._call:
+            self._call.cancel()
         self._room.put(math.inf)

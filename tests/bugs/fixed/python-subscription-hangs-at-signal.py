@@ -4,8 +4,10 @@
 A program follows the findings, and its signal handler closes the subscription. If the signal comes while the client answers a checkpoint,
 the program hangs for good. The signals here come about 100 ms after a first record, as checkpoints do. --anytime: at any time.
 --ctrl-c: the handler is Python's own for Ctrl-C, and `with` closes the subscription. --control: the signals come between checkpoints.
+--down: the node is down, and the signals come as the subscription tries to reconnect.
 """
-# Variants: --ctrl-c
+# Variants: --ctrl-c, --down
+# Open variants: --down --ctrl-c
 
 import itertools
 import select
@@ -20,14 +22,28 @@ import rille
 import lab
 from clients_lab import CONTROL, team
 
-PROGRAM = f"""import contextlib, faulthandler, random, rille, signal, sys
+DOWN = "--down" in sys.argv
+TIMES = (
+    (0.02, 0.023)
+    if CONTROL
+    else (0.01, 0.11)
+    if "--anytime" in sys.argv
+    else (0.05, 0.054)
+    if DOWN
+    else (0.1, 0.103)
+)
+PROGRAM = f"""import contextlib, faulthandler, os, random, rille, signal, sys, time
 faulthandler.register(signal.SIGUSR1, all_threads=False)
 client = rille.Client(sys.argv[1])
 signal.signal(signal.SIGALRM, signal.default_int_handler if {"--ctrl-c" in sys.argv} else lambda *_: findings.close())
-while True:
-    with contextlib.suppress(KeyboardInterrupt), client.subscribe("finding", now=True) as findings:
-        findings.next()
-        signal.setitimer(signal.ITIMER_REAL, random.uniform{(0.05, 0.053) if CONTROL else (0.01, 0.11) if "--anytime" in sys.argv else (0.1, 0.103)})
+subscriptions = (client.subscribe("finding", now=True) for _ in range({400 if DOWN else 1000}))
+if {DOWN}:
+    subscriptions = list(subscriptions)
+    os.kill(int(sys.argv[2]), signal.SIGTERM), time.sleep(2)
+for findings in subscriptions:
+    with contextlib.suppress(KeyboardInterrupt), findings:
+        {DOWN} or findings.next()
+        signal.setitimer(signal.ITIMER_REAL, random.uniform{TIMES})
         for event in findings:
             pass
     print(flush=True)"""
@@ -40,11 +56,16 @@ def write() -> None:
         client.write("finding", str(number), b""), time.sleep(0.02)
 
 
-threading.Thread(target=write, daemon=True).start()
+DOWN or threading.Thread(target=write, daemon=True).start()
 lab.started.append(
-    program := subprocess.Popen([sys.executable, "-c", PROGRAM, node.dir], stdout=subprocess.PIPE, bufsize=0)
+    program := subprocess.Popen(
+        [sys.executable, "-c", PROGRAM, node.dir, str(node.process.pid)],
+        stdout=subprocess.PIPE,
+        stderr=open(lab.FOLDER / "errors", "w"),
+        bufsize=0,
+    )
 )
-for count in range(1, 1001 if "--anytime" in sys.argv else 401):
+for count in range(1, 1001 if "--anytime" in sys.argv and not DOWN else 401):
     if not select.select([program.stdout], [], [], 20)[0]:
         program.send_signal(signal.SIGUSR1), time.sleep(0.5)
         lab.verdict(False, f"the program has hung for 20 s at signal {count}")

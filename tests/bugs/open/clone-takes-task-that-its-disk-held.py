@@ -27,6 +27,5 @@ clone = Robot(place).start(new_boot=True)
 second = clone.json("claim", "site-7", "--timeout", "30s")
 team.groups(voters)
 original.process.send_signal(signal.SIGCONT)
-states = [node.json("claims")["state"] for node in (Robot(aside), clone)]
-need(lambda: states[0] == "held", 0, f"the original shows {states[0]}")
+states = [node.json("claims").get("state") for node in (Robot(aside), clone)]
 verdict(second["outcome"] != "granted", f"the clone is answered {second}; the two show {states}")
