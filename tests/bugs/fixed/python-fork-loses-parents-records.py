@@ -40,6 +40,8 @@ resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 node = team(2)[0]
 client, ends, skips, counts, returned = rille.Client(node.dir), collections.Counter(), [], [0] * 6, {}
 heard = [0.0] * 6
+# Missing bytes can also corrupt a message.
+threading.excepthook = lambda it: skips.append(repr(it.exc_value))
 
 
 def note(index: int, event) -> None:
