@@ -141,7 +141,9 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         ):
             return {None, "CatchingUp"}
         case "acknowledge" if any(
-            _may_have_forgotten_peer(history, call, peer) for peer in history.additions
+            _may_have_forgotten_peer(history, call, peer)
+            for peer in history.additions
+            if peer in call["origins"]
         ):
             return {None, "CatchingUp"}
         case "retire" if not call.get("force", True):

@@ -4,6 +4,7 @@ import asyncio
 import os
 
 import rille
+from rille._progress import token_from_bytes
 
 from .. import team
 from ..record import describe, now
@@ -27,6 +28,10 @@ async def _drop_in(application: Application) -> None:
     kinds = [kind for kind in team.KINDS if team.policy(kind) == "all"]
     while application.is_loading():
         await _Subscriber(application, f"now-{os.urandom(4).hex()}", kinds, stall=1).follow_now()
+
+
+def _origins(token: bytes) -> list[str]:
+    return sorted({mark.origin for mark in token_from_bytes(token).marks})
 
 
 class _Subscriber:
@@ -65,9 +70,10 @@ class _Subscriber:
             async with await client.subscribe(self._kinds, cursor=self._name) as events:
                 # Leaving before the acknowledgement makes the node repeat what was last taken.
                 while self._application.random.random() > 0.03:
-                    call = self._recorder.call("acknowledge", subscriber=self._name)
+                    token = events.token()
+                    call = self._recorder.call("acknowledge", subscriber=self._name, origins=_origins(token))
                     try:
-                        await client.acknowledge(self._name, events.token())
+                        await client.acknowledge(self._name, token)
                         self._recorder.note("answer", call=call)
                     except rille.Error as error:
                         self._recorder.fail(call, error)

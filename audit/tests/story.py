@@ -56,7 +56,7 @@ class Story:
         self.note(node, "gap", subscriber=to, id=record["id"])
 
     def acknowledge(self, node: str) -> None:
-        self.call(node, "acknowledge", {}, subscriber="cursor")
+        self.call(node, "acknowledge", {}, subscriber="cursor", origins=NODES)
 
     def read(
         self, node: str, *values: Event, floors: bool = False, kind: str = LATEST, in_step: bool = False

@@ -160,6 +160,18 @@ def test_a_remade_node_is_catching_up_on_a_newcomer_only_until_it_votes_or_shows
     assert ("refusal" in story.broken()) == broken
 
 
+@pytest.mark.parametrize("case", ["forgotten", "not in the token", "not remade", "voting", "shown"])
+def test_an_acknowledgement_is_refused_only_if_its_token_names_a_forgotten_newcomer(
+    story: Story, case: str
+) -> None:
+    story.call("a", "add", {}, newcomer="d")
+    story.wipe("a", "wipe" if case == "not remade" else "remade")
+    story.status("a", voting=case == "voting", owed={"d": 0} if case == "shown" else {})
+    origins = NODES if case == "not in the token" else [*NODES, "d"]
+    story.call("a", "acknowledge", {"error": "CatchingUp"}, subscriber="cursor", origins=origins)
+    assert ("refusal" in story.broken()) == (case != "forgotten")
+
+
 def test_only_recipients_get_an_addressed_record(story: Story) -> None:
     record = story.write("a", "all.addressed.key")
     story.deliver("a", record)

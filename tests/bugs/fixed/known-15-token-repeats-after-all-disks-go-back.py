@@ -1,12 +1,13 @@
-"""A stored token gives each record once (S1), also when every disk of the team is put back from a backup.
+"""A stored token is refused, and repeats no record, when every disk of the team is put back from a backup.
 
 Both nodes are backed up after a's first finding. a boots and writes four more times, and a subscriber stores its token after each. Both
-backups are put back. Expected: the token does not get the first finding again. It may be refused, as no disk can know.
-`--control` puts back only a's.
+backups are put back. No disk knows what the token has passed, so it must be refused before any event, or give just the new finding.
+After a refusal, a subscription from the start must give that one.
+--control: only a's backup is put back, and the token must resume.
 --two-days: b is backed up after the second finding, which the token must not get again.
 --old-token: the token has no links, as if 0.6.0 had made it.
 """
-# Variants: --two-days
+# Variants: --two-days, --control
 # Open variants: --old-token
 
 import shutil
@@ -43,10 +44,21 @@ if "--old-token" in sys.argv:
 if last_saved:
     lab.need(lambda: len(list(a.client().subscribe("finding", follow=False))) > 1, 30, "a was not refilled")
 a.client().write("finding", "new", b"x")
-findings, keys = a.client().subscribe("finding", token=token), []
-try:
+keys = []
+
+
+def read_from(token: bytes | None) -> None:
+    findings = a.client().subscribe("finding", token=token)
     while "new" not in keys:
         keys.append(getattr(findings.next(timeout=60), "key", "a gap"))
+
+
+try:
+    read_from(token)
 except rille.Invalid as refusal:
-    lab.verdict(not keys and not lab.CONTROL, f"the token got {keys}, and then: {refusal}")
-lab.verdict(str(last_saved) not in keys, f"the token got {keys}")
+    if keys or lab.CONTROL:
+        lab.verdict(False, f"the token got {keys}, and then: {refusal}")
+    read_from(None)
+    saved = [*map(str, range(last_saved + 1)), "new"]
+    lab.verdict(keys == saved, f"the token was refused, and a new subscription got {keys}")
+lab.verdict(keys == ["new"], f"the token got {keys}")

@@ -264,15 +264,23 @@ impl Claims {
             (Request::Claim(_), Outcome::Refused { .. }) => {}
             (_, Outcome::Retired | Outcome::Unknown) if self.retiring.contains(node) => {}
             (Request::Release(title) | Request::Revoke(title, _), Outcome::Unknown)
-                if self
-                    .calls_of(&title)
-                    .filter(|call| matches!(call.request, Request::Revoke(..)) && call.ended >= called)
-                    .count()
-                    >= rille_claims::MOST_REVOCATIONS => {}
+                if self.revocations_beside(index, &title) >= rille_claims::MOST_REVOCATIONS => {}
             (request, outcome) => objections.push(format!("asked {request:?} and was answered {outcome:?}")),
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));
         None
+    }
+
+    /// How many other calls may have taken a grant of the task away during the call `index`.
+    fn revocations_beside(&self, index: usize, title: &str) -> usize {
+        let others = self.tasks[title].calls.iter().filter(|&&other| other != index);
+        others
+            .map(|&other| &self.calls[other])
+            .filter(|call| {
+                matches!(call.request, Request::Revoke(..)) && call.ended >= self.calls[index].called
+            })
+            .filter(|call| matches!(call.outcome, None | Some(Outcome::Revoked { .. } | Outcome::Unknown)))
+            .count()
     }
 
     /// The fewest disk faults that the team may survive by now, which no change can raise.

@@ -217,6 +217,28 @@ fn a_call_takes_away_the_grant_that_it_names_and_no_other() {
 }
 
 #[test]
+fn an_answer_is_unknown_only_if_four_other_calls_may_have_taken_grants_away() {
+    let overtaken = |request, revoked, refused| {
+        let mut story = held();
+        let slow = story.ask(A, request);
+        for fence in (6..).take(revoked) {
+            story.at(fence as f64).exchange(B, claim(), Outcome::Granted { fence });
+            for _ in 0..refused {
+                story.exchange(C, revoke(Some(99), false), Outcome::Refused { holder: B });
+            }
+            story.exchange(C, revoke(Some(fence), false), Outcome::Revoked { from: B, fence });
+        }
+        story.answer(slow, Outcome::Unknown);
+        story
+    };
+    for request in [release(), revoke(Some(5), false)] {
+        overtaken(request.clone(), 4, 0).keeps_all();
+        overtaken(request.clone(), 3, 0).breaks(Promise::P7, "was answered Unknown");
+        overtaken(request, 3, 1).breaks(Promise::P7, "was answered Unknown");
+    }
+}
+
+#[test]
 fn a_completed_task_is_granted_again_only_after_a_call_to_reopen_it() {
     let completed = |reopen, outcome| {
         let mut story = held();

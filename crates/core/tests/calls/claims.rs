@@ -243,8 +243,7 @@ fn a_node_that_cannot_take_up_a_growth_shows_no_task_as_its_own_and_says_why_a_c
     assert_eq!(team.nodes[3].status(team.now).pending_claims.len(), 1);
 }
 
-/// Checks that the third node reads little of that history.
-fn wipe_after_long_history(team: &mut Script) {
+fn make_long_history(team: &mut Script) {
     assert_eq!(answer(team, 2, Request::Claim("kept".into())), Some(Outcome::Granted { fence: 1 }));
     for _ in 0..200 {
         for request in [Request::Claim, Request::Release] {
@@ -252,9 +251,10 @@ fn wipe_after_long_history(team: &mut Script) {
         }
     }
     team.run(60);
-    while !team.nodes[0].status(team.now).pending_claims.is_empty() {
-        team.run(5);
-    }
+}
+
+/// Wipes the third node, which must then read little of that history.
+fn assert_little_is_read(team: &mut Script) {
     team.replace_disk(2, rille_log::SimDisk::new(9));
     team.run(5);
     assert_eq!(answer(team, 2, Request::Mine), Some(Outcome::Mine(vec![("kept".into(), 1)])));
@@ -266,7 +266,9 @@ fn wipe_after_long_history(team: &mut Script) {
 
 #[test]
 fn a_wiped_node_does_not_read_a_long_history_of_messages_before_it_votes() {
-    wipe_after_long_history(&mut Script::new(3, None));
+    let mut team = Script::new(3, None);
+    make_long_history(&mut team);
+    assert_little_is_read(&mut team);
 }
 
 #[test]
@@ -274,7 +276,11 @@ fn a_wiped_node_reads_no_long_history_while_a_teammate_is_absent() {
     let mut team = Script::new(5, None);
     team.run(3);
     team.in_range[4] = false;
-    wipe_after_long_history(&mut team);
+    make_long_history(&mut team);
+    while !team.nodes[0].status(team.now).pending_claims.is_empty() {
+        team.run(5);
+    }
+    assert_little_is_read(&mut team);
 }
 
 #[test]

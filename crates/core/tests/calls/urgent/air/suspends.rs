@@ -102,6 +102,7 @@ fn a_record_that_a_suspended_teammate_dates_loses_a_second() {
         }
         team.cut = if is_direct { Vec::new() } else { vec![(0, 1), (1, 0)] };
         assert_eq!(around_last_second(&mut team, 0, kind, born), [1, 0], "case {case}");
+        assert_eq!(team.history(1, kind).iter().flatten().count(), 0, "case {case}, on the suspended node");
     }
 }
 
