@@ -147,7 +147,7 @@ Seeds are sorted by their violations. A case that no longer shows, with no fix f
 | A pose expires unreplicated beside a neighbour | 1 | `radios-111045039` | open |
 | An image's time-sensitive value beats its successor | 2 | `restarts-111004290`, `disks-111027781` | fixed |
 | A needless gap beyond a type's `hops` | 1 | `living-111005118` | fixed |
-| A gap for what an observer had pruned before its promotion | 1 | `guests-111040106` | Open. By reading, the checker wrongly counts that copy. |
+| A gap for what an observer had pruned before its promotion | 1 | `guests-111040106` | The checker wrongly counted that copy, and is [corrected](test-corrections.md). |
 | The checker took a repair's copy for a second rise | 3 | `contacts-111005368` | fixed |
 | A promoted relay read history of which the checker was not told | 3 | `keys-111018301` | fixed |
 

@@ -381,6 +381,10 @@ impl Checker {
         }
         self.refusals.delivered(&self.facts, at, entry);
         self.facts.history.mark_given(entry, node);
+        let Setup { may_prune, cast, .. } = &self.facts.setup;
+        if *may_prune && !(cast.keepers | cast.guests).contains(node) {
+            self.facts.world.keepers.read(at, node, entry);
+        }
     }
 
     fn read(&mut self, at: Time, read: &Read, records: &[Record]) {

@@ -1,7 +1,11 @@
 //! Whose disk counts as a record's second one, while roles change.
 
+use std::collections::BTreeMap;
+
 use rille_claims::Change;
-use rille_types::{NodeId, NodeSet, Role, Team, Time};
+use rille_types::{NodeId, NodeSet, Role, Team, Time, TypeId};
+
+use crate::history::Entry;
 
 /// The voters and members, as each node has known them over time.
 pub struct Keepers {
@@ -14,6 +18,8 @@ pub struct Keepers {
     promoted: NodeSet,
     /// The nodes that somebody has asked to make observers or relays.
     demoted: NodeSet,
+    /// For a record's origin, type, run and number: the nodes that read it as observers, and are keepers at another time.
+    passed: BTreeMap<(NodeId, TypeId, usize, u64), NodeSet>,
 }
 
 impl Keepers {
@@ -25,6 +31,7 @@ impl Keepers {
             promotions: Vec::new(),
             promoted: NodeSet::EMPTY,
             demoted: NodeSet::EMPTY,
+            passed: BTreeMap::new(),
         }
     }
 
@@ -68,6 +75,21 @@ impl Keepers {
 
     pub fn heard(&mut self, at: Time, node: NodeId, keepers: NodeSet) {
         self.views.push((at, node, keepers & self.possible(at)));
+    }
+
+    /// `node` has read a record. If it does not yet know itself as a keeper, it need not keep that.
+    pub fn read(&mut self, at: Time, node: NodeId, entry: &Entry) {
+        if !self.counted(node, at, at).contains(node) {
+            self.passed
+                .entry((entry.origin, entry.kind, entry.run, entry.write.seq))
+                .or_default()
+                .insert(node);
+        }
+    }
+
+    /// The nodes that read a record while they were free to prune it.
+    pub fn may_have_pruned(&self, entry: &Entry) -> NodeSet {
+        self.passed.get(&(entry.origin, entry.kind, entry.run, entry.write.seq)).copied().unwrap_or_default()
     }
 
     /// The nodes that may have been keepers by `at`.

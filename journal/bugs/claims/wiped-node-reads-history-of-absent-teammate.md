@@ -10,4 +10,4 @@
 
 **Cost.** Up to a quarter more bytes of claim messages. A teammate that returns after so many waits some seconds for the gap to be noticed.
 
-**Test.** `a_wiped_node_reads_no_long_history_while_a_teammate_is_absent` reads 71 of 787 kB. It had wiped the node while the calls were still running, and so counted new messages too. It now waits for their end, with the same limit. `a_mule_that_has_pruned_a_long_history_still_brings_a_grant_in_one_tour` plays the mule.
+**Test.** `a_wiped_node_reads_no_long_history_while_a_teammate_is_absent` reads 71 of 787 kB. It had wiped the node while the calls were still running, and so counted new messages too. It now waits for their end, with the same limit, and reads 934 kB with the fix taken out. `a_mule_that_has_pruned_a_long_history_still_brings_a_grant_in_one_tour` plays the mule.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a node repeats its question every 2 s until it comes nearer, or the records expire.
 
-**Test.** `regressions/living-111005118.toml`. Its own seed stopped showing when frames changed. Of its seeds 1 to 600, four failed shortly before the fix, and none after it.
+**Test.** `regressions/living-111005118.toml`. Its own seed stopped showing when frames changed. Of its seeds 1 to 600, four failed shortly before the fix, and none after it. `living-111005118-59.toml` has seed 59, which fails on 498930fe with the fix taken out.

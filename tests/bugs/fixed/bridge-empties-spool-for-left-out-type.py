@@ -8,17 +8,10 @@ deletes them all. --control: the team file is unchanged.
 import time
 
 from clients_lab import CONTROL, robots
-from connectors_lab import need, spans, until, verdict
+from connectors_lab import spans, spool_twenty_notes, until, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "finding"}])
-rover.start_bridge()
-notes = rover.program().publisher("/notes")
-need(lambda: notes.matched, "the publisher finds the bridge")
-time.sleep(1)
-rover.node.stop()
-for number in range(20):
-    notes.write(number)
-need(lambda: notes.flush() or until(lambda: notes.flushed, 11), "the bridge acknowledges")
+spool_twenty_notes(rover)
 file = rover.node.dir / "team.toml"
 text = file.read_text()
 file.write_text(text if CONTROL else text.replace('name = "finding"', 'name = "findings"'))

@@ -8,17 +8,10 @@ The notes are never saved, and the log does not tell of them. --control: the typ
 import time
 
 from clients_lab import CONTROL, robots
-from connectors_lab import need, spans, until, verdict
+from connectors_lab import need, spans, spool_twenty_notes, until, verdict
 
 lander, rover = robots(2, [{"name": "/notes", "type": "map.fine"}])
-rover.start_bridge()
-notes = rover.program().publisher("/notes")
-need(lambda: notes.matched, "the publisher finds the bridge")
-time.sleep(1)
-rover.node.stop()
-for number in range(20):
-    notes.write(number)
-need(lambda: notes.flush() or until(lambda: notes.flushed, 11), "the bridge acknowledges")
+notes = spool_twenty_notes(rover)
 rover.stop_bridge(), rover.node.start()
 need(
     lambda: "20 messages of /notes wait in the spool for the next start" in rover.warnings(),

@@ -6,36 +6,18 @@ The sender's node is frozen for 0.2 s. One program cancels the old plan and give
 # Variants: --send
 
 import asyncio
-import contextlib
-import signal
 import sys
 
 import rille
 from rille.rille_pb2 import Transfer
 
-from record_lab import CONTROL, FOLDER, kind, team, until, verdict
+from record_lab import FOLDER, kind, race, team, until, verdict
 
 radio, (lander, rover) = team(2, [kind("file", "all", "key", files=True)])
 radio.groups([lander.start(), rover.start()])
 names = [f"plan-{i}" for i in range(120)]
 for text in "old", "given up", "new":
     (FOLDER / text).write_text(text)
-
-
-async def race(first, second):
-    """Gives up one call, and then makes another through a second client."""
-    async with rille.AsyncClient(lander.dir) as planner, rille.AsyncClient(lander.dir) as operator:
-        await planner.status()
-        await operator.status()
-        if not CONTROL:
-            lander.process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.02)
-        with contextlib.suppress(asyncio.TimeoutError):
-            await asyncio.wait_for(first(planner), 0.1)
-        later = asyncio.ensure_future(second(operator))
-        await asyncio.sleep(0.05)
-        lander.process.send_signal(signal.SIGCONT)
-        return await later
 
 
 def send(text: str, name: str):
@@ -48,7 +30,9 @@ def cancel(name: str):
 
 async def main():
     for name in names:
-        await race(send("given up", name) if "--send" in sys.argv else cancel(name), send("new", name))
+        await race(
+            lander, send("given up", name) if "--send" in sys.argv else cancel(name), send("new", name)
+        )
 
 
 def received(name: str) -> str:

@@ -1,8 +1,11 @@
 """Real nodes behind an emulated radio whose links can be cut, one way too."""
 
+import asyncio
+import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import uuid
@@ -80,3 +83,22 @@ def team(
     done = subprocess.run([RILLE, "init", home / "t", "--from", home / "team.toml"], capture_output=True)
     assert done.returncode == 0, done.stderr
     return radio, [Node(home / "t" / f"n{i}", i) for i in range(size)]
+
+
+async def race(node: Node, first, second):
+    """Gives up one call to a frozen node, and then makes another through a second client."""
+    # Some scripts set up gRPC before they import this.
+    import rille
+
+    async with rille.AsyncClient(node.dir) as planner, rille.AsyncClient(node.dir) as operator:
+        await planner.status()
+        await operator.status()
+        if not CONTROL:
+            node.process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.02)
+        with contextlib.suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(first(planner), 0.1)
+        later = asyncio.ensure_future(second(operator))
+        await asyncio.sleep(0.05)
+        node.process.send_signal(signal.SIGCONT)
+        return await later

@@ -139,7 +139,7 @@ pub fn survives(facts: &Facts, entry: &Entry) -> bool {
     let intact = awaited - world.lost_disks(entry.write.called);
     let holders = match entry.write.phase {
         Phase::History => facts.audience(entry.origin, entry.kind),
-        Phase::Backlog | Phase::Run => entry.write.given,
+        Phase::Backlog | Phase::Run => entry.write.given - world.keepers.may_have_pruned(entry),
     };
     if !((holders & intact) - origin).is_empty() {
         return true;

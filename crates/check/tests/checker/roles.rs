@@ -108,6 +108,27 @@ fn a_promotion_excuses_no_loss_and_nor_does_a_disk_that_was_lost_before_it() {
 }
 
 #[test]
+fn a_promoted_node_may_have_pruned_only_what_it_read_as_an_observer() {
+    for (may_prune, reads_first) in [(true, true), (true, false), (false, true)] {
+        let mut setup = Setup { may_prune, ..setup() };
+        setup.team.roles = [Voter, Observer, Voter].into_iter().collect();
+        let cast = Cast { guests: NodeSet::EMPTY, ..Cast::fixed(&setup.team) };
+        let mut story = Story::with(Setup { cast, ..setup });
+        let record = story.at(2.0).write(A, FINDING);
+        story.deliver(&record, if reads_first { &[A, B] } else { &[A] });
+        change_role(story.at(3.0), Member);
+        for node in [A, B] {
+            story.observe(Observation::Keepers(node, NodeSet::all(3)));
+        }
+        story.at(4.0).deliver(&record, if reads_first { &[] } else { &[B] });
+        story.at(5.0).wipe(A);
+        story.at(6.0).gap(&record, C);
+        story.gap(&record, A);
+        judge(story, may_prune && reads_first, Promise::P3, "needless gap");
+    }
+}
+
+#[test]
 fn only_a_budget_that_the_receiver_may_have_filled_excuses_a_long_wait() {
     for (node, bytes, is_right) in [(C, 2000, true), (C, 100, false), (B, 2000, false), (A, 2000, false)] {
         let mut setup = Setup { settle: Duration::ZERO, ..setup() };

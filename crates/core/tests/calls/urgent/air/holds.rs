@@ -15,19 +15,24 @@ fn meet(team: &mut Script) {
     team.run(10);
 }
 
+/// Node 0 is alone, and holds its writes. An image of it is put back after it has rewritten their key beside a teammate.
+fn assert_image_stays_below_successor(team: &mut Script, kind: TypeId) {
+    write_later(team, kind, b"earlier");
+    let image = team.disks[0].snapshot();
+    meet(team);
+    write_later(team, kind, b"later");
+    team.disks[0] = image;
+    team.restart_process(0);
+    meet(team);
+    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
+}
+
 #[test]
 fn a_held_value_in_an_image_stays_below_its_successor() {
     let (mut team, kind) = team(2, true, Policy::Latest, 600);
     team.group(&[]);
     restart_suspected(&mut team, false);
-    write_later(&mut team, kind, b"earlier");
-    let image = team.disks[0].snapshot();
-    meet(&mut team);
-    write_later(&mut team, kind, b"later");
-    team.disks[0] = image;
-    team.restart_process(0);
-    meet(&mut team);
-    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
+    assert_image_stays_below_successor(&mut team, kind);
 }
 
 #[test]
@@ -107,14 +112,7 @@ fn a_value_in_the_image_of_a_new_log_stays_below_its_successor() {
     let disk = rille_log::SimDisk::new(9);
     rille_core::Node::format(&team.team, rille_types::NodeId(0), std::sync::Arc::new(disk.clone())).unwrap();
     team.replace_disk(0, disk);
-    write_later(&mut team, kind, b"earlier");
-    let image = team.disks[0].snapshot();
-    meet(&mut team);
-    write_later(&mut team, kind, b"later");
-    team.disks[0] = image;
-    team.restart_process(0);
-    meet(&mut team);
-    assert_eq!(team.get(1, kind, "drill").unwrap(), b"later");
+    assert_image_stays_below_successor(&mut team, kind);
 }
 
 /// An open bug.
