@@ -167,8 +167,17 @@ Later runs had `--mixed --upkeep --upgrade-from` 0.6.0 together, at loads of 30 
 | e736d685 | one short | 154 objections, all to `NotRun`. That answer is documented, and the audit now takes it. No such command was served. |
 | b18ecb1f | one short | A revoke with a higher fence took a grant away. Its node still ran 0.6.0, which has that bug. The load now names wrong fences only after the upgrade. |
 | d2f412ab | four short | They held, in about five minutes each. |
+| 498930fe | ten short | Nine held, at loads of 31 to 96. In one, the observer had been up for 0.2 s after a kill. A subscription from now got a gap and four warnings of one stream, the last of which two other subscribers there had already had. That is not traced. |
 
 That is not ten of ten, so CI still plays none of these options.
+
+## Known issues that still have no test
+
+| issue | tried |
+| --- | --- |
+| A former relay's subscriber misses a record | Seeds 1 to 200 of `guests-185`, on 498930fe. None showed it. |
+| `in_step` beside a neighbour's deletion | Seeds 1 to 120 of 0.6.0's case 95008265, on 498930fe. None showed it. One of 60 seeds of 72000168 did, which has no broadcast, and is `slow-meeting-hides-deletion`. Its cause is taken from [the earlier traces](one-comparison.md#on-a-crowded-channel). |
+| A token gives a value twice beside deletions | 150 random histories of four nodes with two keys, cuts and restarts, whose subscriber resumed after each event. No value came twice without a deletion between. |
 
 ## Not done
 

@@ -619,3 +619,20 @@ Both need a second reader.
 
 - `a_new_disks_survivors_come_with_the_records_that_follow_them` demanded a lost disk's record last, also on a node that gets all three at once. It now demands the origin's order there.
 - `an_old_token_gets_what_it_has_not_read_once_and_without_a_gap` took records with today's versions for 0.5.0's. It now gives them old versions in the log. Its assertions are unchanged.
+
+## The eased tests since 6bbf6871, tightened
+
+A model that wrote none of those changes followed the verdicts above. No tightened test failed.
+
+| test | now |
+| --- | --- |
+| The audit's `acknowledge` | `CatchingUp` passes only if the token names a newcomer that the node may have forgotten. The rule has a test. |
+| `p7_claims.rs` | "Unknown" needs four other revokes that may have ended a grant. The rule has a test. |
+| `a_record_that_a_suspended_teammate_dates_loses_a_second` | The record must be gone on the suspended node too. |
+| `a_wiped_node_does_not_read_a_long_history_…` | It no longer waits for the calls. Its twin does, and fails with 84d777fc taken out: it reads 934 kB. |
+| `living-111005118` | It has a second file with seed 59, the one of 600 that fails on 498930fe with e79c6062 taken out. |
+| `known-15-…` | A token that resumes must give just the new record. After a refusal, a new subscription must give exactly the saved ones and that. CI plays the control. |
+| `token-repeats-after-second-team-restore` | The first token is presented at every boot, through both restores. It may be refused only before any event. A token of the backup's time must resume after each restore, and give exactly the new records. |
+
+**Needs a second reader.** `guests-111040106` was the checker's fault. It demanded a record because a node had read it that was a member by the time of its writer's wipe. That node had read and pruned it as a full observer, and nobody was told "replicated".
+Where budgets can prune, a node that read a record before it knew of its promotion no longer counts as its holder. `a_promoted_node_may_have_pruned_only_what_it_read_as_an_observer` tests both conditions.

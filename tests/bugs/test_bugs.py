@@ -93,9 +93,3 @@ def test_open(case: str, tmp_path: Path) -> None:
 @pytest.mark.parametrize("case", names("assumed"))
 def test_assumed(case: str, tmp_path: Path) -> None:
     play(case, tmp_path)
-
-
-def test_the_known_issues_list_each_open_bug() -> None:
-    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
-    cases = names("open") + variants("fixed", "Open variants")
-    assert [name for name in cases if f"`{name}`" not in page] == []

@@ -122,9 +122,7 @@ fn a_promoted_node_may_have_pruned_only_what_it_read_as_an_observer() {
         }
         story.at(4.0).deliver(&record, if reads_first { &[] } else { &[B] });
         story.at(5.0).wipe(A);
-        story.at(6.0).gap(&record, C);
-        story.gap(&record, A);
-        judge(story, may_prune && reads_first, Promise::P3, "needless gap");
+        judge(story, may_prune && reads_first, Promise::P3, "never got");
     }
 }
 

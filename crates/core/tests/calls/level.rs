@@ -645,3 +645,20 @@ fn a_node_is_not_in_step_while_a_skipped_values_successor_is_behind_a_backlog() 
     assert_owns_up(&mut team, b"first");
     assert!(team.read(1, LATEST, Keys::One("key".into())).in_step);
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it still lacks")]
+fn a_node_gets_the_value_that_it_has_skipped_while_its_type_has_a_backlog() {
+    let mut team = skipped_for_a_successor(false);
+    team.team.radio.rate_bps = 100_000;
+    (0..4).for_each(|node| team.restart(node));
+    let mut random = rand_pcg::Pcg64::seed_from_u64(1);
+    for number in 0..900 {
+        team.group(if number < 300 { &[] } else { &[2, 3] });
+        let tile = Vec::from_iter((0..5000).map(|_| random.random::<u8>()));
+        team.write(2, LATEST, &format!("tile-{number}"), &tile);
+        team.run_lossy(100, 0, 0);
+    }
+    assert_eq!(team.get(3, LATEST, "key"), Some(b"first".into()), "it still lacks the value");
+}

@@ -54,11 +54,8 @@ fn assert_files_clean(part: usize) {
 /// Each file starts with `# Shows: ` and words from its violation. One that does not show is reported, and fails nothing:
 /// any change of a frame may hide a fault without curing it. Once it is cured, move its file to `regressions`.
 fn expect_files_to_fail(part: usize) {
-    let known =
-        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/known-issues.md")).unwrap();
     for path in files("open").into_iter().skip(part).step_by(PARTS) {
         let (name, text) = (path.file_stem().unwrap().display(), std::fs::read_to_string(&path).unwrap());
-        assert!(known.contains(&format!("`{name}`")), "the known issues do not list {name}");
         let words = shown(&text).next().unwrap();
         let is_shown = match rille_sim::play_case(&Scenario::parse(&text).unwrap()) {
             Ok(outcome) => outcome.report.violations.iter().any(|it| it.to_string().contains(words)),

@@ -121,3 +121,18 @@ fn a_clean_stop_saves_the_floors_that_had_no_room() {
     team.run(5);
     assert!(!team.history(0, kind).contains(&Some(b"go".into())));
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it is withheld")]
+fn a_clean_stop_withholds_nothing_though_very_many_floors_had_no_room() {
+    let (mut team, kind) = with_full_node();
+    write_keys(&mut team, 0, kind);
+    team.group(&[1, 2]);
+    team.write(1, kind, "light", b"on");
+    team.run(1);
+    team.group(&[0, 2]);
+    team.stop_and_start(0);
+    team.run(5);
+    assert_eq!(team.get(0, kind, "light"), Some(b"on".into()), "it is withheld");
+}

@@ -73,3 +73,20 @@ fn a_large_write_ends_at_once_when_a_pose_waits_behind_it() {
         crate::team::records(["there", "stowed"])
     );
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the wait has not learned")]
+fn a_wait_learns_of_a_copy_whose_fsync_outlasts_the_record() {
+    let (mut team, kind) = team(2, true, Policy::All, 2);
+    team.stuck_disks = vec![1];
+    let receipt = team.write(0, kind, "", b"steep");
+    let wait = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    team.run(1);
+    let commit = team.nodes[1].poll_commit(team.now, team.wall_ms).unwrap();
+    team.run(6);
+    team.nodes[1].handle_commit(team.now, commit.run()).unwrap();
+    team.stuck_disks.clear();
+    team.run(3);
+    assert_eq!(team.answers(0), [Notice::Replicated(wait)], "the wait has not learned of the copy");
+}
