@@ -446,3 +446,21 @@ fn of_calls_that_race_to_end_a_grant_exactly_one_is_told_that_it_has() {
         assert_eq!((enders, &world.verdict), (1, &Ok(())), "seed {seed}: {:?}", world.answers);
     }
 }
+
+#[test]
+#[should_panic(expected = "left: (Some(NotHolder)")]
+fn a_completion_that_is_reopened_before_its_answer_is_done() {
+    for is_heard in [true, false] {
+        let (world, others) = (&mut World::settled(3, 1, None), group([B, C]));
+        assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+        world.ask(A, Request::Complete("task-17".into()));
+        for _ in 0..2 + usize::from(is_heard) {
+            world.trip(world.team());
+        }
+        let reopen = Request::Revoke("task-17".into(), Revocation { fence: Some(1), reopen: true });
+        assert_eq!(call_within(world, others, B, reopen), Some(Outcome::Revoked { from: A, fence: 1 }));
+        world.settle(world.team());
+        let expected = if is_heard { Outcome::Done } else { Outcome::NotHolder };
+        assert_eq!((&world.answers[A.index()], &world.verdict), (&Some(expected), &Ok(())));
+    }
+}
