@@ -1,14 +1,15 @@
-# A refill puts confirmed time-sensitive records only in memory
+# A refill put confirmed time-sensitive records only in memory
 
 **Found by** a model tester.
 
 **How it showed.** An origin and then its holder lost their disks, and each was refilled. After a clean restart of the team, 20 confirmed alerts were gone.
 
-**Cause.** A copy is logged only when a wait asks for it.
+**Cause.** A copy was logged only when a wait asked for it.
 
-**Fix.** None is in the product. In a trial, a voter or member that started on a faulty disk logged its teammates' lasting records from before that boot. The script then held in 10 of 10, also with `--holder-first`.
-An origin still had its own only in memory.
+**Fix.** A voter or member that starts on a faulty disk logs its teammates' lasting records from before that boot, while it has room to spare.
 
-**Cost.** None.
+**Still open.** An origin logs none of its own. A run under its name is taken for what its disk has written, so it needs another place for them. Nor does a later boot go on logging: after a power cut it cannot tell which records are from before the fault.
 
-**Test.** `refill-leaves-confirmed-alerts-on-one-disk`, which is expected to fail.
+**Cost.** After a fault or a false alarm, the room of those records until they expire. They show in an export, and the values cross once more after the next restart.
+
+**Test.** `a_refilled_holder_has_its_copies_on_its_disk_again`, and the script of this name. `a_refilled_origin_has_its_confirmed_records_on_its_disk_again` is expected to fail.

@@ -7,6 +7,7 @@ mod copies;
 mod far;
 mod lapsed;
 mod placement;
+mod refill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};

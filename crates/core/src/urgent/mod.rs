@@ -318,6 +318,7 @@ impl Urgent {
         self.boots.sweep(now, store);
         self.copies.sweep(now, &mut self.boots, store);
         self.place_early_copies(now, store);
+        self.log_lost_copies(now, store);
         self.post_held(now, store);
         self.sweep_board(now, store);
         self.load.sweep(now);

@@ -18,7 +18,7 @@ use super::placement::Placement;
 use crate::link::clock::SUSPEND_ERROR;
 use crate::store::record::take_placement;
 use crate::store::runs::reader::{Reader, Step};
-use crate::store::{Section, Store};
+use crate::store::{Section, Stage, Store};
 use crate::urgent::Urgent;
 use crate::urgent::feed::FIRST_COPIED_PART;
 use crate::urgent::lineage::OwnBoots;
@@ -36,6 +36,8 @@ pub struct ConfirmedCopies {
     reader: Reader,
     /// The number of the next part in this boot's [feeds of copies](crate::urgent::feed::Feed::is_copied).
     pub(super) next_part: u64,
+    /// Whether this boot has begun on a disk that is behind.
+    pub(super) may_be_lost: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +76,9 @@ impl ConfirmedCopies {
                 note.unread = Some(UnreadCopies { kind: run.name.kind, origin: run.name.origin, bytes });
             }
         }
-        let copies = Self { clock, notes, reader: Reader::default(), next_part: FIRST_COPIED_PART };
+        let may_be_lost = store.first_stage() == Some(Stage::Behind);
+        let copies =
+            Self { clock, notes, reader: Reader::default(), next_part: FIRST_COPIED_PART, may_be_lost };
         copies.save(store);
         copies
     }

@@ -154,6 +154,39 @@ fn no_history_of_an_absent_origin_keeps_its_living_copies_on_their_holder() {
 }
 
 #[test]
+fn a_refilled_holder_has_its_copies_on_its_disk_again() {
+    for (policy, wiped) in
+        [Policy::All, Policy::Latest].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 0])])
+    {
+        let (mut team, kind) = team(2, true, policy, 600);
+        confirm(&mut team, kind, "", b"rockfall");
+        for node in wiped {
+            team.replace_disk(node, SimDisk::new(9));
+            meet(&mut team, &[0, 1]);
+        }
+        (0..2).for_each(|node| team.restart_process(node));
+        meet(&mut team, &[0, 1]);
+        (0..2).for_each(|node| {
+            assert_eq!(team.history(node, kind), records(["rockfall"]), "{policy:?} {wiped:?}")
+        });
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "only the holder's disk had it")]
+fn a_refilled_origin_has_its_confirmed_records_on_its_disk_again() {
+    let (mut team, kind) = team(2, true, Policy::All, 600);
+    confirm(&mut team, kind, "", b"rockfall");
+    team.replace_disk(0, SimDisk::new(9));
+    meet(&mut team, &[0, 1]);
+    team.restart_process(0);
+    team.replace_disk(1, SimDisk::new(10));
+    meet(&mut team, &[0, 1]);
+    assert!(team.history(0, kind) == records(["rockfall"]), "only the holder's disk had it");
+}
+
+#[test]
 fn unconfirmed_values_still_come_from_their_origin() {
     let (mut team, kind) = team(3, true, Policy::Latest, 600);
     meet(&mut team, &[0, 1]);
