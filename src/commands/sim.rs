@@ -30,7 +30,7 @@ pub struct Args {
     seed: Option<u64>,
     #[command(flatten)]
     output: Output,
-    /// Log with virtual time and node names: a level, or a list such as `rille_sim=debug,rille_core=trace`
+    /// Log with virtual time and node names: a level, or a list such as `rille_sim=debug,rille_bulk=trace`
     #[arg(long, value_name = "FILTER", env = "RILLE_TRACE", value_parser = rille_program::logging::filter)]
     trace: Option<Targets>,
     /// Play random teams, radios, loads and faults, one case for each seed

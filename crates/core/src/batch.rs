@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rille_store::Store;
+use rille_store::deltas::payload::{Base, Coded, Payload};
 use rille_types::{MAX_RECORD_BYTES, Team};
 
 use crate::Write;
-use crate::store::Store;
-use crate::store::deltas::payload::{Base, Coded, Payload};
 
 /// The most that is read of one batch's bases, on the node's thread: a few milliseconds' worth.
 const MOST_BASES: usize = 256;

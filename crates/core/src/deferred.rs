@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use rille_store::deltas::payload::Payload;
+use rille_store::record::Content;
 use rille_types::MAX_RECORD_BYTES;
 
-use crate::store::deltas::payload::Payload;
-use crate::store::record::Content;
 use crate::{Event, Record, RecordId, Values};
 
 /// A deflated payload up to this size is inflated at once, which takes about a millisecond. A grid is only looked up in the cache.

@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rille_log::{Disk, Log, RunNo};
+use rille_store::record::{is_obsolete, take_placement, unnumbered_key};
+use rille_store::runs::reader::{Reader, Step};
+use rille_store::{Store, StoreEvent};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
+use rille_wire::RunName;
+use rille_wire::schema::Schema;
 
-use crate::schema::Schema;
-use crate::store::record::{is_obsolete, take_placement, unnumbered_key};
-use crate::store::runs::reader::{Reader, Step};
-use crate::store::{Store, StoreEvent};
-use crate::wire::RunName;
 use crate::{Deletion, OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.

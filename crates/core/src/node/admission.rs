@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use rille_types::{Team, Time, TypeDef, TypeId};
+use rille_urgent::{LONGEST_WAIT, Measured, Sizes, Ticket};
+use rille_wire::bucket::Bucket;
 
 use super::Node;
-use crate::bucket::Bucket;
-use crate::urgent::{LONGEST_WAIT, Measured, Sizes, Ticket};
 use crate::{Batch, CallId, Notice, Refusal, Write};
 
 /// A time-sensitive type may use this many seconds of its budget at once.

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
+use rille_wire::{BulletinItem, Draft, Envelope, Item};
 
 use super::Node;
-use crate::wire::{BulletinItem, Draft, Envelope, Item};
 use crate::{Bulletin, Link};
 
 /// How long one question keeps the team telling. A slow line of twenty hops needs most of it.

@@ -11,16 +11,16 @@ use rille_claims::{
     Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
+use rille_store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
+use rille_wire::RunName;
+use rille_wire::intervals::Class;
 
 use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
-use crate::intervals::Class;
-use crate::store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
 use crate::subscription::{Floors, RunCursor, cursors};
-use crate::wire::RunName;
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
 /// By then a neighbour has told a new boot of its runs.
@@ -430,7 +430,7 @@ impl Node {
         let (team, machine) = (&self.schema.team, &self.claims.machine);
         let (mut roles, known) = (machine.roster().roles, NodeSet::all(machine.roster().size));
         (team.everyone() - known).iter().for_each(|node| roles.set(node, team.roles.of(node)));
-        let roster = crate::store::RosterView {
+        let roster = rille_store::RosterView {
             number: machine.roster().number,
             roles,
             // The rosters of version 0.6.0 do not list the demoted.

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use rille_bulk::LoggedProbes;
 use rille_log::{Commit, Committed};
 use rille_types::{NodeId, NodeSet, Time};
+use rille_wire::intervals::{Class, ms};
 
 use super::Node;
 use super::write::Accepted;
-use crate::bulk::LoggedProbes;
-use crate::intervals::{Class, ms};
-use crate::{Coders, Notice, store, urgent};
+use crate::{Coders, Notice};
 
 /// How long changes may wait that a restart would simply make again.
 pub const LAZY: Duration = Duration::from_secs(5);
@@ -46,8 +46,8 @@ pub struct Commits {
 
 struct Running {
     started: Time,
-    ranges: store::Staged,
-    urgent: urgent::AfterCommit,
+    ranges: rille_store::Staged,
+    urgent: rille_urgent::AfterCommit,
     writes: Vec<Accepted>,
     notices: Vec<Notice>,
     prompters: NodeSet,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use rille_bulk::Context;
 use rille_types::{NodeSet, Time};
+use rille_wire::{Direct, Draft, Envelope, Item, Preamble, Schedule, TICK_MICROS};
 
 use super::{Node, Transmit};
-use crate::bulk::Context;
-use crate::wire::{Direct, Draft, Envelope, Item, Preamble, Schedule, TICK_MICROS};
 
 impl Node {
     /// The direct frame to send now, if any.

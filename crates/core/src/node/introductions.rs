@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use rille_claims::Newcomer;
 use rille_types::{NodeId, NodeSet, Time};
+use rille_wire::{Draft, Introduction, Item};
 
 use super::Node;
-use crate::wire::{Draft, Introduction, Item};
 
 /// A node that knows this one has answered its greeting by then.
 const UNANSWERED: Duration = Duration::from_secs(1);

@@ -10,11 +10,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rille_link::Links;
 use rille_types::{NodeId, NodeSet, TeamKeys, Time};
+use rille_wire::{Draft, Envelope, Item, Sealer};
 
 use super::{Node, Sender};
-use crate::link::Links;
-use crate::wire::{Draft, Envelope, Item, Sealer};
 
 /// How long a node without a session is taken to be listening: as long as it is greeted.
 const LISTENS_FOR: Duration = Duration::from_secs(6);

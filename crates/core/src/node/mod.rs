@@ -30,9 +30,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rille_bulk::{Bulk, Context};
 use rille_claims::Fingerprint;
+use rille_link::AllLinks;
 use rille_log::{Disk, Log, RunNo};
+use rille_store::values::EntryBudget;
+use rille_store::{AbsentReaders, Pruning, Store, StoreEvent};
 use rille_types::{BootId, NodeId, NodeSet, Team, TeamKeys, Time};
+use rille_urgent::Urgent;
+use rille_wire::intervals::Class;
+use rille_wire::schema::Schema;
 
 use self::admission::Admission;
 use self::claims::ClaimsHost;
@@ -47,14 +54,7 @@ use self::schedule::Outbox;
 use self::tidy::Tidying;
 use self::waits::Waits;
 use self::write::Writer;
-use crate::bulk::{Bulk, Context};
-use crate::intervals::Class;
-use crate::link::AllLinks;
-use crate::schema::Schema;
-use crate::store::values::EntryBudget;
-use crate::store::{self, AbsentReaders, Pruning, Store, StoreEvent};
 use crate::subscription::{DeadMarks, RunCursor, Subscription, cursors};
-use crate::urgent::Urgent;
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 
 /// How often chores are done, and every how many times the slow ones.
@@ -140,7 +140,7 @@ impl Node {
     /// Marks an empty disk as that of a brand-new node, which has no past to catch up with. Blocks on the disk.
     pub fn format(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
         let mut log = Log::open(disk, team.disk_budget)?;
-        store::format(&mut log, team, me);
+        rille_store::format(&mut log, team, me);
         let outcome = log.begin_commit(0).run();
         Ok(log.finish_commit(outcome)?)
     }

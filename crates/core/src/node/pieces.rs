@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use rille_store::deltas::payload::Payload;
+use rille_store::record::Content;
 use rille_types::{BootId, NodeId};
 
 use crate::Event;
-use crate::store::deltas::payload::Payload;
-use crate::store::record::Content;
 
 const PIECE_BYTES: usize = 8 << 10;
 

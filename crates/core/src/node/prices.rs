@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
+use rille_link::Links;
 use rille_types::{NodeSet, Policy, Time, TypeId};
+use rille_urgent::LONGEST_DELAY;
 
 use super::Node;
-use crate::link::Links;
-use crate::urgent::LONGEST_DELAY;
 
 /// A jam ends links, so a teammate depends on the one radio that has heard it within this long. A queue of 64 frames takes as
 /// long at 64 kbps.

@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
-
-use crate::bucket::Bucket;
-use crate::wire::{Draft, Item};
+use rille_wire::bucket::Bucket;
+use rille_wire::{Draft, Item};
 
 /// The share of the air that one node's prompts and their answers may take, and for how many seconds it can save that up.
 /// A program that waits more often is better served by full frames.

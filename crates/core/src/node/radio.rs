@@ -1,16 +1,16 @@
-//! What a node keeps for each radio, beside its [links](crate::link): the keys, the stamps and the scheduler.
+//! What a node keeps for each radio, beside its [links](rille_link): the keys, the stamps and the scheduler.
 
 use std::time::Duration;
 
+use rille_link::scheduler::{Scheduler, Tuning};
+use rille_link::{AllLinks, Links};
 use rille_types::{NodeId, TeamKeys, Time};
+use rille_urgent::Channel;
+use rille_wire::intervals::ms;
+use rille_wire::schema::Schema;
 
 use super::Node;
 use super::keyring::Keyring;
-use crate::intervals::ms;
-use crate::link::{AllLinks, Links};
-use crate::scheduler::{Scheduler, Tuning};
-use crate::schema::Schema;
-use crate::urgent::Channel;
 
 /// How far stamps may run ahead of the clock to stay unique.
 pub const STAMP_LEAD: Duration = ms(2);

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rille_store::{Current, PAGE_BYTES, PAGE_KEYS, refined};
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
 
 use super::Node;
 use super::write::check_name;
-use crate::store::Current;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, refined};
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{

@@ -1,14 +1,14 @@
 //! Checks each frame, and hands its items to the parts that they are for.
 
+use rille_bulk::Context;
+use rille_link::Arrival;
+use rille_link::scheduler::Heard;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_wire::intervals::Class;
+use rille_wire::rate::Rate;
+use rille_wire::{Envelope, Feedback, Item, Preamble, Schedule};
 
 use super::Node;
-use crate::bulk::Context;
-use crate::intervals::Class;
-use crate::link::Arrival;
-use crate::rate::Rate;
-use crate::scheduler::Heard;
-use crate::wire::{self, Envelope, Feedback, Item, Preamble, Schedule};
 
 /// Who made an authentic frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,8 @@ impl Node {
             None => open(None),
         };
         let unheard = (self.links[radio].members | NodeSet::of(self.store.me)) - self.links[radio].heard;
-        let sender = match opened.and_then(|(key, envelope)| Some((key, envelope, wire::parse(&body)?))) {
+        let sender = match opened.and_then(|(key, envelope)| Some((key, envelope, rille_wire::parse(&body)?)))
+        {
             Some((_, envelope, (_, items))) if envelope.sender == self.store.me => {
                 if envelope.boot != self.store.boot {
                     self.counters.frames_replayed += 1;

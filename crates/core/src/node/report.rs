@@ -5,9 +5,9 @@ mod radios;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Role, Time, TypeId};
+use rille_wire::intervals::Class;
 
 use super::Node;
-use crate::intervals::Class;
 use crate::subscription::cursors;
 use crate::{Counters, Link, PeerStatus, Status, TypeBytes};
 

@@ -1,17 +1,17 @@
-//! States what waits for a frame, so that the [scheduler](crate::scheduler) can say when one leaves.
+//! States what waits for a frame, so that the [scheduler](rille_link::scheduler) can say when one leaves.
 
 use std::time::Duration;
 
+use rille_bulk::Offers;
+use rille_link::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
 use rille_types::{NodeSet, Time};
+use rille_urgent::Filled;
+use rille_wire::LAST_STAMP;
+use rille_wire::intervals::ms;
 use smallvec::SmallVec;
 
 use super::radio::STAMP_LEAD;
 use super::{Node, Transmit};
-use crate::bulk::Offers;
-use crate::intervals::ms;
-use crate::scheduler::{Demand, Grant, Reason, Scheduler, Traffic, Tuning};
-use crate::urgent::Filled;
-use crate::wire::LAST_STAMP;
 
 /// A boot is to be replaced at this age, months before its stamps run out.
 const LONGEST_BOOT: Duration = Duration::from_secs(4 * 365 * 24 * 3600);

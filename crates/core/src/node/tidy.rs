@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rille_types::Time;
+use rille_wire::intervals::ms;
 
 use super::Node;
-use crate::intervals::ms;
 
 /// The pause between two steps, which is several times as long as one takes.
 const STEP_GAP: Duration = ms(20);

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
+use rille_bulk::Offers;
+use rille_link::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use rille_types::{NodeId, Time};
+use rille_urgent::Filled;
+use rille_wire::intervals::{Class, Intervals};
+use rille_wire::{Draft, Envelope, Feedback, Item, TICK_MICROS};
 
 use super::{Node, Transmit};
-use crate::bulk::Offers;
-use crate::intervals::Class;
-use crate::intervals::Intervals;
-use crate::scheduler::{Grant, Reason, Reports, Sent, Traffic};
-use crate::urgent::Filled;
-use crate::wire::{Draft, Envelope, Feedback, Item, TICK_MICROS};
 
 /// The most that a frame without bulk carries of claim messages and summaries, and any of the type table
 /// ahead of its parts.

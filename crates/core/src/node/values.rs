@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rille_log::{Disk, Log, RunNo};
+use rille_store::record::Content;
+use rille_store::values::EntryBudget;
+use rille_store::values::tombstone::plain_key;
+use rille_store::{Current, Stage};
 use rille_types::{NodeId, NodeSet, Team, Time, TypeId};
+use rille_wire::RunName;
 
 use super::Node;
-use crate::store::record::Content;
-use crate::store::values::EntryBudget;
-use crate::store::values::tombstone::plain_key;
-use crate::store::{self, Current, Stage};
 use crate::subscription::Subscription;
-use crate::wire::RunName;
 use crate::{Floor, OpenError};
 
 /// The most of the held values that is copied at a time, so that poses do not wait for it.
@@ -22,18 +22,18 @@ impl Node {
     /// Marks a disk, if it is empty, as that of a node that has been added to a running team. Blocks on the disk.
     pub fn format_newcomer(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
         let mut log = Log::open(disk, team.disk_budget)?;
-        if store::check_identity(&log, team, me)?.is_some() || log.opened_damaged() {
+        if rille_store::check_identity(&log, team, me)?.is_some() || log.opened_damaged() {
             return Ok(());
         }
-        store::format(&mut log, team, me);
-        store::mark_newcomer(&mut log);
+        rille_store::format(&mut log, team, me);
+        rille_store::mark_newcomer(&mut log);
         let outcome = log.begin_commit(0).run();
         Ok(log.finish_commit(outcome)?)
     }
 
     /// Whether a disk says that it is that of place `me` in this team. Blocks on the disk, and does not change it.
     pub fn has_place(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<bool, OpenError> {
-        store::has_place(&Log::open_read_only(disk)?, team, me)
+        rille_store::has_place(&Log::open_read_only(disk)?, team, me)
     }
 
     /// The nodes that have met a teammate, or may have. An empty disk of any other has lost nothing.
@@ -44,7 +44,7 @@ impl Node {
     /// Marks a stopped node's disk as a backup, so that its next start knows that it is behind. Blocks on the disk.
     pub fn mark_restored(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
         // The operator may be another user than the node's, so no file is written that the node must open.
-        store::check_identity(&Log::open_read_only(disk.clone())?, team, me)?;
+        rille_store::check_identity(&Log::open_read_only(disk.clone())?, team, me)?;
         Ok(rille_log::mark_restored(&*disk)?)
     }
 

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use rille_bulk::encode_wants;
+use rille_store::{PAGE_BYTES, PAGE_KEYS, Section};
 use rille_types::{NodeId, Time, TypeId, Version};
 
 use super::Node;
 use super::write::check_name;
-use crate::bulk::encode_wants;
-use crate::store::{PAGE_BYTES, PAGE_KEYS, Section};
 use crate::{Deferred, Deletion, Keys, Notice, Refusal, SubscriptionId, Values, Want, Wanted};
 
 /// The most keys and prefixes that a node wants at once, and their most bytes with the names of their types.

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rille_log::RunNo;
+use rille_store::Store;
+use rille_store::deltas::messages::is_message;
+use rille_store::deltas::payload::{Coded, Payload};
+use rille_store::record::{Content, MOST_OVERHEAD_BYTES};
+use rille_store::values::clock::Stamp;
+use rille_store::values::tombstone::{deleted_key, tombstone_key};
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
+use rille_urgent::{Coder, Urgent, ValueHold};
+use rille_wire::Greeting;
 
 use super::Node;
-use crate::store::Store;
-use crate::store::deltas::messages::is_message;
-use crate::store::deltas::payload::{Coded, Payload};
-use crate::store::record::{Content, MOST_OVERHEAD_BYTES};
-use crate::store::values::clock::Stamp;
-use crate::store::values::tombstone::{deleted_key, tombstone_key};
-use crate::urgent::{Coder, Urgent, ValueHold};
-use crate::wire::Greeting;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
 
 /// The most of large writes that one commit takes: little while a pose may have to wait for it, and more otherwise.

@@ -6,10 +6,9 @@
 use std::collections::VecDeque;
 
 use rille_log::RunNo;
+use rille_store::Store;
 use rille_types::TypeId;
 use rustc_hash::FxHashMap;
-
-use crate::store::Store;
 
 /// Beyond this many open checkpoints, a new one takes the place of the last.
 const MOST_OPEN: usize = 32;

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use rille_log::RunNo;
+use rille_store::{Section, Store};
 use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeDef, TypeId};
+use rille_urgent::Board;
 use serde::{Deserialize, Serialize};
 
 use super::links::BootLink;
 use super::meaning::{MarkMeaning, STAMP, meanings};
 use super::{DeadMarks, RunCursor, keys, stamps};
-use crate::store::{Section, Store};
-use crate::urgent::Board;
 use crate::{Mark, Token};
 
 /// The cursor of the claims state machine. Applications cannot use this name.

@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rille_link::clock::DRIFT_DIVISOR;
 use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_urgent::{Board, MOST_LIVING_BOOTS};
+use rille_wire::key::key_hash;
+use rille_wire::schema::Schema;
 
-use crate::key::key_hash;
-use crate::link::clock::DRIFT_DIVISOR;
-use crate::schema::Schema;
-use crate::urgent::{Board, MOST_LIVING_BOOTS};
 use crate::{Floor, Record, RecordId, Token};
 
 /// At least this many places are remembered, those that were last asked about. It is a guess, and takes 2 MB at most.

@@ -1,4 +1,4 @@
-//! Marks the [early values](crate::store::early) that a subscriber has been given, so that they do not come again in their turn.
+//! Marks the [early values](rille_store::early) that a subscriber has been given, so that they do not come again in their turn.
 //!
 //! A token's offsets cannot say that. So the event's place is a mark of the value's key, as for a time-sensitive one.
 //!
@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId, Version};
+use rille_wire::schema::Schema;
 
 use super::keys::{MOST_KEYS, mark_of_key};
 use super::meaning::{MarkMeaning, meanings};
-use crate::schema::Schema;
 use crate::{RecordId, Token};
 
 #[derive(Default)]

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rille_store::values::digest::key_hash;
 use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_urgent::{Board, Post};
+use rille_wire::schema::Schema;
 
 use super::meaning::{MarkMeaning, meanings, select};
-use crate::schema::Schema;
-use crate::store::values::digest::key_hash;
-use crate::urgent::{Board, Post};
 use crate::{Mark, Record, RecordId, Token};
 
 /// The most keys of one type and origin that a token has marks for. The values of others may come again.

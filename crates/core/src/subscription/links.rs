@@ -7,12 +7,12 @@
 //! Invariant: a link states only facts about boots, which never change.
 
 use rille_log::RunNo;
+use rille_store::Store;
 use rille_types::{BootId, TypeId};
+use rille_wire::{Ancestry, RunName};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::meaning::{STAMP, offsets};
-use crate::store::Store;
-use crate::wire::{Ancestry, RunName};
 use crate::{Mark, RecordId, Token};
 
 const HASH_BITS: u32 = 30;

@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rille_log::RunNo;
+use rille_store::{Run, Span, Store};
 use rille_types::{BootId, NodeId, TypeId};
-
-use crate::store::{Run, Span, Store};
 
 /// No peer can tell the boots of a `none` type after a rollback, so tokens keep this many of their marks.
 pub const LOCAL_MARKS: usize = 16;

@@ -1,8 +1,8 @@
 //! What a token's mark stands for. Clients keep each as a boot, a sequence and a version, whatever it means.
 
 use rille_types::{BootId, NodeId, TypeId};
+use rille_wire::schema::Schema;
 
-use crate::schema::Schema;
 use crate::{Mark, RecordId, Token};
 
 /// The boot of a stamp.

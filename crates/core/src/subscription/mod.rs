@@ -16,7 +16,9 @@ pub mod stamps;
 mod streams;
 
 use rille_log::RunNo;
+use rille_store::{Current, Store};
 use rille_types::{Policy, Time, TypeId};
+use rille_urgent::Board;
 
 use self::checkpoints::{Checkpoints, RunProgress};
 pub use self::dead_marks::DeadMarks;
@@ -25,9 +27,6 @@ use self::keys::KeyMarks;
 pub use self::keys::mark_of_key;
 use self::posts::PostCursor;
 pub use self::runs::RunCursor;
-use crate::store::Current;
-use crate::store::Store;
-use crate::urgent::Board;
 use crate::{Deferred, Event, Floor, Token};
 
 pub struct Subscription {

@@ -3,13 +3,13 @@
 //! An `all` or `none` type has [marks of its boots](super::streams), and a `latest` type [marks of its keys](super::keys).
 
 use rille_types::{Time, TypeId};
+use rille_urgent::{Board, Post};
+use rille_wire::schema::Schema;
 
 use super::keys::KeyMarks;
 use super::meaning::{MarkMeaning, select};
 use super::streams::StreamCursor;
 use super::{DeadMarks, Floors};
-use crate::schema::Schema;
-use crate::urgent::{Board, Post};
 use crate::{Event, Token};
 
 pub struct PostCursor {

@@ -5,10 +5,10 @@
 //!
 //! An early value that has yet to be given needs [its own mark](super::early). It follows those, and the token shows by itself that it is due.
 
+use rille_store::{Current, Store, ValueName};
 use rille_types::{NodeId, TypeId};
 
 use super::Floors;
-use crate::store::{Current, Store, ValueName};
 
 /// The values of a deleted key that are owed again, in the order of their origins, from `first` on.
 pub fn owed(

@@ -12,7 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
+use rille_store::record::Content;
+use rille_store::runs::reader::{Reader, Step};
+use rille_store::values::tombstone::deleted_key;
+use rille_store::{Current, Span, Store, ValueName};
 use rille_types::{NodeId, Policy, TypeId};
+use rille_wire::{Ancestry, RunName};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::checkpoints::RunProgress;
@@ -20,11 +25,6 @@ use super::early::EarlyMarks;
 use super::links::BootLink;
 use super::marks::{Marks, widely_known};
 use super::{Floors, links, meaning, repeats};
-use crate::store::record::Content;
-use crate::store::runs::reader::{Reader, Step};
-use crate::store::values::tombstone::deleted_key;
-use crate::store::{Current, Span, Store, ValueName};
-use crate::wire::{Ancestry, RunName};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
 /// How many steps one run gets before the others have a turn.
@@ -577,9 +577,10 @@ impl RunCursor {
 
 #[cfg(test)]
 mod tests {
+    use rille_store::record;
+    use rille_store::testing::{content, store_with_run};
+
     use super::*;
-    use crate::store::record;
-    use crate::store::runs::reader::tests::{content, store_with_run};
 
     #[test]
     fn each_record_is_given_or_within_a_gap_wherever_the_run_pauses_after_a_void() {

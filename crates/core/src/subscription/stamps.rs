@@ -7,12 +7,12 @@
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
 
+use rille_store::Store;
 use rille_types::{NodeId, Policy, TypeId};
 
 use super::links;
 use super::marks::LOCAL_MARKS;
 use super::meaning::{MarkMeaning, STAMP, meanings, offsets};
-use crate::store::Store;
 use crate::{Mark, RecordId, Token};
 
 /// The node and the incarnation in which a token has read a type. Tokens of version 0.4.0 count as of this node's first.

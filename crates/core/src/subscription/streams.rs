@@ -1,6 +1,6 @@
 //! Gives a subscriber the records of time-sensitive `all` and `none` streams once, in order, and with their gaps (P3, P5).
 //!
-//! A mark covers only its own boot, and records [name the boots before them](crate::urgent::EarlierBoots). A record is *due* if it
+//! A mark covers only its own boot, and records [name the boots before them](rille_urgent::EarlierBoots). A record is *due* if it
 //! lives and is beyond its boot's mark.
 //!
 //! Invariants:
@@ -10,11 +10,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use rille_store::refined;
 use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
 
 use super::DeadMarks;
-use crate::store::refined;
-use crate::urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
 use crate::{Event, RecordId, Token};
 
 /// How many dropped marks a subscription remembers, at 24 bytes each. It is a guess at the restarts since an image was taken.

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rille_link::AllLinks;
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
-
-use crate::intervals::ms;
-use crate::link::AllLinks;
-use crate::wire::{Draft, Handshake, HandshakeItem, Item};
+use rille_wire::intervals::ms;
+use rille_wire::{Draft, Handshake, HandshakeItem, Item};
 
 /// The pause before a repeat grows by this much each time, or by a beacon's gap on a slow radio.
 const PAUSE_STEP: Duration = ms(80);

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rille_store::{Section, Stage, Store};
 use rille_types::{BootId, Policy, Time, TypeId};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Section, Stage, Store};
 use crate::{Node, RecordId};
 
 const KEY: &[u8] = &[0];

@@ -12,15 +12,15 @@ mod releases;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rille_store::{Section, Store};
 use rille_types::{BootId, NodeId, Time, TypeId};
+use rille_wire::{CommandRange, Handshake, HandshakeItem, RobotsPast};
 
 use self::courier::Courier;
 use self::faults::FaultWatch;
 use self::questions::QuestionLog;
 use self::releases::Released;
 use super::Node;
-use crate::store::{Section, Store};
-use crate::wire::{CommandRange, Handshake, HandshakeItem, RobotsPast};
 use crate::{Notice, RecordId, SubscriptionId};
 
 /// Each hop rounds a handshake's life down to seconds, so it gets this much more.

@@ -3,9 +3,8 @@
 //! Invariant: the disk doubts every command that has been asked for, before the question leaves. Only a clean stop takes that back.
 
 use rille_types::BootId;
+use rille_wire::RobotsPast;
 use serde::{Deserialize, Serialize};
-
-use crate::wire::RobotsPast;
 
 /// How many boots of the caller, and of this node, are kept.
 const MOST_BOOTS: usize = 4;

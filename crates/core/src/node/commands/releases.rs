@@ -4,9 +4,8 @@
 //! asking for less or by stopping cleanly. None is released after a later one.
 
 use rille_types::BootId;
+use rille_wire::{CommandRange, Handshake, RobotsPast};
 use serde::{Deserialize, Serialize};
-
-use crate::wire::{CommandRange, Handshake, RobotsPast};
 
 /// The latest release to one robot.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
+use rille_link::Links;
 use rille_types::{NodeId, NodeSet, Radio};
+use rille_urgent::LONGEST_DELAY;
 
 use crate::RadioLink;
-use crate::link::Links;
 use crate::node::Node;
-use crate::urgent::LONGEST_DELAY;
 
 /// A channel that has less than this share of its declared rate is worth a word.
 const SLOW_CAPACITY: f64 = 0.6;

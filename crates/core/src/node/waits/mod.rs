@@ -1,6 +1,6 @@
 //! Waits for replication (P2).
 //!
-//! Invariant: a wait ends true only if its record lies within a node's [acknowledgement](crate::wire::Ack), or if that node
+//! Invariant: a wait ends true only if its record lies within a node's [acknowledgement](rille_wire::Ack), or if that node
 //! says that it has the record. A node that is past the record without vouching for it is asked.
 
 mod probing;
@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
+use rille_store::{Current, Presence, Store, epoch_of};
 use rille_types::{NodeId, NodeSet, Policy, Time, Version};
+use rille_wire::{Ack, RunName, Subject};
 
 use self::probing::{WaitQuestion, value_subject};
 use super::Node;
-use crate::store::{Current, Presence, Store, epoch_of};
-use crate::wire::{Ack, RunName, Subject};
 use crate::{CallId, Notice, Receipt, RecordId, Refusal};
 
 #[derive(Default)]

@@ -1,14 +1,14 @@
-//! Settles the waits that acknowledgements cannot, by [probes](crate::wire::Probe).
+//! Settles the waits that acknowledgements cannot, by [probes](rille_wire::Probe).
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
+use rille_store::Current;
 use rille_types::{NodeSet, Time, TypeId};
+use rille_wire::{Probe, RunName, ShortKey, Subject};
 
 use super::Node;
-use crate::store::Current;
-use crate::wire::{Probe, RunName, ShortKey, Subject};
 use crate::{CallId, Notice, Receipt};
 
 /// The time between two probes for one wait doubles from the first to the second of these.

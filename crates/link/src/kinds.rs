@@ -1,0 +1,78 @@
+//! Translates a peer's type numbers, when its team file differs from ours.
+
+use rille_types::TypeId;
+use rille_wire::schema::{Schema, fingerprint};
+
+#[derive(Clone)]
+pub enum Kinds {
+    /// The digests match, so the numbers do.
+    Same,
+    /// The peer's table, as far as it has arrived.
+    Listed(Vec<Option<Line>>),
+}
+
+#[derive(Clone)]
+pub struct Line {
+    name: String,
+    /// Our type of that name, if the two agree about it.
+    ours: Option<TypeId>,
+}
+
+impl Kinds {
+    pub fn is_known(&self) -> bool {
+        match self {
+            Self::Same => true,
+            Self::Listed(lines) => !lines.is_empty() && lines.iter().all(Option::is_some),
+        }
+    }
+
+    pub fn learn(&mut self, schema: &Schema, kind: TypeId, count: u8, their_fingerprint: u32, name: &str) {
+        let Self::Listed(lines) = self else { return };
+        lines.resize(count.into(), None);
+        let ours =
+            schema.ids().find(|&id| schema[id].name == name && fingerprint(&schema[id]) == their_fingerprint);
+        if let Some(line) = lines.get_mut(kind.index()) {
+            *line = Some(Line { name: name.to_owned(), ours });
+        }
+    }
+
+    /// Our number for the peer's type, if we share it.
+    pub fn ours(&self, schema: &Schema, theirs: TypeId) -> Option<TypeId> {
+        match self {
+            Self::Same => (theirs.index() < schema.types.len()).then_some(theirs),
+            Self::Listed(lines) => lines.get(theirs.index())?.as_ref()?.ours,
+        }
+    }
+
+    pub fn shares(&self, kind: TypeId) -> bool {
+        match self {
+            Self::Same => true,
+            Self::Listed(lines) => {
+                self.is_known() && lines.iter().flatten().any(|line| line.ours == Some(kind))
+            }
+        }
+    }
+
+    /// The names of the peer's types that we do not share.
+    pub fn unshared(&self) -> impl Iterator<Item = &str> {
+        let lines = if let Self::Listed(lines) = self { &lines[..] } else { &[] };
+        lines.iter().flatten().filter(|line| line.ours.is_none()).map(|line| line.name.as_str())
+    }
+
+    /// In words, the types that do not flow between the two nodes.
+    pub fn differences(&self, schema: &Schema) -> Vec<String> {
+        let Self::Listed(lines) = self else { return Vec::new() };
+        if !self.is_known() {
+            return Vec::new();
+        }
+        let is_ours = |name: &str| schema.types.iter().any(|def| def.name == name);
+        let unshared =
+            lines.iter().flatten().filter(|line| line.ours.is_none()).map(|line| match is_ours(&line.name) {
+                true => format!("it gives {:?} another policy, urgency, expiry or `to`", line.name),
+                false => format!("only it has {:?}", line.name),
+            });
+        let missing =
+            schema.types.iter().filter(|def| lines.iter().flatten().all(|line| line.name != def.name));
+        unshared.chain(missing.map(|def| format!("it lacks {:?}", def.name))).collect()
+    }
+}

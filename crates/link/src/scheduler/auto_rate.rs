@@ -1,0 +1,207 @@
+//! Finds the rate to go by on a radio whose `rate_bps` is `"auto"`.
+//!
+//! A radio that proves slower than the nominal rate is treated as if the measured one had been declared: frames, slots,
+//! beacons and the admission of time-sensitive records all follow it. Neighbours on a broadcast radio need the same slots, so
+//! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
+//! unless one of its links is far faster.
+//!
+//! Until the first finding, a broadcast radio is on *trial*: its bulk starts as on the slowest radio, and speeds up with each frame.
+//!
+//! Invariant: the rate is no higher than the nominal one.
+
+use std::time::Duration;
+
+use rille_types::Time;
+use rille_wire::intervals::Intervals;
+use rille_wire::rate::Rate;
+use rille_wire::{Draft, Item, Schedule};
+
+use super::Heard;
+use super::byte_time::{ByteTime, TimedFrame};
+use crate::Links;
+
+/// A trial starts at this share of the nominal rate, which each frame of bulk multiplies by this.
+const FIRST_TRIAL_SHARE: f64 = 0.05;
+const TRIAL_GROWTH: f64 = 1.03;
+/// Frames of one length show no rate. So one in this many is cut by half: on trial, and at a lowered rate.
+const CUT_EVERY: [u8; 2] = [2, 12];
+/// A finding is told in this many frames when it is new, or a neighbour may lack it. Otherwise one frame in this many has it.
+const TELLINGS: u8 = 4;
+const TOLD_EVERY: u8 = 16;
+/// A finding is rounded down to a step, unless it is this near the nominal rate.
+const NOMINAL_SHARE: f64 = 0.97;
+/// A link counts as faster than the finding for this long after a frame has shown that.
+const FAST_MEMORY: Duration = Duration::from_secs(10);
+/// So does one whose samples say so by this lead.
+const FAST_LEAD: u8 = 8;
+/// A gauge says so from this multiple on. On a slow link it runs high, since even the quickest frame takes long there.
+const FAST_GAUGE: f64 = 10.0;
+
+pub struct AutoRate {
+    nominal: Rate,
+    broadcast: bool,
+    byte_time: ByteTime,
+    /// The frames that wait to be compared: each node's last, and the last that had queued behind another.
+    last: Vec<Option<TimedFrame>>,
+    queued: Option<TimedFrame>,
+    heard_at: Time,
+    /// Until when a link is known to be over twice as fast as the finding.
+    fast_until: Time,
+    /// For each node, by how many its samples that outrun the finding lead the others.
+    leads: Vec<u8>,
+    /// The newest finding, and in how many more frames it is told.
+    rate: Rate,
+    number: u32,
+    tellings: u8,
+    /// The share of the nominal rate at which bulk is sent on trial.
+    trial_share: f64,
+    /// The share of it that the two closest frames have shown the radio to have.
+    least_share: f64,
+}
+
+impl AutoRate {
+    pub fn new(size: usize, intervals: &Intervals) -> Self {
+        Self {
+            nominal: intervals.base_rate,
+            broadcast: intervals.broadcast,
+            byte_time: ByteTime::default(),
+            last: vec![None; size],
+            heard_at: Time::ZERO,
+            fast_until: Time::ZERO,
+            queued: None,
+            leads: vec![0; size],
+            rate: intervals.base_rate,
+            number: 0,
+            tellings: 0,
+            least_share: 0.0,
+            trial_share: if intervals.broadcast { FIRST_TRIAL_SHARE } else { 1.0 },
+        }
+    }
+
+    pub fn check_invariants(&self) {
+        assert!((Rate::LEAST..=self.nominal).contains(&self.rate), "{:?}", self.rate);
+    }
+
+    pub fn rate(&self) -> Rate {
+        if self.heard_at < self.fast_until { self.nominal } else { self.rate }
+    }
+
+    /// Notes a fresh frame, which took `wait` longer than its sender's quickest. `slowdown`: what the measure for
+    /// declared rates shows, which copes better with jitter. It needs a rate that is fixed.
+    pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64) {
+        let gap = self.note_arrival(heard);
+        let slowed = (links.intervals.top_rate == self.rate && slowdown > 1.0)
+            .then(|| self.rate.times(slowdown.recip()));
+        if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
+            self.trial_share = 1.0;
+            if rate.min(self.nominal) != self.rate {
+                let step = rate.step() - u8::from(rate < self.nominal.times(NOMINAL_SHARE)).min(rate.step());
+                self.take_finding(self.number.saturating_add(1), step);
+            }
+        }
+        for item in heard.items {
+            match *item {
+                Item::Schedule(Schedule::Rate { number, step }) => self.take_finding(number, step),
+                Item::Mix(_) => self.note_bulk(),
+                _ => {}
+            }
+        }
+    }
+
+    fn measure(&mut self, links: &Links, heard: &Heard, gap: Duration, wait: Duration) -> Option<Rate> {
+        let Heard { from, arrived, bytes, .. } = *heard;
+        let transit = wait + links.intervals.top_rate.packet_time(bytes);
+        let frame =
+            TimedFrame { arrived, bytes, time: links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64() };
+        if !self.broadcast && self.rate < self.nominal && self.shows_fast_link(links, heard, frame, gap) {
+            self.fast_until = arrived + FAST_MEMORY;
+        }
+        let (before, frame) = match self.broadcast && transit > gap {
+            // Its wait for the frame before it is left out.
+            true => (&mut self.queued, TimedFrame { time: gap.as_secs_f64(), ..frame }),
+            false => (&mut self.last[from.index()], frame),
+        };
+        let spaced = self.byte_time.note_spacing(gap, bytes, transit > gap, self.rate);
+        spaced.or_else(|| self.byte_time.compare(before, frame, self.rate))
+    }
+
+    /// Whether the link of a frame is far faster than the finding: by its samples, by its spacing, or by the gauge at either end.
+    fn shows_fast_link(&mut self, links: &Links, heard: &Heard, frame: TimedFrame, gap: Duration) -> bool {
+        let lead = &mut self.leads[heard.from.index()];
+        if let Some(outruns) =
+            self.last[heard.from.index()].and_then(|before| frame.outruns(before, self.rate))
+        {
+            *lead = if outruns { FAST_LEAD.min(*lead + 1) } else { lead.saturating_sub(1) };
+        }
+        let told = heard.items.iter().filter_map(|item| match *item {
+            Item::Schedule(Schedule::Speed { step, .. }) => Some(Rate::of_step(step)),
+            _ => None,
+        });
+        *lead == FAST_LEAD
+            || heard.bytes > links.intervals.frame_bytes / 2 && gap * 2 < self.rate.packet_time(heard.bytes)
+            || told.fold(heard.rate, Ord::max) > self.rate.times(FAST_GAUGE).max(self.nominal)
+    }
+
+    /// Of two findings with one number, the lower rate counts.
+    fn take_finding(&mut self, number: u32, step: u8) {
+        let rate = Rate::of_step(step).min(self.nominal);
+        if (number, rate) != (self.number, self.rate) {
+            self.tellings = TELLINGS;
+        }
+        if (number, self.rate) > (self.number, rate) {
+            (self.number, self.rate, self.trial_share) = (number, rate, 1.0);
+        }
+    }
+
+    /// Notes a frame of a boot that has no session yet.
+    pub fn hear_stranger(&mut self, heard: &Heard) {
+        self.tellings = TELLINGS;
+        self.note_arrival(heard);
+    }
+
+    /// Returns the time since the last frame.
+    fn note_arrival(&mut self, heard: &Heard) -> Duration {
+        let gap = heard.arrived - std::mem::replace(&mut self.heard_at, heard.arrived);
+        self.least_share = self.least_share.max(self.nominal.airtime(heard.bytes).div_duration_f64(gap));
+        gap
+    }
+
+    /// What a greeting may take, if it takes `air` at the present rate. A team's first greetings would jam a slow radio.
+    pub fn greeting_air(&self, air: Duration) -> Duration {
+        air.div_f64(self.trial_share.max(self.least_share).min(1.0))
+    }
+
+    /// Adds the finding to the frame of this `count`, if that is due.
+    pub fn fill(&mut self, count: u8, draft: &mut Draft) {
+        let finding = Item::Schedule(Schedule::Rate { number: self.number, step: self.rate.step() });
+        if self.broadcast
+            && self.number > 0
+            && (self.tellings > 0 || count.is_multiple_of(TOLD_EVERY))
+            && draft.push(&finding)
+        {
+            self.tellings = self.tellings.saturating_sub(1);
+        }
+    }
+
+    /// The size up to which bulk fills the frame of this `count`.
+    pub fn most_bytes(&self, intervals: &Intervals, count: u8) -> usize {
+        let (bytes, every) = match () {
+            () if self.trial_share < 1.0 => {
+                (intervals.frame_bytes_at(self.nominal.times(self.trial_share)), CUT_EVERY[0])
+            }
+            () if self.rate < self.nominal => (intervals.frame_bytes, CUT_EVERY[1]),
+            () => return usize::MAX,
+        };
+        if count.is_multiple_of(every) { bytes / 2 } else { bytes }
+    }
+
+    /// Notes that a frame of bulk has left. Returns what it costs the pacer, if it takes `air` at the present rate.
+    pub fn charge_bulk(&mut self, air: Duration) -> Duration {
+        self.note_bulk();
+        air.div_f64(self.trial_share)
+    }
+
+    fn note_bulk(&mut self) {
+        self.trial_share = (self.trial_share * TRIAL_GROWTH).min(1.0);
+    }
+}

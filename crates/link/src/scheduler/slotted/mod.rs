@@ -1,0 +1,196 @@
+//! Access to a broadcast radio: home slots, and an election for the rest of each round.
+
+pub(super) mod choice;
+pub(super) mod clock;
+mod contention;
+pub(super) mod election;
+pub(super) mod grid;
+mod hidden;
+mod own_queue;
+pub(super) mod plan;
+mod serial;
+pub(super) mod slots;
+pub(super) mod table;
+mod timing;
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Time};
+use rille_wire::intervals::{Intervals, ms};
+use rille_wire::{Clock, Draft, Item, Schedule};
+
+use self::contention::Contention;
+use self::own_queue::{FREE_WAIT, OwnQueue};
+use self::slots::Slots;
+use super::{Grant, Heard, Medium, Reason, Sent, Tuning};
+use crate::Links;
+
+/// A queue of this share of its target does not arise between guarded slots on a radio with collisions.
+const SERIAL_QUEUE: f64 = 0.7;
+/// Between open slots, bulk would destroy the frames of a silent neighbour that has become hidden. It pauses for this
+/// long at a time.
+const DOUBT_PAUSE: Duration = ms(20);
+/// A node stays pressed for this long after time-sensitive parts did not fit its frame.
+const PRESSED_TIME: Duration = ms(1000);
+/// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
+const CLOCK_ROUNDS: u32 = 16;
+
+pub struct Slotted {
+    slots: Slots,
+    own_queue: OwnQueue,
+    contention: Contention,
+    /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
+    queuing_until: Time,
+    /// When this node's frames will have left, if each outside the slots waits for one of another node's.
+    served_at: Time,
+    /// When a home frame last had room for reports, however short its slot was.
+    reports_at: Time,
+    /// When the home slot was last used, and when its frame last had the clock.
+    home_at: Time,
+    clock_told_at: Time,
+    /// Whether the others know that this node has bulk to send.
+    has_bid: bool,
+}
+
+impl Slotted {
+    pub fn new(me: NodeId, size: usize, intervals: &Intervals, tuning: Tuning, now: Time) -> Self {
+        Self {
+            slots: Slots::new(me, size, intervals, tuning, now),
+            own_queue: OwnQueue::new(now),
+            contention: Contention::new(now),
+            queuing_until: Time::ZERO,
+            served_at: now,
+            reports_at: now,
+            home_at: Time::ZERO,
+            clock_told_at: Time::ZERO,
+            has_bid: false,
+        }
+    }
+
+    pub fn check_invariants(&self, medium: &Medium) {
+        self.contention.check_invariants(medium);
+        self.slots.check_invariants();
+        self.own_queue.check_invariants();
+    }
+
+    /// Follows the medium to another rate.
+    pub fn retime(&mut self, now: Time, medium: &mut Medium) {
+        self.slots.retime(&medium.intervals);
+        (medium.grid, self.contention) = (self.slots.grid, Contention::new(now));
+    }
+
+    /// Follows the links and the time.
+    pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links) {
+        if medium.delay.queue(now) > medium.queue_target() * SERIAL_QUEUE {
+            self.queuing_until = now + Duration::from_secs_f64(medium.tuning.serial_for);
+        }
+        self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter());
+        (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
+        medium.delay.is_serial = self.slots.is_serial();
+        medium.is_one_channel = self.slots.serial.holds(now);
+        medium.contention = self.contention.wait();
+        medium.has_hidden = self.slots.has_table();
+        medium.queue_frames =
+            if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };
+        if medium.has_writers
+            && !medium.is_guarded
+            && !self.slots.is_serial()
+            && links.may_have_hidden(now, medium.round())
+        {
+            medium.pacer.pauses.pause(now, DOUBT_PAUSE);
+        }
+        medium.advance(now, links, |node| self.slots.bid_of(node, links));
+    }
+
+    /// Notes the bid of a frame, and adds the clock and the table if it is the home frame.
+    pub fn fill(&mut self, now: Time, medium: &Medium, links: &Links, grant: &Grant, draft: &mut Draft) {
+        let bid = medium.bid(now, links);
+        self.slots.note_bid(medium.me, bid);
+        let is_clock_known = draft.is_terse() && now < self.clock_told_at + medium.round() * CLOCK_ROUNDS;
+        if grant.is_home && is_clock_known && !self.slots.has_table() {
+            draft.push(&Item::Schedule(Schedule::Home));
+        } else if grant.is_home {
+            self.clock_told_at = now;
+            self.slots.fill(now, links, bid, medium.is_brief(now) || links.is_thronged(now), draft);
+        }
+        if grant.is_home || !self.slots.has_table() {
+            self.has_bid = bid.backlog > 0;
+        }
+    }
+
+    /// Notes a frame that has left, and takes `air`.
+    pub fn sent(&mut self, now: Time, medium: &mut Medium, grant: &Grant, sent: &Sent, air: Duration) {
+        // The radio serves the nodes in turn, so a frame may wait for another node's. The frames of one burst wait
+        // together, and the retransmission that follows must not wait for each again.
+        let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
+        self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
+        self.contention.push(now, air);
+        self.served_at =
+            self.served_at.max(now) + air + medium.queue(now).min(medium.intervals.full_frame * 2) * waits;
+        if sent.has_overflow && self.slots.has_hidden_rivals() {
+            medium.pressed_until = now + PRESSED_TIME;
+        }
+    }
+
+    /// Notes a frame. `wait`: how long it waited for the channel, if its sender has a session.
+    pub fn hear(&mut self, now: Time, medium: &Medium, links: &Links, heard: &Heard, wait: Option<Duration>) {
+        self.hear_clock(now, medium, links, heard, wait);
+        let (Heard { from, arrived, bytes, .. }, air) = (*heard, medium.airtime(heard.rate, heard.bytes));
+        let Some(wait) = wait else { return self.own_queue.hear(from, arrived, air, Duration::MAX, 0.0) };
+        let real_air = air.mul_f64((medium.slowdown.factor() / medium.grid.stretch()).max(1.0));
+        self.own_queue.hear(from, arrived, real_air, wait, links.losses.share(from));
+        self.contention.hear(medium, links, arrived, real_air, wait);
+        if wait < FREE_WAIT {
+            self.contention.clear_by(self.own_queue.drained_at().max(arrived));
+        }
+        // On a slowed channel a frame's start is too uncertain, and frames that merely touch seem to have waited.
+        if medium.grid.slowness == 0 {
+            self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
+        }
+        let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
+        let is_bare_home = heard.items.contains(&Item::Schedule(Schedule::Home));
+        self.slots.note_air(from, is_plain.then_some(air), is_bare_home || clock_in(heard).is_some());
+        self.slots.note_bid(from, heard.bid());
+    }
+
+    /// Takes its clock and its table, if it is a home frame.
+    fn hear_clock(
+        &mut self,
+        now: Time,
+        medium: &Medium,
+        links: &Links,
+        heard: &Heard,
+        wait: Option<Duration>,
+    ) {
+        let Some(clock) = clock_in(heard) else { return };
+        let lead = self.slots.clock.lead(
+            heard.arrived,
+            clock.micros,
+            medium.intervals.top_rate.packet_time(heard.bytes),
+            &medium.flight,
+        );
+        let Some(wait) = wait else { return self.slots.hear_foreign(now, lead) };
+        let table = heard.items.iter().find_map(|item| match item {
+            Item::Schedule(Schedule::Table(table)) => Some(&table[..]),
+            _ => None,
+        });
+        self.slots.hear_home(now, heard.from, clock, lead, table.unwrap_or_default());
+        if lead < 0 && !links.neighbours.contains(heard.from) {
+            self.slots.hear_foreign(now, lead + wait.as_micros() as i64);
+        }
+    }
+
+    /// A line for traces.
+    pub fn describe(&self, now: Time) -> String {
+        let Slots { grid, clock, .. } = &self.slots;
+        format!("guarded={} slowdown={} clock={}", self.slots.is_guarded(), grid.stretch(), clock.read(now))
+    }
+}
+
+/// The slot clock in a home frame.
+fn clock_in(heard: &Heard) -> Option<Clock> {
+    heard.items.iter().find_map(|item| match item {
+        Item::Schedule(Schedule::Clock(clock)) => Some(*clock),
+        _ => None,
+    })
+}

@@ -1,0 +1,141 @@
+//! Keeps claim messages from using up the room that claims need.
+//!
+//! A snapshot makes up for any of them, so a node keeps only the newest for absent teammates. And
+//! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
+
+use rille_claims::{Capacity, SNAPSHOT_SPACING};
+use rille_log::{Log, RunNo};
+use rille_types::{NodeId, NodeSet};
+use rille_wire::intervals::Class;
+
+use crate::{Run, Section, Store, table};
+
+/// Teammates are told of a disk with less than this many bytes. More hold millions of names, which fill the memory first.
+const SMALL_DISK: u64 = 4 << 30;
+
+/// The room of task names at which a node with this capacity can take no more.
+pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
+    // Most of an entry's room is used only while the checkpoints are rewritten, so claims stop at about twice the budget. A disk
+    // cannot be passed as a budget can, so there names stop while the checkpoints can still be rewritten.
+    let in_budget = budget.map_or(u64::MAX, |budget| budget.saturating_add(budget / 2));
+    in_budget.min(disk.map_or(u64::MAX, |disk| disk / 4 * 3))
+}
+
+/// What the entries of the claims take, with their copies in the checkpoints.
+pub fn count_room_of_tasks(log: &Log) -> u64 {
+    table::tagged(log, table::CLAIMS).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
+}
+
+impl Store {
+    /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
+    pub fn capacity(&self, said: Capacity) -> Capacity {
+        let bytes = self.disk_bytes();
+        let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
+        let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
+        let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
+        Capacity { budget: self.schema.team.disk_budget, disk }
+    }
+
+    /// What the log has, and may still take.
+    pub(super) fn disk_bytes(&self) -> u64 {
+        self.log.room().saturating_add(self.log.used())
+    }
+
+    /// How much of a run nobody needs any more, once it has been read here.
+    pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
+        let to = self.schema[self[no].name.kind].to;
+        if self.has_records(no) && self.may_be_promoted(to.unwrap_or(NodeSet::ANYBODY)) {
+            return 0;
+        }
+        // An entry's room is five times its size, so this much has a snapshot.
+        let enough = SNAPSHOT_SPACING * 3 / 2 + self.room.of_tasks;
+        let old = (self[no].name.kind == self.schema.claims).then(|| {
+            let kept = if self.has_room(Class::MissionCritical) { enough } else { self.claims_window() };
+            self.acked_in_range(no).min(self[no].durable().saturating_sub(kept))
+        });
+        self.acked_by_all(no).max(old.unwrap_or(0)).max(self.passed_by_observer(no))
+    }
+
+    /// The offset from which received claim messages are refused for want of room, if there is one.
+    pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
+        let run = &self[no];
+        // The last windows may pass the budget. They are what frees it.
+        let most = self.schema.team.disk_budget.map(|budget| budget.saturating_add(self.largest_record()));
+        let is_spent = self.log.is_disk_the_limit() || most.is_none_or(|most| self.log.used() > most);
+        match () {
+            () if !self.is_full(Class::MissionCritical) => None,
+            () if self.is_full(Class::Claims) && is_spent => Some(run.prefix()),
+            () => Some(
+                self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
+                    + self.claims_window(),
+            ),
+        }
+    }
+
+    /// Sets or removes an entry of the claims.
+    pub fn save_claims(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let room =
+            |value: Option<&[u8]>| value.map_or(0, |value| Log::room_for_entry(key.len() + value.len()));
+        let before = room(self.log.get(&table::key(table::CLAIMS, key)));
+        match value {
+            Some(value) => self.save_bytes(Section::Claims, key, value),
+            None => self.delete(Section::Claims, key),
+        }
+        self.room.of_tasks = self.room.of_tasks + room(value) - before;
+        self.charge_claims(before, room(value));
+    }
+
+    /// Whether a task with a new name must be refused. Its entry would stay for good, and take the room in which the
+    /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
+    pub fn are_tasks_too_many(&self) -> bool {
+        let table = self.room.of_tasks;
+        let fill_disk = table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_bytes()) });
+        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
+            return true;
+        }
+        let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
+        let Some(budget) = self.schema.team.disk_budget.filter(|_| is_spent) else {
+            return false;
+        };
+        table > budget / 4
+            && table + self.lasting_bytes()
+                > most_room_of_tasks(Capacity { budget: Some(budget), disk: None })
+    }
+
+    /// The room that the entries of the claims take, which is mostly that of task names.
+    pub fn room_of_tasks(&self) -> u64 {
+        self.room.of_tasks
+    }
+
+    /// The bytes of records that are owed, and of values.
+    fn lasting_bytes(&self) -> u64 {
+        let lasting = |(no, run): (RunNo, &Run)| {
+            let from = if self.schema.is_tabled(run.name.kind) { 0 } else { self.acked_by_all(no) };
+            self.log.held(no).iter().map(|held| held.end.saturating_sub(held.start.max(from))).sum::<u64>()
+        };
+        self.runs().filter(|(_, run)| run.name.kind != self.schema.claims).map(lasting).sum()
+    }
+
+    /// Takes the `disk_budget` that each teammate has said it has.
+    pub fn set_budgets(&mut self, budgets: impl Iterator<Item = (NodeId, u64)>) {
+        self.room.budgets = budgets.collect();
+    }
+
+    /// The least of those and this node's.
+    pub(crate) fn least_budget_in_team(&self) -> Option<u64> {
+        self.schema.team.disk_budget.into_iter().chain(self.room.budgets.values().copied()).min()
+    }
+
+    /// Says which nodes are neighbours now.
+    pub fn set_in_range(&mut self, nodes: NodeSet) {
+        self.room.in_range = nodes;
+    }
+
+    fn acked_in_range(&self, no: RunNo) -> u64 {
+        self.acked_by(no, self.teammates() & self.room.in_range)
+    }
+
+    fn claims_window(&self) -> u64 {
+        self.largest_record() / 4 / self.schema.team.nodes.len() as u64
+    }
+}

@@ -1,0 +1,51 @@
+//! What a node has pruned or skipped, and carries for a new or emptied teammate that has recalled it.
+//!
+//! Invariant: such bytes count as needed only towards teammates. To this node's readers they stay a gap, and they stay settled.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use rille_log::RunNo;
+
+use crate::{Run, Store};
+
+impl Run {
+    /// Whether the first byte that it needs is a recalled one.
+    pub fn is_fetching_recalled(&self) -> bool {
+        self.prefix() < self.pruned.max(self.durable())
+    }
+}
+
+impl Store {
+    /// Whether any pruned or skipped byte of a run is held or needed.
+    pub fn has_recalled(&self, no: RunNo) -> bool {
+        self[no].recalled_from.is_some()
+            || self.has_records(no) && self.passed_bytes(no).iter().any(|bytes| self.held(no).overlaps(bytes))
+    }
+
+    /// Of those bytes, drops the ones before `kept`, and needs the ones from `needed` on.
+    pub fn set_recalled(&mut self, no: RunNo, kept: u64, needed: u64) {
+        let (passed, had_any) = (self.passed_bytes(no), self.has_recalled(no));
+        self.runs.get_mut(no).recalled_from = passed.last().filter(|last| needed < last.end).map(|_| needed);
+        passed.into_iter().for_each(|bytes| self.log.discard(no, bytes.start..bytes.end.min(kept)));
+        if had_any || self.has_recalled(no) {
+            self.recount(no);
+        }
+    }
+
+    /// The bytes of a run that are needed for a teammate, unless they are held.
+    pub(crate) fn recalled(&self, no: RunNo) -> RangeSet<u64> {
+        let run = &self[no];
+        let Some(start) = run.recalled_from else { return RangeSet::new() };
+        let (pruned, wanted) = (0..run.pruned, start.max(run.delivered)..run.pruned.max(run.durable()));
+        let unlost = self.voids(no).gaps(&pruned).chain(self.skipped_as_pruned(no));
+        let within = |bytes: Range<u64>| bytes.start.max(wanted.start)..bytes.end.min(wanted.end);
+        unlost.map(within).filter(|bytes| !bytes.is_empty()).collect()
+    }
+
+    fn passed_bytes(&self, no: RunNo) -> RangeSet<u64> {
+        let mut passed = self.skipped_as_pruned(no);
+        passed.extend(Some(0..self[no].pruned).filter(|pruned| !pruned.is_empty()));
+        passed
+    }
+}

@@ -1,0 +1,39 @@
+//! A small store for unit tests, in this crate and those above it.
+
+use std::sync::Arc;
+
+use rille_log::{Log, RunNo, SimDisk};
+use rille_types::{BootId, NodeId, Radio, Team};
+use rille_wire::schema::Schema;
+use rille_wire::{Ancestry, RunName};
+
+use crate::Store;
+use crate::deltas::payload::Payload;
+use crate::record::Content;
+
+/// A store with an empty run of a teammate's `all` type.
+pub fn store_with_run() -> (Store, RunNo) {
+    let (nodes, radio) =
+        (vec!["a".into(), "b".into()], Radio { rate_bps: 1_000_000, mtu: 1500, broadcast: true });
+    let team = Team {
+        name: "test".into(),
+        nodes,
+        newcomers: 0,
+        roles: Default::default(),
+        types: Vec::new(),
+        radio,
+        radio_plan: Default::default(),
+        disk_faults: 1,
+        disk_budget: None,
+    };
+    let (schema, boot) = (Arc::new(Schema::new(Arc::new(team))), BootId::from_u64(1));
+    let name = RunName { kind: schema.claims, origin: NodeId(1), boot };
+    let log = Log::open(Arc::new(SimDisk::new(1)), None).unwrap();
+    let mut store = Store::open(log, schema, NodeId(0), boot).unwrap();
+    let no = store.meet(name, Ancestry::First);
+    (store, no)
+}
+
+pub fn content(payload: &'static [u8]) -> Content {
+    Content { key: String::new(), version: 0, payload: Payload::plain(payload.into()) }
+}

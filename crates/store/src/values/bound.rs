@@ -1,0 +1,201 @@
+//! Spares the team an epoch if a disk that may be a backup knows a bound on all that it can have forgotten (P4).
+//!
+//! An epoch makes the writes of those who have heard of it beat later ones. But `chown -R` after a crash leaves the same files as a backup of the
+//! last boot that is copied over them. So the disk notes *limits* a little ahead of its clocks, under a [`Lease`]. If that still holds, its node
+//! has gone no further, and need only start above them.
+//!
+//! Invariants:
+//! - A commit that has an own version above the limits ends their lease. So does one before a teammate's such value is shown.
+//! - While the past is bounded, every new version is above the limits that bound it. It ceases to be only where an epoch follows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rille_log::{Lease, Log, RunNo};
+use rille_types::{VERSIONS_PER_MS, Version, epoch_of};
+use serde::{Deserialize, Serialize};
+
+use crate::{Stage, Store, table};
+
+/// How far the limits are ahead. A node that keeps writing takes one more fsync this often.
+const LEASE_MS: u64 = 1000;
+const LEASE_VERSIONS: u64 = LEASE_MS * VERSIONS_PER_MS;
+
+/// A version for the bulk `latest` types, and one for the time-sensitive ones, which may follow a teammate's faster clock.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct VersionLimits {
+    pub bulk: u64,
+    pub urgent: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct PastBound {
+    /// The limit of bulk versions. The clock has been put above the other.
+    top: u64,
+    /// Whether the log had never met a teammate, and so may stand in for one that has.
+    is_new: bool,
+}
+
+pub struct PastBounds {
+    /// What this boot has noted last.
+    noted: Option<(Lease, VersionLimits)>,
+    /// The next commit ends that lease, whatever versions it has.
+    is_lease_ending: bool,
+    /// The highest versions given out that may be in no commit yet.
+    pub(super) given: VersionLimits,
+    past: Option<PastBound>,
+    /// The runs whose next value waits for the lease to end.
+    waiting: BTreeSet<RunNo>,
+    /// What may be shown now, and after the running commit. `None` for all, if the log has no stamp and so can have no bound.
+    showable: Option<Showable>,
+    showable_next: Option<Showable>,
+}
+
+/// The bulk values up to a limit, and those that each run had when a lease ended.
+#[derive(Clone, Default)]
+struct Showable {
+    limit: u64,
+    ends: BTreeMap<RunNo, u64>,
+}
+
+impl PastBounds {
+    pub(crate) fn load(log: &Log) -> Self {
+        let (noted, given, waiting, showable, showable_next) = Default::default();
+        let past = table::load(log, &table::BOUND);
+        Self { noted, is_lease_ending: false, given, past, waiting, showable, showable_next }
+    }
+
+    pub(crate) fn finish_commit(&mut self) {
+        self.showable.clone_from(&self.showable_next);
+    }
+}
+
+impl Store {
+    /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
+    pub(crate) fn renew_limits(&mut self) {
+        let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
+        let is_ending = std::mem::take(&mut self.bounds.is_lease_ending) && self.log.has_stamp();
+        let is_passed = |limits: VersionLimits| {
+            given.bulk > limits.bulk
+                || given.urgent > limits.urgent
+                || self.log.has_stamp() && self.may_show_above(limits, now)
+        };
+        if is_ending || noted.is_none_or(|(_, limits)| is_passed(limits)) {
+            let limits = VersionLimits {
+                bulk: now.max(self.above_past()) + LEASE_VERSIONS,
+                urgent: now.max(self.clock.lowest_of(false)) + LEASE_VERSIONS,
+            };
+            let note = (self.log.next_lease(noted.map(|(lease, _)| lease)), limits);
+            table::save(&mut self.log, &table::LIMITS, &note);
+            self.bounds.noted = Some(note);
+            let waiting = std::mem::take(&mut self.bounds.waiting).into_iter();
+            let ends = waiting.filter_map(|no| Some((no, self.get(no)?.durable()))).collect();
+            self.bounds.showable_next = self.log.has_stamp().then_some(Showable { limit: limits.bulk, ends });
+        }
+        let bulk = if self.versions.has_pending_below(u64::MAX) { given.bulk } else { 0 };
+        self.bounds.given = VersionLimits { bulk, urgent: 0 };
+    }
+
+    /// Has the next commit outdate every backup from before it, with one more fsync.
+    pub fn end_lease(&mut self) {
+        self.bounds.is_lease_ending = true;
+    }
+
+    /// Whether the log, if it is a backup at all, has each commit that has [ended a lease](Self::end_lease). The last boot's witness must still be there.
+    pub fn has_last_lease(&self) -> bool {
+        self.last_limits().is_some()
+    }
+
+    fn last_limits(&self) -> Option<VersionLimits> {
+        let (lease, limits) = table::load(&self.log, &table::LIMITS)?;
+        (self.is_of_last_boot() && self.log.has_lease(lease)).then_some(limits)
+    }
+
+    /// Whether the next commit may let teammates' values be shown that neither the `limits` nor a backup under their lease covers.
+    /// With clocks that agree, that spares a value the wait for a further commit.
+    fn may_show_above(&self, limits: VersionLimits, now: u64) -> bool {
+        let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+        let mut runs = kinds.flat_map(|kind| self.runs_of(kind));
+        !self.bounds.waiting.is_empty()
+            || self.ceiling.is_rising()
+            || now + LEASE_VERSIONS / 4 > limits.bulk && runs.any(|(_, run)| run.applied < run.top())
+    }
+
+    /// Whether the value that ends at `end` must stay out of the table until a commit has ended the lease.
+    pub(super) fn waits_for_lease(&mut self, no: RunNo, end: u64, version: Version) -> bool {
+        let is_beyond = |it: &Showable| version.refined() > it.limit && it.ends.get(&no) < Some(&end);
+        let must_wait = self.bounds.showable.as_ref().is_some_and(is_beyond)
+            && self.schema.is_bulk(self[no].name.kind)
+            && self[no].name.origin != self.me;
+        if must_wait {
+            self.bounds.waiting.insert(no);
+            self.values.put_off.insert(no);
+        }
+        must_wait
+    }
+
+    /// Notes a bulk version that the next commit saves, and that is sent or shown after that.
+    pub(crate) fn note_given(&mut self, version: Version) {
+        self.bounds.given.bulk = self.bounds.given.bulk.max(version.refined());
+    }
+
+    /// Looks for a bound, when a boot begins behind. The last boot's hold and witness must still be there.
+    pub(crate) fn bound_past(&mut self) {
+        let (owes_epoch, is_new) = match (self.hold_stage(), self.bounds.past) {
+            (None, _) => (false, false),
+            (Some(Stage::NewLog), _) => (false, true),
+            (Some(Stage::Behind), Some(past)) => (false, past.is_new),
+            _ => (true, false),
+        };
+        match self.last_limits().filter(|_| !owes_epoch) {
+            Some(limits) => {
+                let past = PastBound { top: limits.bulk, is_new };
+                table::save(&mut self.log, &table::BOUND, &past);
+                self.bounds.past = Some(past);
+                self.clock.outrank(limits.urgent);
+            }
+            None => self.unbound_past(),
+        }
+    }
+
+    /// The caller must see to it that an epoch follows.
+    pub(super) fn unbound_past(&mut self) {
+        if self.bounds.past.take().is_some() {
+            self.log.delete(&table::BOUND);
+        }
+    }
+
+    /// Whether the disk's last fault needs no epoch.
+    pub fn is_past_bounded(&self) -> bool {
+        self.bounds.past.is_some()
+    }
+
+    /// Gives the bound up for an epoch if the clock has gone back, since every key would get that lead. During the hold, the same
+    /// goes if another log of this node may have run, as a team in a later epoch suggests, or one that has met a new log's node.
+    pub(crate) fn review_bound(&mut self, wall_ms: u64) {
+        let (Some(past), standing) = (self.bounds.past, self.versions.standing()) else { return };
+        let has_gone_back = past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS;
+        let may_have_twin =
+            if past.is_new { standing.met.contains(self.me) } else { epoch_of(past.top) < standing.epoch };
+        match self.hold_stage() {
+            Some(Stage::Behind) if has_gone_back || may_have_twin => self.unbound_past(),
+            // A boot that has met nobody leaves that until it can tell of the epoch.
+            None | Some(Stage::Ending) if has_gone_back && self.roles().readers().contains(self.me) => {
+                self.unbound_past();
+                self.versions.start_epoch(self.me);
+            }
+            _ => {}
+        }
+    }
+
+    /// The lowest version that a bulk write may get.
+    pub(super) fn above_past(&self) -> u64 {
+        self.bounds.past.map_or(0, |past| past.top + 1)
+    }
+
+    /// How long it is until the wall clock passes the bound, unless it has gone back.
+    pub fn lead_of_bound(&self, wall_ms: u64) -> Duration {
+        let lead = self.above_past().saturating_sub(self.versions.at(wall_ms)).div_ceil(VERSIONS_PER_MS);
+        Duration::from_millis(if lead <= 2 * LEASE_MS { lead } else { 0 })
+    }
+}

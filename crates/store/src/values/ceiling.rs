@@ -1,0 +1,173 @@
+//! Keeps a time-sensitive write above the values that were shown before a crash (P4).
+//!
+//! A teammate's time-sensitive value is shown without being saved, so a crash can take its version. The disk holds a
+//! *ceiling* instead, which commits keep a little ahead of the versions that are coming in.
+//!
+//! A key that is far ahead of the clock has a ceiling of its own, so that a restart gives its lead to no other key.
+//!
+//! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's versions start there.
+
+use std::time::Duration;
+
+use rille_log::Log;
+use rille_types::{TypeId, VERSIONS_PER_MS};
+use rille_wire::intervals::Class;
+use rille_wire::schema::Schema;
+use rustc_hash::FxHashMap;
+
+use super::clock::Stamp;
+use super::digest::key_hash;
+use crate::{Store, table};
+
+/// How far a commit puts the ceiling ahead of the clock. A node that only listens commits this often,
+/// and a boot that follows sooner starts with versions that are up to this far ahead.
+pub(super) const HEADROOM_TIME: Duration = Duration::from_secs(4);
+pub(super) const HEADROOM: u64 = HEADROOM_TIME.as_millis() as u64 * VERSIONS_PER_MS;
+/// The same above a version that is ahead, in versions. Those rise by one for each write, and not with the time. It stands for
+/// 4 ms, which is less than a restart takes, so the leads of restarts do not add up.
+pub(super) const LEAD_HEADROOM: u64 = 4 * VERSIONS_PER_MS;
+/// A ceiling has this many steps in its headroom, so that few commits write it. The last is the time for a commit to raise it.
+const STEPS: u64 = 4;
+
+/// The least ceiling that leaves time for a commit after `version`, and the one that such a commit sets.
+fn heights(version: u64, headroom: u64) -> (u64, u64) {
+    let step = headroom / STEPS;
+    (version.saturating_add(step), version.saturating_add(headroom) / step * step)
+}
+
+pub struct Ceiling {
+    /// Whether the team has time-sensitive `latest` types.
+    is_needed: bool,
+    durable: u64,
+    /// What it is once the running commit has ended.
+    committing: u64,
+    /// The highest [`heights`] of the versions that have come in.
+    least: u64,
+    wanted: u64,
+    /// The ceilings of single keys, by their types and hashes.
+    keys: FxHashMap<(TypeId, u64), KeyCeiling>,
+    /// Those that have been raised since the last commit began, and those in the running commit, each with its height.
+    raised: Vec<((TypeId, u64), u64)>,
+    raising: Vec<((TypeId, u64), u64)>,
+}
+
+#[derive(Default)]
+struct KeyCeiling {
+    durable: u64,
+    staged: u64,
+}
+
+impl Ceiling {
+    pub(crate) fn load(log: &Log, schema: &Schema) -> Self {
+        let is_needed = schema.urgent_latest().next().is_some();
+        let durable = table::load(log, &[table::CEILING]).unwrap_or(0);
+        let (keys, raised, raising) = Default::default();
+        Self { is_needed, durable, committing: durable, least: 0, wanted: 0, keys, raised, raising }
+    }
+
+    pub(crate) fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    /// Notes a version that has come in. Returns whether it may be shown at once. If not, it may after the next commit.
+    fn admit(&mut self, Stamp { version, is_ahead }: Stamp) -> bool {
+        let (least, wanted) = heights(version, if is_ahead { LEAD_HEADROOM } else { HEADROOM });
+        (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
+        version <= self.durable
+    }
+
+    /// Whether a commit must start now, so that values need not wait for one.
+    pub fn is_low(&self) -> bool {
+        self.least > self.committing || !self.raised.is_empty()
+    }
+
+    /// Whether the commit that has begun raises it, or that of a key.
+    pub(super) fn is_rising(&self) -> bool {
+        self.committing > self.durable || !self.raising.is_empty()
+    }
+
+    /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
+    /// other commits.
+    pub(crate) fn begin_commit(&mut self, log: &mut Log, now: u64) {
+        self.raising = std::mem::take(&mut self.raised);
+        let wanted = self.wanted.max(heights(now, HEADROOM).1);
+        if self.is_needed && wanted > self.committing {
+            self.committing = wanted;
+            table::save(log, &[table::CEILING], &wanted);
+        }
+    }
+
+    pub(crate) fn finish_commit(&mut self) {
+        self.durable = self.committing;
+        for (key, height) in std::mem::take(&mut self.raising) {
+            self.keys.entry(key).and_modify(|ceiling| ceiling.durable = height);
+        }
+    }
+}
+
+impl Store {
+    /// Notes a teammate's time-sensitive value. Returns whether it may be shown at once. If not, it may after the next commit.
+    pub fn hear_urgent(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> bool {
+        self.clock.hear(kind, key, stamp);
+        if self.has_floors(kind) {
+            self.clock.note_floored(stamp.version);
+        }
+        match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
+            true => self.admit_lead(kind, key, stamp.version),
+            false => self.ceiling.admit(stamp),
+        }
+    }
+
+    /// Keeps a key's own ceiling above a version that is far ahead. Returns whether that is durable.
+    pub(super) fn admit_lead(&mut self, kind: TypeId, key: &str, version: u64) -> bool {
+        let key = (kind, key_hash(key));
+        // No pruning frees a ceiling, so a new one stays out of the room that poses and the transit rely on.
+        if !self.ceiling.keys.contains_key(&key) && !self.has_room(Class::MissionCritical) {
+            self.clock.outrank(version);
+            return self.ceiling.admit(Stamp { version, is_ahead: true });
+        }
+        let entry = self.key_ceiling_entry(key);
+        let ceiling = self.ceiling.keys.entry(key).or_default();
+        let (least, wanted) = heights(version, LEAD_HEADROOM);
+        if least > ceiling.staged {
+            ceiling.staged = wanted;
+            table::save(&mut self.log, &entry, &ceiling.staged);
+            self.ceiling.raised.push((key, ceiling.staged));
+        }
+        version <= ceiling.durable
+    }
+
+    pub(crate) fn load_key_ceilings(&mut self) {
+        for (entry, height) in table::load_tagged(&self.log, table::KEY_CEILING) {
+            if let Some((number, hash)) = entry.split_first_chunk()
+                && let (Some(kind), Ok(hash)) = (self.kind_of(u16::from_be_bytes(*number)), hash.try_into())
+            {
+                let hash = u64::from_be_bytes(hash);
+                self.ceiling.keys.insert((kind, hash), KeyCeiling { durable: height, staged: height });
+                self.clock.add_lead(kind, hash, height);
+            }
+        }
+    }
+
+    /// No time-sensitive value with a higher version has been shown.
+    pub fn highest_shown(&self) -> u64 {
+        self.ceiling.keys.values().map(|ceiling| ceiling.durable).fold(self.clock.top(), u64::max)
+    }
+
+    /// Forgets the leads that the clock has passed, with their ceilings, `elapsed` after the last call.
+    pub fn sweep_leads(&mut self, elapsed: Duration) {
+        if self.wall_ms > 0 {
+            self.clock.run_on(elapsed, self.versions.at(self.wall_ms));
+        }
+        self.clock.sweep(elapsed);
+        let Ceiling { keys, committing, .. } = &mut self.ceiling;
+        let passed = keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= *committing);
+        let mut passed: Vec<_> = passed.map(|(key, _)| key).collect();
+        passed.sort_unstable();
+        passed.into_iter().for_each(|key| self.log.delete(&self.key_ceiling_entry(key)));
+    }
+
+    fn key_ceiling_entry(&self, (kind, hash): (TypeId, u64)) -> Vec<u8> {
+        [&[table::KEY_CEILING][..], &self.type_prefix(kind), &hash.to_be_bytes()].concat()
+    }
+}

@@ -1,0 +1,231 @@
+//! Gives `latest` writes their versions (P4).
+//!
+//! A version is an *epoch*, a time and a counter. The team stays in epoch 0 until a disk fails. The node that has lost its past
+//! then starts a new one, in which its writes beat all that it has forgotten: see [`hold`](super::hold).
+//!
+//! Invariants:
+//! - A bulk record's version never changes. A write that needs a higher one is written again.
+//! - A write's version is above every version of its key that is in the table or on its way there.
+//! - Only a hold's end raises the team's epoch, or later the end of its [bound](super::bound). No version and no floor does, so a client cannot use the epochs up.
+
+use rille_log::Log;
+use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, Version, version_at};
+use rille_wire::{Floor, LAST_EPOCH, MAX_VERSION, Standing};
+use rustc_hash::FxHashMap;
+
+use super::clock::Stamp;
+use super::coarse::refined;
+use super::tombstone::{deleted_key, plain_key, tombstone_key};
+use crate::{Store, table};
+
+pub struct Versions {
+    standing: Standing,
+    /// The epoch in the last commit that was begun.
+    saved_epoch: u64,
+    /// For each origin, the highest version heard from it, [refined].
+    tops: Vec<u64>,
+    /// The teammates whose tops have risen since the last commit began.
+    risen: NodeSet,
+    /// For each type and key, the highest version that this node has written and not yet entered in the table. A
+    /// deletion is also listed under its tombstone's key.
+    pending: Vec<FxHashMap<String, u64>>,
+    /// The highest own version that a client has shown, and that this disk had not given out.
+    shown: u64,
+    /// The last version of a time-sensitive `none` type. A boot starts above those of its survivors.
+    last_local: u64,
+}
+
+impl Versions {
+    pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
+        // The table's values do not show a top once its key has been deleted.
+        let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
+        let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
+        tops[me.index()] = own_top;
+        Self {
+            standing,
+            saved_epoch: standing.epoch,
+            tops: tops.into_iter().map(refined).collect(),
+            risen: NodeSet::EMPTY,
+            pending: vec![FxHashMap::default(); types],
+            shown: 0,
+            last_local: 0,
+        }
+    }
+
+    pub fn save(&mut self, log: &mut Log, me: NodeId) {
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.saved_epoch = self.standing.epoch;
+        for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
+            table::save(log, &[table::STANDING, node.0], &self.top(node));
+        }
+    }
+
+    /// Whether a sleep would forget an epoch.
+    pub(crate) fn is_unsaved(&self) -> bool {
+        self.saved_epoch != self.standing.epoch
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn learn(&mut self, standing: Standing) {
+        self.standing = self.standing.join(standing);
+    }
+
+    /// The version that stands for a Unix time in the present epoch.
+    pub fn at(&self, wall_ms: u64) -> u64 {
+        version_at(self.standing.epoch.min(LAST_EPOCH), wall_ms)
+    }
+
+    pub fn top(&self, origin: NodeId) -> u64 {
+        self.tops[origin.index()]
+    }
+
+    pub fn tops(&self) -> &[u64] {
+        &self.tops
+    }
+
+    /// Makes every later write of a time-sensitive `none` type outrank `version`.
+    pub fn raise_local(&mut self, version: u64) {
+        self.last_local = self.last_local.max(version);
+    }
+
+    /// Returns whether the version is above the origin's top.
+    pub(crate) fn hear(&mut self, origin: NodeId, version: Version) -> bool {
+        let (top, version) = (&mut self.tops[origin.index()], version.refined());
+        let has_risen = std::mem::replace(top, version.max(*top)) < version;
+        if has_risen {
+            self.risen.insert(origin);
+        }
+        has_risen
+    }
+
+    /// Starts an epoch above all that have been heard of.
+    pub(super) fn start_epoch(&mut self, me: NodeId) {
+        self.learn(Standing { epoch: self.standing.epoch + 1, ..self.standing });
+        self.hear(me, self.at(0).into());
+    }
+
+    /// Whether a write or a deletion of the key is on its way to the table.
+    pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending(kind, key).is_some()
+    }
+
+    /// The highest version of those.
+    pub(super) fn pending(&self, kind: TypeId, key: &str) -> Option<u64> {
+        self.pending[kind.index()].get(plain_key(key)).copied()
+    }
+
+    pub(super) fn is_deletion_pending(&self, kind: TypeId, key: &str) -> bool {
+        self.pending[kind.index()].contains_key(&tombstone_key(key))
+    }
+
+    pub(super) fn has_pending_below(&self, version: u64) -> bool {
+        self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
+    }
+
+    /// Notes that a write of this boot is in the table.
+    pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
+        let pending = &mut self.pending[kind.index()];
+        for key in deleted_key(key).into_iter().chain([key]) {
+            if pending.get(key).is_some_and(|pending| *pending <= version) {
+                pending.remove(key);
+            }
+        }
+    }
+
+    /// Forgets the writes of a type that damage has kept out of the table.
+    pub(super) fn forget_pending(&mut self, kind: TypeId) {
+        self.pending[kind.index()].clear();
+    }
+}
+
+pub fn epoch_of(version: impl Into<Version>) -> u64 {
+    version.into().epoch()
+}
+
+/// The same time of the epoch that begins at `start`.
+pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
+    start + version.time()
+}
+
+/// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
+/// coarse, and on the air it would look like the mark of a survivor.
+fn floor_of(after: u64) -> u64 {
+    refined(after).clamp(FIRST_VERSION, MAX_VERSION)
+}
+
+impl Store {
+    /// The version of a new write that is not time-sensitive, whose client has seen `after`. The caller must reserve its place next.
+    pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
+        let key = plain_key(key);
+        let pending = self.versions.pending(kind, key);
+        let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
+        let seen = known.fold(floor_of(after), u64::max);
+        self.review_bound(wall_ms);
+        let version = self.versions.at(wall_ms).max(seen + 1).max(self.above_past());
+        self.begin_write(kind, key, version);
+        version
+    }
+
+    /// The version of a new write of a shared time-sensitive type.
+    pub fn stamp_urgent(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> Stamp {
+        let key = if self.schema[kind].policy == Policy::Latest { key } else { "" };
+        self.stamp_on_clock(kind, key, after, self.versions.at(wall_ms))
+    }
+
+    pub(super) fn has_floors(&self, kind: TypeId) -> bool {
+        self.schema.is_urgent_latest(kind) && self.schema.is_lasting(kind)
+    }
+
+    fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
+        let stamp = self.clock.stamp((kind, self.has_floors(kind)), key, floor_of(after), wall);
+        if self.schema.is_urgent_latest(kind) {
+            self.bounds.given.urgent = self.bounds.given.urgent.max(stamp.version);
+        }
+        if self.clock.is_far(stamp.version) {
+            self.admit_lead(kind, key, stamp.version);
+        }
+        stamp
+    }
+
+    /// The version under which a held time-sensitive value is written again. One that `may_have_replies` only passes the clock.
+    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, may_have_replies: bool) -> Stamp {
+        self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { self.versions.at(self.wall_ms) })
+    }
+
+    /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.
+    pub fn next_local_version(&mut self, after: u64, wall_ms: u64) -> u64 {
+        let last = self.versions.last_local.max(self.clock.top()).max(floor_of(after));
+        self.versions.last_local = self.versions.at(wall_ms).max(last + 1);
+        self.versions.last_local
+    }
+
+    /// Notes that the disk is old, if a client has seen a version of this node's that it has not given out.
+    pub fn heed_floor(&mut self, &Floor { kind, origin, version, .. }: &Floor) {
+        let given =
+            if self.schema.is_bulk_latest(kind) { self.versions.top(self.me) } else { self.clock.top() };
+        let (version, is_shared) = (refined(version), self.schema[kind].policy != Policy::None);
+        if is_shared && origin == self.me && version > given.max(self.versions.shown) {
+            self.versions.shown = version;
+            self.note_lost_past();
+        }
+    }
+
+    /// Notes a write that has its version. The caller must reserve its place next.
+    pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
+        for key in deleted_key(key).into_iter().chain([key]) {
+            let pending = self.versions.pending[kind.index()].entry(key.to_owned()).or_default();
+            *pending = version.max(*pending);
+        }
+        if self.schema.is_bulk(kind) {
+            self.versions.hear(self.me, version.into());
+            self.note_given(version.into());
+            let no = self.own_run(kind);
+            self.hold_from(no, self[no].end);
+            self.note_fresh_write(no, self[no].end);
+        }
+    }
+}

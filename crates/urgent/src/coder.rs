@@ -1,0 +1,162 @@
+//! Codes this node's time-sensitive records on other threads, while their commit runs.
+//!
+//! A record is coded once, by whichever thread asks first. So a driver that runs no [`Coders`] gets the same frames.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rille_types::{FIRST_VERSION, Policy, Time, TypeDef, VERSIONS_PER_MS};
+use rille_wire::codec::{Put, Take};
+use rille_wire::{Coding, Record, RecordId};
+
+use super::{EarlierBoots, MOST_BOOTS, coding};
+
+/// Added to twice the length of an `all` record's key, if the boots that it names follow.
+const HAS_BOOTS: u64 = 512;
+
+/// One record, on its way from its plain bytes to the form in which it stands alone.
+#[derive(Clone)]
+pub struct Coder {
+    pub plain: Bytes,
+    coded: Arc<OnceLock<(Coding, Bytes)>>,
+}
+
+/// A record with what its plain bytes say about it.
+pub(super) struct Whole {
+    pub record: Record,
+    /// The boots that an `all` record names.
+    pub earlier: Option<EarlierBoots>,
+    /// The age that a survivor had when the feed's boot began.
+    pub age_millis: u64,
+    /// Whether a survivor is [doubted](super::doubts).
+    pub is_doubted: bool,
+    /// Whether its version may be ahead of its origin's clock.
+    pub is_ahead: bool,
+}
+
+/// The coding that the records of a commit need before they are sent. A driver may do it on other threads.
+#[derive(Clone, Default)]
+pub struct Coders(Vec<Coder>);
+
+impl Coder {
+    pub fn new(def: &TypeDef, record: &Record, earlier: Option<&EarlierBoots>, is_ahead: bool) -> Self {
+        Self::behind(Vec::new(), def, record, earlier, is_ahead)
+    }
+
+    /// For a record of an earlier boot, which was `age` old when this boot began.
+    pub fn of_survivor(
+        def: &TypeDef,
+        record: &Record,
+        earlier: Option<&EarlierBoots>,
+        age: Duration,
+        is_doubted: bool,
+    ) -> Self {
+        let mut head = [&[0][..], &record.id.boot.0].concat();
+        head.put_varint(age.as_millis() as u64 * 2 + u64::from(is_doubted));
+        Self::behind(head, def, record, earlier, true)
+    }
+
+    fn behind(
+        mut plain: Vec<u8>,
+        def: &TypeDef,
+        record: &Record,
+        earlier: Option<&EarlierBoots>,
+        is_ahead: bool,
+    ) -> Self {
+        plain.reserve(record.key.len() + record.payload.len() + 16);
+        if def.policy == Policy::All {
+            plain.put_varint(record.id.seq);
+        }
+        // Most versions have no counter. It comes last, where it shifts no payload against the base of its delta.
+        // Nearly all have the bit of the first version, which would take a byte.
+        let (millis, counter) =
+            ((record.version ^ FIRST_VERSION) / VERSIONS_PER_MS, (record.version % VERSIONS_PER_MS) as u16);
+        plain.put_varint(millis * 2 + u64::from(counter > 0));
+        // A byte of its own would shift the payload against the base of its delta.
+        let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
+        if def.policy == Policy::All && earlier.is_none_or(|earlier| !earlier.is_empty()) {
+            // A count of 0 so stands for a record whose boots are not known.
+            let earlier = earlier.map_or(&[][..], |earlier| earlier);
+            plain.put_varint(length + HAS_BOOTS);
+            plain.push(earlier.len() as u8);
+            for (boot, last) in earlier {
+                plain.extend(boot.0);
+                plain.put_varint(*last);
+            }
+        } else {
+            plain.put_varint(length);
+        }
+        plain.extend_from_slice(record.key.as_bytes());
+        plain.extend_from_slice(&record.payload);
+        if counter > 0 {
+            plain.extend(counter.to_le_bytes());
+        }
+        let plain = Bytes::from(plain);
+        let coded =
+            if def.compress { OnceLock::new() } else { OnceLock::from((Coding::Plain, plain.clone())) };
+        Self { plain, coded: Arc::new(coded) }
+    }
+
+    pub fn coded(&self) -> (Coding, Bytes) {
+        self.coded.get_or_init(|| coding::alone(&self.plain)).clone()
+    }
+}
+
+impl Whole {
+    /// What any `plain` form of it has before and after the payload.
+    pub fn around_payload(&self, plain: &[u8]) -> [Vec<u8>; 2] {
+        let has_counter = !self.record.version.is_multiple_of(VERSIONS_PER_MS);
+        let end = plain.len() - usize::from(has_counter) * size_of::<u16>();
+        [plain[..end - self.record.payload.len()].to_vec(), plain[end..].to_vec()]
+    }
+
+    /// Reads the plain bytes of a record in the feed of `id`'s stream and boot.
+    pub fn decode(bytes: &Bytes, id: RecordId, is_latest: bool, expires: Option<Time>) -> Option<Self> {
+        let mut input = Take(bytes.strip_prefix(&[0]).unwrap_or(bytes));
+        let is_survivor = input.0.len() < bytes.len();
+        let (boot, age) = if is_survivor { (input.boot()?, input.varint()?) } else { (id.boot, 0) };
+        let seq = if is_latest { None } else { Some(input.varint()?) };
+        let (time, word) = (input.varint().filter(|time| time >> 54 == 0)?, input.varint()?);
+        let mut version = (time / 2 * VERSIONS_PER_MS) ^ FIRST_VERSION;
+        if time % 2 == 1 {
+            let (rest, counter) = input.0.split_last_chunk()?;
+            (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
+        }
+        let (seq, length) = (seq.unwrap_or(version), word.checked_sub(HAS_BOOTS).unwrap_or(word));
+        let mut earlier = (!is_latest).then(EarlierBoots::default);
+        if word >= HAS_BOOTS {
+            let count = input.byte().filter(|count| usize::from(*count) <= MOST_BOOTS)?;
+            let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
+            earlier = (count > 0).then_some(boots);
+        }
+        let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
+        let id = RecordId { boot, seq, ..id };
+        let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
+        (seq > 0).then_some(Self {
+            record,
+            earlier,
+            age_millis: age / 2,
+            is_doubted: age % 2 == 1,
+            is_ahead: length % 2 == 1,
+        })
+    }
+}
+
+impl Coders {
+    /// The bytes that are yet to be coded.
+    pub fn bytes(&self) -> usize {
+        self.0.iter().filter(|coder| coder.coded.get().is_none()).map(|coder| coder.plain.len()).sum()
+    }
+
+    /// Returns once all are coded, by this thread or another.
+    pub fn run(&self) {
+        self.0.iter().for_each(|coder| drop(coder.coded()));
+    }
+}
+
+impl FromIterator<Coder> for Coders {
+    fn from_iter<I: IntoIterator<Item = Coder>>(coders: I) -> Self {
+        Self(Vec::from_iter(coders))
+    }
+}

@@ -1,0 +1,451 @@
+//! Replication of time-sensitive records (P2).
+//!
+//! Listeners do not normally write these records to disk: that would cost a commit for each pose. An origin whose
+//! application waits for replication asks them to.
+
+mod copies;
+mod far;
+mod lapsed;
+mod placement;
+mod refill;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Range};
+use std::time::Duration;
+
+use rille_link::Links;
+use rille_log::work::counted;
+use rille_store::Store;
+use rille_store::record::{MOST_OVERHEAD_BYTES, numbered_key, with_placement};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
+use rille_wire::intervals::{Class, ms};
+use rille_wire::schema::BRIEF;
+use rille_wire::{CallId, Draft, Envelope, Item, Notice, Receipt, Record, RecordId, RunName};
+
+pub use self::copies::ConfirmedCopies;
+use self::far::FarQuestion;
+use self::lapsed::LapsedRecords;
+use self::placement::{OpenParts, Placement};
+use super::feed::{Feed, Held};
+use super::sweep::Sweeper;
+use super::{Urgent, Whole, assemble};
+
+/// How long an answer may take before the question is put again.
+const ASK_GAP: Duration = ms(100);
+/// So many of the newest waits are asked about in each round. They fit the room that a frame keeps for questions.
+const FIRST_ASKED: usize = 2;
+/// A wait outlasts its last question by this much, since a slow disk or a long queue can hold up the answer.
+const ANSWER_TIME: Duration = Duration::from_secs(4);
+/// After this long a question goes by every radio, this often. The best one may have failed, which takes seconds to show.
+const DETOUR_GAP: Duration = ms(400);
+/// Records that have had no room are not measured again for this long.
+const ROOM_PAUSE: Duration = ms(1000);
+/// A version that has left is sought so many parts before the newest. A key that is further apart is not busy.
+const OLDER_VERSION_PARTS: usize = 1024;
+
+#[derive(Default)]
+pub struct Confirmations {
+    waits: BTreeMap<CallId, Wait>,
+    /// When the last round of questions began, and the neighbours that it has yet to reach.
+    asked_at: Time,
+    unasked: NodeSet,
+    /// The wait whose question did not fit the last frame.
+    next_asked: Option<CallId>,
+    /// The teammates whose disks count, as of the last sweep.
+    keepers: NodeSet,
+    /// For each radio, when questions last went by it to a node whose usual way is another.
+    detours: BTreeMap<(usize, NodeId), Time>,
+    pub(super) staged: Vec<Save>,
+    /// Not yet reported, each with the time at which it became durable.
+    pub(super) saved: Vec<(Save, Time)>,
+    /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
+    logged: BTreeMap<(TypeId, NodeId, BootId, String), LoggedPart>,
+    sweeper: Sweeper<(TypeId, NodeId, BootId, String)>,
+    pub(super) lapsed: LapsedRecords,
+}
+
+#[derive(Default)]
+struct LoggedPart {
+    rank: (u64, u64),
+    /// The boot of the feed that it was taken from.
+    feed: Option<BootId>,
+    /// By when it has expired, with a margin for the doubt about its age.
+    until: Time,
+}
+
+/// A record that has yet to be logged.
+struct UnsavedCopy {
+    /// The indices of its feed and its first part.
+    part: (usize, usize),
+    record: Record,
+    placement: Vec<u8>,
+}
+
+#[derive(PartialEq)]
+pub struct Save {
+    /// The radio by which the question came, if that is not the usual way to its origin.
+    detour: Option<usize>,
+    as_guest: bool,
+    kind: TypeId,
+    origin: NodeId,
+    boot: BootId,
+    seq: u64,
+}
+
+struct Wait {
+    receipt: Receipt,
+    /// The one node whose answer counts, if it is not any.
+    named: Option<NodeId>,
+    /// No later than one lifetime from the call, or a wait on a key that keeps being rewritten would never end.
+    ends: Time,
+    began: Time,
+    /// The first parts of the records asked about: this one, or newer versions of it.
+    asked: Vec<u64>,
+    far: FarQuestion,
+    /// Until when an answer may be on its way.
+    answered_by: Time,
+    /// Whether it has nothing left to ask about, and waits only for that.
+    is_over: bool,
+}
+
+impl Confirmations {
+    fn has_questions(&self) -> bool {
+        self.waits.values().rev().any(|wait| !wait.is_over)
+    }
+
+    pub(super) fn sweep(&mut self, now: Time, store: &Store) {
+        self.keepers = store.keeping_teammates();
+        self.lapsed.sweep(now);
+        self.sweeper.retain(&mut self.logged, |_, logged| now < logged.until);
+        self.saved.retain(|(save, at)| save.detour.is_none() || now < *at + DETOUR_GAP * 2);
+    }
+
+    /// When the questions are next put to any of `listeners` whose usual way is another radio.
+    fn detour_due(&self, links: &Links, listeners: NodeSet) -> Time {
+        let Some(oldest) = self.waits.values().next().filter(|_| self.has_questions()) else {
+            return Time::NEVER;
+        };
+        let last =
+            |node| self.detours.get(&(links.radio, node)).map_or(oldest.began, |at| oldest.began.max(*at));
+        (listeners - links.talkers()).iter().map(|node| last(node) + DETOUR_GAP).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether a frame for `listeners` should carry the questions.
+    ///
+    /// Without broadcast each neighbour costs two frames. So one is asked at first, and all if it gives no answer.
+    fn take_turn_to_ask(&mut self, now: Time, listeners: NodeSet, neighbours: NodeSet) -> bool {
+        if !self.has_questions() {
+            self.unasked = NodeSet::EMPTY;
+        } else if now >= self.asked_at + ASK_GAP && !listeners.is_empty() {
+            let is_unanswered = self.waits.values().any(|wait| !wait.asked.is_empty());
+            (self.asked_at, self.unasked) = (now, if is_unanswered { neighbours } else { listeners });
+        }
+        let is_turn = !(self.unasked & listeners).is_empty();
+        self.unasked -= listeners;
+        is_turn
+    }
+}
+
+impl Urgent {
+    /// Starts a wait. Returns false if its record has expired already.
+    pub fn wait(&mut self, now: Time, call: CallId, receipt: Receipt, named: Option<NodeId>) -> bool {
+        let is_live = self.is_answerable(now, &receipt);
+        if is_live {
+            let ends = self.expires(receipt.id.kind, now.0 as i64);
+            let (asked, far, answered_by, is_over) = Default::default();
+            self.confirmations
+                .waits
+                .insert(call, Wait { receipt, named, ends, began: now, asked, far, answered_by, is_over });
+        }
+        is_live
+    }
+
+    pub fn cancel_wait(&mut self, call: CallId) {
+        self.confirmations.waits.remove(&call);
+    }
+
+    /// Whether a record that would answer a wait for `receipt` lives, or is yet to leave.
+    fn is_answerable(&self, now: Time, receipt: &Receipt) -> bool {
+        let is_held =
+            self.thinning.get(&receipt.id.kind).is_some_and(|thinning| thinning.is_held(&receipt.key));
+        is_held && receipt.id.boot == self.boot
+            || self.revivals.has(receipt.id.kind)
+            || self.stand_in(now, receipt).is_some()
+    }
+
+    /// The first part of the living own record that would answer a wait for `receipt`.
+    fn stand_in(&self, now: Time, receipt @ Receipt { id, key, .. }: &Receipt) -> Option<u64> {
+        let own = &self.feeds[self.find_feed(id.kind, self.me, self.boot).ok()?];
+        let is_its = |part: &Held| (part.record_boot, part.record_seq) == (id.boot, id.seq);
+        let position = match own.is_latest {
+            true => own.position(own.newest(key).filter(|(version, _)| *version >= receipt.version)?.1),
+            false if id.boot != self.boot => {
+                counted(own.parts.iter()).position(|part| !part.superseded && is_its(part))?
+            }
+            // Records are in order, after the survivors and the old copies of those that were sent again.
+            false => own.parts.partition_point(|part| {
+                part.superseded || part.record_boot != id.boot || part.record_seq < id.seq
+            }),
+        };
+        let part = own.parts.get(position).filter(|part| part.index == 0 && part.is_live(now))?;
+        let is_it = if own.is_latest { own.newest(key)?.1 == part.seq } else { is_its(part) };
+        is_it.then_some(part.seq)
+    }
+
+    /// The first part of the record to ask about. A busy key's newest version may never have left when a frame is made.
+    fn asked_about(&self, now: Time, receipt: &Receipt) -> Option<u64> {
+        let newest = self.stand_in(now, receipt)?;
+        let own = &self.feeds[self.find_feed(receipt.id.kind, self.me, self.boot).ok()?];
+        let line = own.parts[own.position(newest)].line;
+        let has_left = |parts: Range<usize>| own.parts.range(parts).all(|part| part.aired < Time::NEVER);
+        let mut versions = counted(own.parts.range(..=own.position(newest)))
+            .rev()
+            .take(OLDER_VERSION_PARTS)
+            .take_while(|part| part.seq >= line)
+            .filter(|part| part.line == line);
+        let first = versions.find(|part| own.record_at(part.seq).is_some_and(has_left))?;
+        (first.record_seq >= receipt.id.seq).then_some(first.seq)
+    }
+
+    /// Ends the waits whose records have expired, or that name a node which is none of the `readers` any more.
+    pub fn expire_waits(&mut self, now: Time, readers: NodeSet, mut notify: impl FnMut(Notice)) {
+        let mut waits = std::mem::take(&mut self.confirmations.waits);
+        let has_ended = |_: &CallId, wait: &mut Wait| {
+            wait.is_over = wait.ends <= now || !self.is_answerable(now, &wait.receipt);
+            wait.named.is_some_and(|node| !readers.contains(node)) || wait.is_over && wait.answered_by <= now
+        };
+        waits.extract_if(.., has_ended).for_each(|(call, _)| notify(Notice::Unconfirmed(call)));
+        self.confirmations.waits = waits;
+    }
+
+    /// When a question or an answer is worth a frame for `audience`.
+    pub(super) fn confirmations_due(&self, links: &Links, audience: NodeSet) -> Time {
+        let neighbours = audience & links.neighbours;
+        let listeners = neighbours & links.talkers();
+        let Confirmations { asked_at, unasked, saved, .. } = &self.confirmations;
+        let question = match () {
+            () if !self.confirmations.has_questions() || listeners.is_empty() => Time::NEVER,
+            () if (*unasked & listeners).is_empty() => *asked_at + ASK_GAP,
+            () => *asked_at,
+        };
+        let answers = saved.iter().filter(|(save, _)| match save.detour {
+            Some(radio) => radio == links.radio && neighbours.contains(save.origin),
+            None => listeners.contains(save.origin),
+        });
+        answers
+            .map(|(_, at)| *at)
+            .fold(question.min(self.confirmations.detour_due(links, neighbours)), Time::min)
+    }
+
+    /// Adds what `audience` is owed. An origin that is no neighbour any more asks again when it is back.
+    pub(super) fn fill_confirmations(
+        &mut self,
+        now: Time,
+        links: &Links,
+        audience: NodeSet,
+        draft: &mut Draft,
+    ) {
+        self.confirmations.saved.retain(|&(Save { detour, as_guest, kind, origin, boot, seq }, _)| {
+            let is_told = audience.contains(origin)
+                && detour.is_none_or(|radio| radio == links.radio)
+                && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
+            !is_told && links.all_neighbours.contains(origin)
+        });
+        let listeners = audience & links.neighbours;
+        let is_detour = self.confirmations.detour_due(links, listeners) <= now;
+        if is_detour {
+            self.confirmations.detours.extend(listeners.iter().map(|node| ((links.radio, node), now)));
+        }
+        if self.confirmations.take_turn_to_ask(now, listeners & links.talkers(), links.all_neighbours)
+            || is_detour
+        {
+            self.fill_questions(now, links.all_neighbours, draft);
+        }
+    }
+
+    /// Waits that get no answer pile up until they fill the frame. So the newest go first, and the others take turns.
+    fn fill_questions(&mut self, now: Time, neighbours: NodeSet, draft: &mut Draft) {
+        let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
+        let has_keeper = !(neighbours & self.confirmations.keepers).is_empty();
+        let mut has_no_room = |(call, wait): (&CallId, &mut Wait)| {
+            let is_near = wait.named.is_none_or(|node| neighbours.contains(node));
+            let (kind, seq) = (wait.receipt.id.kind, is_near.then(|| self.asked_about(now, &wait.receipt))??);
+            if !asked.contains(&(kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
+                return Some(*call);
+            }
+            asked.insert((kind, seq));
+            if wait.named.is_some() || has_keeper {
+                wait.answered_by = wait.answered_by.max(now.min(wait.ends) + ANSWER_TIME);
+            }
+            if wait.asked.last() != Some(&seq) {
+                wait.asked.push(seq);
+            }
+            None
+        };
+        let first = self.confirmations.next_asked.map_or(Bound::Unbounded, Bound::Included);
+        let left_out = match waits.iter_mut().rev().take(FIRST_ASKED).rev().find_map(&mut has_no_room) {
+            Some(_) => self.confirmations.next_asked,
+            None => (waits.range_mut((first, Bound::Unbounded)).find_map(&mut has_no_room))
+                .or_else(|| waits.range_mut(..self.confirmations.next_asked?).find_map(&mut has_no_room)),
+        };
+        (self.confirmations.waits, self.confirmations.next_asked) = (waits, left_out);
+    }
+
+    /// Takes a neighbour's question about its record that starts with part `seq`.
+    pub fn save(&mut self, store: &mut Store, links: &Links, envelope: Envelope, kind: TypeId, seq: u64) {
+        let (origin, boot) = (envelope.sender, envelope.boot);
+        let Some(kind) = links.session(origin).kinds.ours(&self.schema, kind) else { return };
+        let Ok(index) = self.find_feed(kind, origin, boot) else { return };
+        self.feeds[index].want_again(seq);
+        // Questions are repeated faster than many can be answered.
+        let detour = (links.neighbours - links.talkers()).contains(origin).then_some(links.radio);
+        let save = Save { detour, as_guest: store.is_guest(), kind, origin, boot, seq };
+        if self.log_asked(links.session(origin).heard_at, store, index, seq)
+            && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
+        {
+            self.confirmations.staged.push(save);
+        }
+    }
+
+    /// Logs a feed's record that starts with part `seq`, and for `all` the living records before it. Returns false if any is lacking,
+    /// or if they have no room.
+    fn log_asked(&mut self, now: Time, store: &mut Store, index: usize, seq: u64) -> bool {
+        if now < self.feeds[index].roomless_until {
+            return false;
+        }
+        let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
+        let Some(whole) = assemble(feed, seq) else { return false };
+        let Whole { record: asked, earlier, .. } = &whole;
+        let boots =
+            earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)).chain([asked.id.boot]);
+        let place = |record: &Record| (boots.clone().position(|boot| boot == record.id.boot), record.id.seq);
+        let mut records = Vec::new();
+        if !feed.is_latest && feed.frontier() <= seq {
+            if feed.waiting.contains_key(&seq) || !self.board.streams.has_reached(asked.id) {
+                return false;
+            }
+            // It has not waited for the survivors, which are in the feeds of earlier boots.
+            let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(asked);
+            for (index, other) in
+                self.feeds.iter().enumerate().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin))
+            {
+                if other.boot != boot {
+                    records
+                        .extend(unsaved(now, (index, other), u64::MAX).filter(|copy| precedes(&copy.record)));
+                }
+            }
+        }
+        // Lasting copies cannot be pruned for long, so they leave the room that this node's own writes and the transit need.
+        let kept =
+            if feed.is_lasting { store.room_kept_from(Class::Key) } else { store.room_kept_from_urgent() };
+        let (part, has_earlier) = ((index, feed.position(seq)), !records.is_empty());
+        if !feed.is_latest {
+            records.extend(unsaved(now, (index, feed), seq + 1));
+        } else if !feed.parts[part.1].saved {
+            records.push(UnsavedCopy {
+                part,
+                record: asked.clone(),
+                placement: self.place_value(part, &whole).encode(),
+            });
+        }
+        if has_earlier {
+            records.sort_by_key(|copy| place(&copy.record));
+        }
+        let size = |UnsavedCopy { record, placement, .. }: &UnsavedCopy| {
+            record.key.len() + placement.len() + record.payload.len() + MOST_OVERHEAD_BYTES
+        };
+        let bytes: usize = records.iter().map(size).sum();
+        if bytes as u64 > store.disk_room().saturating_sub(kept) {
+            self.feeds[index].roomless_until = now + ROOM_PAUSE;
+            return false;
+        }
+        records.into_iter().for_each(|copy| self.log_once(now, store, copy));
+        let feed = &mut self.feeds[index];
+        if !feed.is_latest && feed.frontier() <= seq {
+            feed.logged_early.get_or_insert(seq);
+        }
+        true
+    }
+
+    /// Logs a record again once the survivors ahead of it have come. A restart would otherwise leave a hole of unknown age there.
+    pub(super) fn place_early_copies(&mut self, now: Time, store: &mut Store) {
+        for index in 0..self.feeds.len() {
+            let feed = &mut self.feeds[index];
+            let frontier = feed.frontier();
+            if let Some(seq) = feed.logged_early.take_if(|seq| *seq < frontier)
+                && let Some(parts) = feed.record_at(seq)
+            {
+                feed.parts[parts.start].saved = false;
+                self.log_asked(now, store, index, seq);
+            }
+        }
+    }
+
+    /// Logs a record, unless it has been from another feed. One that a feed has anew is logged again, since its old parts are dead.
+    fn log_once(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        UnsavedCopy { part, record, placement }: UnsavedCopy,
+    ) {
+        let (RecordId { kind, origin, boot, .. }, feed) = (record.id, &mut self.feeds[part.0]);
+        feed.parts[part.1].saved = true;
+        let key = if feed.is_latest { &record.key[..] } else { "" };
+        let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
+        // It shows what the feed's next record follows, which after a disk fault that one's number does not.
+        let is_last_survivor = feed.parts[part.1].seq + feed.parts[part.1].count == feed.survivors_end;
+        let is_repeat = match feed.is_latest {
+            true => logged.rank == rank(&record),
+            false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot) && !is_last_survivor,
+        };
+        if !is_repeat {
+            // A copy behind a hole does not say when that is dead, so it spares no later one.
+            if feed.is_latest || feed.parts[part.1].seq < feed.frontier() {
+                (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));
+            }
+            logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
+            let key = if feed.is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
+            let (run, expiry) = (store.guest_run(RunName { kind, origin, boot }), self.limits(kind).expiry);
+            self.copies.note(now, &mut self.boots, store, run, expiry);
+            store.append(run, &with_placement(&key, record.version, &placement, &record.payload));
+        }
+    }
+
+    /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
+    pub fn saved(
+        &mut self,
+        from: NodeId,
+        is_keeper: bool,
+        kind: Option<TypeId>,
+        seq: u64,
+        mut notify: impl FnMut(Notice),
+    ) {
+        self.confirmations.waits.retain(|call, wait| {
+            let answered = kind == Some(wait.receipt.id.kind)
+                && wait.asked.contains(&seq)
+                && wait.named.map_or(is_keeper, |node| node == from);
+            if answered {
+                notify(Notice::Replicated(*call));
+            }
+            !answered
+        });
+    }
+}
+
+/// Orders the records of a boot.
+fn rank(record: &Record) -> (u64, u64) {
+    (record.version, record.id.seq)
+}
+
+/// The whole records of a stream's feed before part `end` that are not marked as saved.
+fn unsaved(now: Time, (index, feed): (usize, &Feed), end: u64) -> impl Iterator<Item = UnsavedCopy> {
+    let mut open = OpenParts::default();
+    feed.parts.range(..feed.position(end)).enumerate().filter_map(move |(position, part)| {
+        let copy = (!part.saved).then(|| assemble(feed, part.seq)).flatten().and_then(|whole| {
+            let placement = Placement::in_stream(feed, position, &whole, &open)?.encode();
+            Some(UnsavedCopy { part: (index, position), record: whole.record, placement })
+        });
+        open.pass(now, feed, part);
+        copy
+    })
+}

@@ -1,0 +1,54 @@
+//! Hands the living records that a node cannot read from its disk to the next boot of the same process.
+//!
+//! Every node reopens its log when the team grows, so nobody would have those of an absent origin or a lost disk any more.
+
+use std::sync::Arc;
+
+use rille_store::Store;
+use rille_types::{Policy, Time};
+use rille_wire::schema::Schema;
+
+use super::feed::Feed;
+use super::receive::Word;
+use super::suspends::Suspends;
+use super::{Post, Urgent, assemble};
+
+/// The time-sensitive records that a boot has had only in its memory.
+pub struct Legacy {
+    schema: Arc<Schema>,
+    suspends: Suspends,
+    feeds: Vec<Feed>,
+    streams: Vec<Post>,
+}
+
+impl Urgent {
+    /// The node must not be used afterwards.
+    pub fn leave_legacy(&mut self) -> Legacy {
+        let posts = std::mem::take(&mut self.board).into_posts();
+        Legacy {
+            schema: self.schema.clone(),
+            suspends: self.suspends,
+            feeds: std::mem::take(&mut self.feeds),
+            streams: posts.filter(|post| self.schema[post.record.id.kind].policy == Policy::All).collect(),
+        }
+    }
+
+    /// Must come before the first frame.
+    pub fn take_legacy(&mut self, now: Time, store: &mut Store, legacy: Legacy) {
+        if !self.suspends.match_those(legacy.suspends) || legacy.schema.team.types != self.schema.team.types {
+            return;
+        }
+        for feed in legacy.feeds.into_iter().filter(|feed| !feed.is_own) {
+            let index = self.open_feed(feed.kind, feed.origin, feed.boot);
+            self.feeds[index].take_parts_of(feed);
+            let feed = &self.feeds[index];
+            let parts = feed.parts.iter().filter(|part| feed.is_latest && part.is_live(now));
+            let values: Vec<_> =
+                parts.filter_map(|part| Some((part.seq, assemble(feed, part.seq)?))).collect();
+            for (first, value) in values {
+                self.accept_value(now, store, (index, first), value, Word::Relayed);
+            }
+        }
+        legacy.streams.into_iter().for_each(|post| self.post(now, post));
+    }
+}
