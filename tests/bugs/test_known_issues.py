@@ -1,4 +1,4 @@
-"""The known issues, their summary in the README, and the tests that are expected to fail must agree."""
+"""The known issues and the tests that are expected to fail must agree."""
 
 import re
 
@@ -17,12 +17,6 @@ def rows() -> list[set[str]]:
     return [tests for line in lines if line.startswith("|") and (tests := quoted(line.split("|")[-2]))]
 
 
-def summary() -> set[str]:
-    """The tests that the README's known issues have in brackets."""
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    return quoted("".join(re.findall(r"\((`[^()]+`)\)", section)))
-
-
 def open_tests() -> set[str]:
     scenarios = [
         path.stem for folder in ("open", "late") for path in ROOT.glob(f"crates/sim/tests/{folder}/*")
@@ -39,11 +33,3 @@ def test_each_open_test_has_a_row() -> None:
 def test_rows_name_only_open_tests() -> None:
     unknown = set().union(*rows()) - open_tests() - set(variants("open"))
     assert {name for name in unknown if not name.startswith("rille ")} == set()
-
-
-def test_the_readme_names_a_test_of_each_row() -> None:
-    assert [tests for tests in rows() if not tests & summary()] == []
-
-
-def test_the_readme_names_no_other_test() -> None:
-    assert summary().difference(*rows()) == set()

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The version of everything in this file, and of the records in runs.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// [`Identity`].
 pub const IDENTITY: u8 = b'I';

@@ -1,5 +1,5 @@
 //! Brings an older table to the present format. Versions 0.1.0 to 0.3.0 wrote format 1, 0.4.0 format 2, 0.5.0 format 3,
-//! and 0.6.0 format 4.
+//! 0.6.0 format 4, and 0.7.0 format 5.
 //!
 //! Every change is staged while the store opens, so the first commit makes all of them or none. Each step can be
 //! repeated, in case damage takes the part of that commit which has the new format.

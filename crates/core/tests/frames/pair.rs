@@ -127,7 +127,7 @@ impl Pair {
 /// The cipher of a sender, and the nonce of its frame, as the wire format's page gives them.
 fn cipher(header: &[u8], key: [u8; 32]) -> (Aes256GcmSiv, Nonce) {
     let mut own_key = [0; 32];
-    let team_key = Salt::new(HKDF_SHA256, b"rille wire 7").extract(&key);
+    let team_key = Salt::new(HKDF_SHA256, b"rille wire 8").extract(&key);
     team_key.expand(&[&header[..1]], HKDF_SHA256).unwrap().fill(&mut own_key).unwrap();
     let micros = header[7..].iter().rfold(0, |ticks, byte| ticks << 8 | u64::from(*byte)) * 128;
     let nonce = [&header[1..7], &micros.to_le_bytes()[..6]].concat();

@@ -17,7 +17,7 @@ use super::Draft;
 use crate::codec::Take;
 
 /// Names the format. It takes no room in a frame: one of another version has another key, and fails its tag.
-const VERSION: &[u8] = b"rille wire 7";
+const VERSION: &[u8] = b"rille wire 8";
 pub(super) const HEADER_BYTES: usize = 12;
 pub(super) const TAG_BYTES: usize = 16;
 /// What sealing adds to a body.
