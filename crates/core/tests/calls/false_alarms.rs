@@ -256,9 +256,7 @@ fn chown_lifts_no_write_of_a_node_that_has_met_nobody() {
     assert_all_read(&mut team, kinds, "later");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "on node 0")]
 fn a_newcomers_second_log_beats_its_first_after_chown() {
     let (mut team, kinds) = met(2);
     put(&mut team, 0, kinds, "lost");

@@ -97,6 +97,10 @@ impl Store {
     /// Begins this boot's hold, or goes on with a saved one, once the disk's own records are in the table.
     pub fn start_hold(&mut self) {
         match self.first_stage.take() {
+            // Its end would have ended the lease, so none of its writes has left.
+            Some(Stage::Behind) if self.is_only_suspected && self.hold_stage() == Some(Stage::Newcomer) => {
+                self.note_lost_past()
+            }
             Some(Stage::Behind) => {
                 // Damage or a backup may have brought back a hold that had ended, with an epoch that has been used since.
                 if matches!(self.hold_stage(), Some(Stage::Copying(_))) || self.is_suspected_new_log() {
@@ -151,7 +155,7 @@ impl Store {
     }
 
     fn set_stage(&mut self, stage: Stage) {
-        if self.hold_stage() == Some(Stage::NewLog) {
+        if self.is_new_log() {
             self.end_lease();
         }
         self.hold.iter_mut().for_each(|hold| (hold.stage, hold.lap) = (stage, None));
@@ -179,9 +183,12 @@ impl Store {
 
     /// Whether a start is behind only by suspicion, on a log that has met nobody. All its writes stay held.
     pub fn is_suspected_new_log(&self) -> bool {
-        self.is_only_suspected
-            && self.hold_stage() == Some(Stage::NewLog)
-            && self.versions.standing().met.is_empty()
+        self.is_only_suspected && self.is_new_log() && self.versions.standing().met.is_empty()
+    }
+
+    /// Whether no teammate has answered this log yet, a founder's or a newcomer's.
+    fn is_new_log(&self) -> bool {
+        matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer))
     }
 
     /// Whether the hold goes on only because every neighbour that has answered is behind too.
@@ -282,9 +289,8 @@ impl Store {
         if has_more && matches!(self.hold_stage(), Some(Stage::Start | Stage::Behind)) {
             self.unbound_past();
         }
-        let is_new = matches!(self.hold_stage(), Some(Stage::NewLog | Stage::Newcomer));
         let has_met = self.versions.standing().met.contains(self.me);
-        if is_new && (has_more || has_met) {
+        if self.is_new_log() && (has_more || has_met) {
             self.take_held_writes_for_fresh();
         } else if !has_more || self.hold_stage() != Some(Stage::Start) {
             return;
