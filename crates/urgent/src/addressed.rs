@@ -38,7 +38,7 @@ impl Urgent {
                 if part.is_young(now) {
                     born = born.min(part.born_at());
                 }
-                match part.sent[links.slot(node)] {
+                match part.sent[links.link_to(node)] {
                     Time::ZERO => unsent += part.bytes.len(),
                     at => sent = sent.min(at),
                 }
@@ -194,21 +194,21 @@ impl Lack<'_> {
             () if self.is_fresh(part) => from(Purpose::Fresh, part.arrived),
             () if self.is_needed(part) => Pick { hasty_at: self.now, ..from(Purpose::Repeat, self.now) },
             () => Pick {
-                waits_since: part.sent[self.links.slot(self.node)],
+                waits_since: part.sent[self.links.link_to(self.node)],
                 ..from(Purpose::Guess, Time::NEVER)
             },
         }
     }
 
     fn is_fresh(&self, part: &Held) -> bool {
-        part.sent[self.links.slot(self.node)] == Time::ZERO && self.now < part.arrived + DEADLINE
+        part.sent[self.links.link_to(self.node)] == Time::ZERO && self.now < part.arrived + DEADLINE
     }
 
     fn is_needed(&self, part: &Held) -> bool {
-        part.sent[self.links.slot(self.node)] == Time::ZERO || self.is_denied(part)
+        part.sent[self.links.link_to(self.node)] == Time::ZERO || self.is_denied(part)
     }
 
     fn is_denied(&self, part: &Held) -> bool {
-        self.links.neighbours.contains(self.node) && self.feed.is_denied(part, self.links.slot(self.node))
+        self.links.neighbours.contains(self.node) && self.feed.is_denied(part, self.links.link_to(self.node))
     }
 }

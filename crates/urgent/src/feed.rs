@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use rille_link::Links;
+use rille_link::{LinkId, Links, PerLink};
 use rille_log::work::counted;
 use rille_types::{BootId, NodeId, NodeSet, Policy, Time, TypeId};
 use rille_wire::schema::Schema;
@@ -90,10 +90,10 @@ pub struct Feed {
     pub acks: Vec<FeedAck>,
     /// Who knows what this node has.
     pub told: Tellings,
-    /// For each [link](Links::slot): what was sent on it until then had arrived or been lost when its node last spoke.
-    pub covers: Vec<Time>,
+    /// For each link: what was sent on it until then had arrived or been lost when its node last spoke.
+    pub covers: PerLink<Time>,
     /// For each link, when a part was last sent on it.
-    pub sent: Vec<Time>,
+    pub sent: PerLink<Time>,
     /// For each [line](Held::line) and node, the version that was last relayed within its hearing.
     relayed: BTreeMap<(u64, NodeId), Relay>,
     /// The first parts of whole `all` records that have not been posted, with their identities and the boots that they name.
@@ -147,8 +147,8 @@ pub struct Held {
     pub superseded: bool,
     /// Whether a copy of its record is in the log.
     pub saved: bool,
-    /// For each [link](Links::slot), when the last copy was sent on it.
-    pub sent: Vec<Time>,
+    /// For each link, when the last copy was sent on it.
+    pub sent: PerLink<Time>,
 }
 
 impl Held {
@@ -174,7 +174,6 @@ impl Held {
 impl Feed {
     pub fn new(schema: &Schema, kind: TypeId, origin: NodeId, boot: BootId, is_own: bool) -> Self {
         let (def, team_size) = (&schema[kind], schema.team.nodes.len());
-        let links = team_size * schema.team.radios().count();
         Self {
             kind,
             origin,
@@ -210,8 +209,8 @@ impl Feed {
             updated: Time::ZERO,
             acks: vec![FeedAck::default(); team_size],
             told: Tellings::default(),
-            covers: vec![Time::ZERO; links],
-            sent: vec![Time::ZERO; links],
+            covers: PerLink::filled(&schema.team, Time::ZERO),
+            sent: PerLink::filled(&schema.team, Time::ZERO),
             relayed: BTreeMap::new(),
             waiting: BTreeMap::new(),
             unshown: Vec::new(),
@@ -408,10 +407,10 @@ impl Feed {
     }
 
     pub fn note_sent(&mut self, seq: u64, links: &Links, listeners: NodeSet, now: Time) {
-        listeners.iter().for_each(|node| self.sent[links.slot(node)] = now);
+        listeners.iter().for_each(|node| self.sent[links.link_to(node)] = now);
         if let Some(part) = self.get_mut(seq) {
             (part.aired, part.copies) = (part.aired.min(now), part.copies.saturating_add(1));
-            listeners.iter().for_each(|node| part.sent[links.slot(node)] = now);
+            listeners.iter().for_each(|node| part.sent[links.link_to(node)] = now);
         }
     }
 
@@ -704,7 +703,7 @@ impl Feed {
     }
 
     /// Whether the node of a `link` has given its acknowledgement since the last copy of `part` should have reached it.
-    pub fn is_denied(&self, part: &Held, link: usize) -> bool {
+    pub fn is_denied(&self, part: &Held, link: LinkId) -> bool {
         part.sent[link] < self.covers[link]
     }
 }

@@ -97,7 +97,7 @@ impl Urgent {
         let questions = &mut self.questions[links.radio];
         let latency = channel.to(session).latency;
         if links.neighbours.contains(from) || links.met_at == session.heard_at {
-            self.mutual_at[links.slot(from)] = session.heard_at;
+            self.mutual_at[links.link_to(from)] = session.heard_at;
         }
         let feedback = items.iter().filter_map(|item| match item {
             Item::Feedback(feedback) => Some(feedback),
@@ -187,7 +187,7 @@ impl Urgent {
                 let (holding, is_own) = (of_origin.find(is_its), feed.is_own);
                 // An answer withholds nothing of the node that asked.
                 if holding.is_some() || is_whole || is_own && is_answer {
-                    feed.covers[links.slot(from)] = feed.covers[links.slot(from)].max(covers);
+                    feed.covers[links.link_to(from)] = feed.covers[links.link_to(from)].max(covers);
                     if !acknowledge(feed, from, holding, envelope.stamp) {
                         questions.ambiguous.insert(from);
                     }

@@ -124,11 +124,7 @@ impl Urgent {
         for feed in &mut self.feeds {
             let met_top = if feed.is_lasting { feed.top() } else { 0 };
             feed.acks[node.index()] = FeedAck { met_top, ..FeedAck::default() };
-            feed.covers
-                .iter_mut()
-                .skip(node.index())
-                .step_by(feed.acks.len())
-                .for_each(|at| *at = Time::ZERO);
+            feed.covers.fill_to(&self.schema.team, node, Time::ZERO);
         }
     }
 

@@ -31,7 +31,7 @@ pub struct Lateness {
 impl Lateness {
     /// Looks at what a neighbour has just acknowledged of one of this node's feeds.
     pub fn check(&mut self, feed: &Feed, node: NodeId, links: &Links) {
-        let (covers, session) = (feed.covers[links.slot(node)], links.session(node));
+        let (covers, session) = (feed.covers[links.link_to(node)], links.session(node));
         // The neighbour was there from the start, and an earlier look could not yet tell.
         let is_open = |(_, part): &(usize, &Held)| part.since > session.since.max(covers - DEADLINE * 4);
         let is_late = |(index, part): (usize, &Held)| match feed.is_latest {

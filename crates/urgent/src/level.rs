@@ -187,7 +187,7 @@ impl Urgent {
         owed.part.take_if(|(boot, _)| *boot != feed.boot);
         let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));
         // An older acknowledgement may be of the node's last boot.
-        let mut covers = feed.covers.iter().skip(node.index()).step_by(feed.acks.len());
+        let mut covers = feed.covers.to(&self.schema.team, node);
         covers.any(|at| *at >= session.opened_at)
             && passes(now, feed, feed.acks[node.index()].frontier, oldest, newest)
     }

@@ -51,7 +51,7 @@ impl Urgent {
             bytes,
         };
         let fits = draft.push_sparing(&Item::Part(part), spare);
-        if fits && feed.is_own && held.sent.iter().all(|at| *at == Time::ZERO) {
+        if fits && feed.is_own && held.sent.values().all(|at| *at == Time::ZERO) {
             self.first_bytes[feed.kind.index()] += bytes.len() as u64;
         }
         if fits && feed.is_own {

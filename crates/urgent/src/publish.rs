@@ -116,7 +116,7 @@ impl Urgent {
             };
             // One that has left, or is on a faint link, would refuse the load for nothing.
             let denies = |node: NodeId| {
-                let denied = (now - COLLISION_TIME).min(own.covers[links.slot(node)] - ARREARS_TIME);
+                let denied = (now - COLLISION_TIME).min(own.covers[links.link_to(node)] - ARREARS_TIME);
                 links.delivery(self.me, node) >= GOOD_DELIVERY && lacks_since(node, denied)
             };
             let collide = || links.has_hidden(now) && links.neighbours.iter().any(denies);
@@ -298,7 +298,7 @@ impl Urgent {
                 line: first,
                 superseded: false,
                 saved: true,
-                sent: vec![Time::ZERO; own.sent.len()],
+                sent: own.sent.alike(Time::ZERO),
             });
         }
         if record.id.boot != own.boot {

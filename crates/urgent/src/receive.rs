@@ -176,7 +176,7 @@ impl Urgent {
             line: part.first(),
             superseded: part.superseded,
             saved: false,
-            sent: vec![Time::ZERO; self.feeds[feed].sent.len()],
+            sent: self.feeds[feed].sent.alike(Time::ZERO),
         })
     }
 

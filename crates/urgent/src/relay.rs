@@ -132,7 +132,7 @@ impl Urgent {
                 .take_while(is_young)
                 .last(),
         };
-        let covers = feed.covers[links.slot(node)];
+        let covers = feed.covers[links.link_to(node)];
         if let Some(part) = oldest.filter(|part| now + BLIND_LEAD > last_call(part))
             && self.needs_blind_copy(now, links, feed, part, node)
         {
@@ -179,7 +179,7 @@ impl Urgent {
             }
             let gap = (last_call(oldest) - now).mul_f64(gap_share)
                 + links.rate(NodeSet::of(node)).bytes_time(held.bytes.len()) * 2;
-            pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[links.slot(node)] + gap)));
+            pick(Pick::new(Purpose::Help, index, part, open_at.max(held.sent[links.link_to(node)] + gap)));
         }
     }
 
@@ -235,10 +235,10 @@ impl Urgent {
             }
             let last = feed.last_relayed(held, node).map_or(Time::ZERO, |relay| relay.began);
             let is_new_version =
-                feed.is_latest && held.sent[links.slot(node)] == Time::ZERO && !is_begun(held);
+                feed.is_latest && held.sent[links.link_to(node)] == Time::ZERO && !is_begun(held);
             let must_wait =
                 is_new_version && (now < last + RELAYED_VERSION_GAP || unfinished.contains(&held.line));
-            if !must_wait && feed.is_denied(held, links.slot(node)) {
+            if !must_wait && feed.is_denied(held, links.link_to(node)) {
                 picks.push((if is_unfinished(held) { Time::ZERO } else { last }, part));
             }
         }

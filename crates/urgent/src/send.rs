@@ -189,7 +189,7 @@ impl Urgent {
                 let is_free =
                     own.is_latest && now < part.arrived + self.budgets[links.radio].channel.round * 9 / 8;
                 let is_wanted = if is_free && has_air { part.expires > now } else { part.is_live(now) };
-                if part.sent[links.slot(first)] == Time::ZERO && is_wanted {
+                if part.sent[links.link_to(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {
                         asks,
@@ -213,7 +213,7 @@ impl Urgent {
         for (feed, own) in self.own_feeds(links) {
             let young = own.parts.iter().enumerate().rev().take_while(|(_, part)| part.is_young(now));
             for (index, part) in young.filter(|(_, part)| part.count == 1 && part.is_live(now)) {
-                let sent = part.sent[links.slot(node)];
+                let sent = part.sent[links.link_to(node)];
                 if let Some(left) = room.checked_sub(part.bytes.len()).filter(|_| sent > Time::ZERO) {
                     room = left;
                     let at = open_at.max(sent + self.budgets[links.radio].channel.round * 9 / 10);

@@ -31,6 +31,7 @@ mod steps;
 mod still_late;
 mod swarm;
 mod swarm_regressions;
+mod symmetry;
 mod team_changes;
 mod threads;
 mod timely;

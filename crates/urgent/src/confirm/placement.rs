@@ -163,7 +163,7 @@ impl Urgent {
                 line: first,
                 superseded: false,
                 saved: true,
-                sent: vec![Time::ZERO; feed.sent.len()],
+                sent: feed.sent.alike(Time::ZERO),
             };
             // As in a frame, one that only seems to have expired would keep a better copy out.
             if !feed.has(held.seq) && (expires > now || feed.is_past_hope(now, &held)) {

@@ -25,7 +25,7 @@ impl Need<'_> {
     /// The next early try of a small part, if the channel calls for any.
     pub(super) fn early_try(&self, index: usize, race: &Race) -> Option<Pick> {
         let Self { now, feed, budget, channel: Channel { round, latency, is_contended, .. }, .. } = *self;
-        let (part, link) = (&feed.parts[index], self.links.slot(self.node));
+        let (part, link) = (&feed.parts[index], self.links.link_to(self.node));
         // Where acknowledgements take longer, nearly every record would get such tries.
         let has_quick_answers = self.is_prompt && latency < round && !self.has_long_round();
         let is_small = part.count == 1 && !self.is_backlog && self.fits_any_frame(part.bytes.len());

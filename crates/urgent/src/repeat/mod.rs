@@ -113,7 +113,9 @@ impl Urgent {
                 is_neighbour,
                 is_prompt,
                 risk: links.losses.risk(node),
-                unheard: (now - self.mutual_at[links.slot(node)].max(since)).div_duration_f64(pace).floor(),
+                unheard: (now - self.mutual_at[links.link_to(node)].max(since))
+                    .div_duration_f64(pace)
+                    .floor(),
                 helpers: links.neighbours & links.good_senders(node),
                 is_faint: links.delivery(self.me, node) < FAINT_DELIVERY,
                 sharers: match is_prompt && now >= since + DEADLINE {
@@ -145,7 +147,7 @@ impl Need<'_> {
         let asker = on_the_way
             .clone()
             .filter(|(_, part)| self.is_prompt && !part.is_young(now))
-            .min_by_key(|(_, part)| part.sent[self.links.slot(node)])
+            .min_by_key(|(_, part)| part.sent[self.links.link_to(node)])
             .map(|(index, _)| *index);
         self.doubtful_bytes = on_the_way.map(|(_, part)| part.bytes.len()).sum();
         let mut room = self.flight_bytes().saturating_sub(self.doubtful_bytes);
@@ -164,7 +166,7 @@ impl Need<'_> {
                 }
                 // The part that has waited longest asks what has become of a backlog.
                 (false, _) if is_backlog && Some(index) == asker => {
-                    let at = feed.sent[self.links.slot(node)]
+                    let at = feed.sent[self.links.link_to(node)]
                         + self.intervals.answer_gap * 3 / 2
                         + self.intervals.full_frame * 2;
                     if let Some(lag) = lag {
@@ -210,7 +212,7 @@ impl Need<'_> {
                 lags.len() - 1
             });
             let lag = &mut lags[place].1;
-            lag.versions += u32::from(part.index == 0 && part.sent[self.links.slot(node)] > Time::ZERO);
+            lag.versions += u32::from(part.index == 0 && part.sent[self.links.link_to(node)] > Time::ZERO);
             // A replaced version that is nearly whole is far quicker to finish than the new one.
             let is_nearly_whole = lacking as u64 * NEARLY_WHOLE <= part.count && now < part.expires;
             if part.is_live(now) || is_nearly_whole {
@@ -232,7 +234,7 @@ impl Need<'_> {
     }
 
     fn is_denied(&self, part: &Held) -> bool {
-        self.is_neighbour && self.feed.is_denied(part, self.links.slot(self.node))
+        self.is_neighbour && self.feed.is_denied(part, self.links.link_to(self.node))
     }
 
     /// A part that is worth a frame from `at` on, which asks for an answer.

@@ -55,7 +55,7 @@ impl Need<'_> {
     pub(super) fn offer(&self, pick: &mut impl FnMut(Pick), index: usize, lag: Lag) {
         let (now, part, race) = (self.now, &self.feed.parts[index], self.race(lag));
         self.early_try(index, &race).into_iter().for_each(&mut *pick);
-        let is_new = part.sent[self.node.index()] == Time::ZERO
+        let is_new = part.sent[self.links.link_to(self.node)] == Time::ZERO
             && now < part.arrived + DEADLINE
             && part.is_live(now)
             && part.count < MANY_PARTS;
@@ -148,7 +148,7 @@ impl Retry<'_> {
     }
 
     fn sent(&self) -> Time {
-        self.part.sent[self.need.links.slot(self.need.node)]
+        self.part.sent[self.need.links.link_to(self.need.node)]
     }
 
     /// Where answers take long, few tries are ever spared, and spread out they serve several versions.

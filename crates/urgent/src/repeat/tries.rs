@@ -64,7 +64,7 @@ impl Need<'_> {
     pub(super) fn race(&self, lag: Lag) -> Race {
         let Channel { round, latency, .. } = self.channel;
         let first_try = lag.aired.min(self.now).max(self.since);
-        let covers = self.feed.covers[self.links.slot(self.node)];
+        let covers = self.feed.covers[self.links.link_to(self.node)];
         let misses = match self.is_neighbour && covers > first_try {
             true => 1.0 + (covers - first_try).div_duration_f64(round).floor(),
             false => 0.0,
