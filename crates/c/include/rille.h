@@ -261,10 +261,12 @@ typedef struct {
   uint64_t owed_time_sensitive;
   uint64_t owed_mission_critical;
   uint64_t owed_key;
-  // The time in range that sending it all that would take.
+  // The time in range that sending it all that would take. UINT64_MAX if more than range is lacking.
   uint64_t drain_us;
   const rille_radio_link *radios;
   size_t radio_count;
+  // What keeps some of its bulk from flowing now, in a few words. Empty if nothing does.
+  const char *blocked;
 } rille_peer;
 
 // How a node is doing.

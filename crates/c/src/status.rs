@@ -44,10 +44,12 @@ pub struct Peer {
     pub owed_time_sensitive: u64,
     pub owed_mission_critical: u64,
     pub owed_key: u64,
-    /// The time in range that sending it all that would take.
+    /// The time in range that sending it all that would take. UINT64_MAX if more than range is lacking.
     pub drain_us: u64,
     pub radios: *const RadioLink,
     pub radio_count: usize,
+    /// What keeps some of its bulk from flowing now, in a few words. Empty if nothing does.
+    pub blocked: *const c_char,
 }
 
 impl Peer {
@@ -73,6 +75,7 @@ impl Peer {
             owed_mission_critical: peer.owed_mission_critical,
             owed_key: peer.owed_key,
             drain_us: peer.drain_us,
+            blocked: storage.text(peer.blocked.unwrap_or_default()),
         }
     }
 }

@@ -61,6 +61,8 @@ pub struct Session {
     /// When it promised its next frame, and when its silence means that the link is down.
     pub expected_by: Time,
     pub(super) heard_until: Time,
+    /// The latest stamp that its next frame can have, unless a running listener would have lost the link by then.
+    latest_stamp: Time,
     /// About when it made its newest frame, on our clock.
     pub spoke_at: Time,
     pub hears: NodeSet,
@@ -99,6 +101,7 @@ impl Session {
             heard_at: now,
             expected_by: now,
             heard_until: now,
+            latest_stamp: envelope.stamp,
             spoke_at: now,
             hears: NodeSet::EMPTY,
             since: now,
@@ -145,6 +148,11 @@ impl Session {
         self.missed_before(preamble) > OUTAGE_FRAMES && now > self.heard_at + OUTAGE_SILENCE
     }
 
+    /// Whether the frames before this one were missed because this node was paused, and its socket was full.
+    pub(super) fn ends_pause(&self, envelope: Envelope, preamble: Preamble) -> bool {
+        self.missed_before(preamble) > 0 && envelope.stamp > self.latest_stamp
+    }
+
     /// Notes a fresh frame, after which the loss of `patience` frames means that the link is down.
     /// Returns how long it waited for the channel.
     pub(super) fn note_frame(
@@ -166,6 +174,7 @@ impl Session {
         // A frame that has waited in the host shows only that its sender was there when it came.
         let until = arrived + preamble.pace.mul_f64(patience) + wait.min(LONGEST_EXCUSE);
         self.heard_until = until.max(now + preamble.pace * CHANCES) + airtime * 2;
+        self.latest_stamp = envelope.stamp + preamble.pace.mul_f64(patience) + LONGEST_EXCUSE * 2;
         wait
     }
 

@@ -40,7 +40,7 @@ pub fn peer_row(peer: &Peer) -> [String; 12] {
         size(peer.owed_time_sensitive),
         size(peer.owed_mission_critical),
         size(peer.owed_key),
-        micros(peer.drain_us),
+        peer.blocked.as_ref().map_or(micros(peer.drain_us), safe),
         waiting(|waiting| size(waiting.mission_critical + waiting.key)),
         waiting(|waiting| micros(waiting.age_us) + " ago"),
         waiting(|waiting| size(waiting.for_this_node)),
@@ -162,6 +162,7 @@ impl Printable for Status {
                     "key": peer.owed_key,
                 },
                 "drain_ms": millis(peer.drain_us),
+                "blocked": peer.blocked,
                 "waiting": peer.waiting.map(|waiting| json!({
                     "age_ms": millis(waiting.age_us),
                     "mission_critical": waiting.mission_critical,

@@ -5,6 +5,8 @@
 //! Each transfer goes on at its measured rate, and those that finish leave their air to the rest. Rates are measured
 //! at the acknowledgements, so they allow for losses and for all other traffic.
 
+mod obstacles;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,8 +15,10 @@ use rille_link::{AllLinks, Links};
 use rille_log::RunNo;
 use rille_store::Store;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_wire::Obstacle;
 use rille_wire::rate::Rate;
 
+pub use self::obstacles::Arrivals;
 use crate::Bulk;
 
 /// The time constant of the measured rates, in seconds. It spans several acknowledgements from a distant node.
@@ -130,8 +134,10 @@ impl Bulk {
         is_owed: impl Fn(NodeId) -> bool,
     ) {
         self.progress.retain(|(node, _), _| is_owed(*node));
+        self.arrivals.retain(|node, _| is_owed(*node));
         for node in store.teammates().iter().filter(|node| is_owed(*node)) {
             let routes = routes_to(now, store, links, node);
+            self.note_arrivals(now, store, node, routes.values());
             for radio in links.own().map(|links| links.radio) {
                 let key = (node, radio);
                 if let Some(route) = routes.get(&radio).filter(|route| route.reach != RouteReach::Down) {
@@ -148,7 +154,8 @@ impl Bulk {
         }
     }
 
-    /// The time in reach until `node` has what it is owed now, or `Duration::MAX` if no radios can bring it some of that.
+    /// The time in reach until `node` has what it is owed now, and what keeps that from flowing. The time is
+    /// `Duration::MAX` if more than reach is lacking.
     /// `waiting` is what each teammate says that it has yet to send.
     pub fn drain_time(
         &self,
@@ -157,13 +164,15 @@ impl Bulk {
         links: &AllLinks,
         node: NodeId,
         waiting: impl Fn(NodeId) -> u64,
-    ) -> Duration {
+    ) -> (Duration, Option<Obstacle>) {
         let routes = routes_to(now, store, links, node);
-        routes
-            .values()
-            .map(|route| self.time_on(route, store, links, node, &waiting))
-            .max()
-            .unwrap_or_default()
+        let obstacle =
+            routes.values().filter_map(|route| self.obstacle_on(now, route, store, links, node)).max();
+        let times = routes.values().map(|route| self.time_on(route, store, links, node, &waiting));
+        match obstacle {
+            None | Some(Obstacle::OutOfReach) => (times.max().unwrap_or_default(), obstacle),
+            Some(_) => (Duration::MAX, obstacle),
+        }
     }
 
     fn time_on(
@@ -185,8 +194,7 @@ impl Bulk {
         for &kind in route.kinds.iter().filter(|kind| !links.takers(**kind).contains(node)) {
             let is_owed = |(no, _)| store.owed_to(no).contains(node) && self.owed_of(store, no, node) > 0;
             if store.runs_of(kind).any(is_owed) {
-                let Some(widest) = widest_chain(store, links, kind, node) else { return Duration::MAX };
-                rate = rate.min(widest);
+                rate = widest_chain(store, links, kind, node).map_or(rate, |widest| rate.min(widest));
             }
         }
         let nominal = NOMINAL_SHARE * f64::from(rate.bytes_a_second()) / way.values().sum::<f64>();

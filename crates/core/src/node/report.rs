@@ -110,11 +110,15 @@ impl Node {
     }
 
     fn peer_status(&self, now: Time, node: NodeId, link: Link, owed: [u64; 2]) -> PeerStatus {
-        let last_heard = self.links.last_heard(node).map(|at| now - at);
+        let last_heard = self.links.last_arrival(node).map(|at| now - at);
         let [owed_mission_critical, owed_key] = owed;
         let loss = self.links.losses.share(node);
         let backlog =
             |node| self.urgent.reports.waiting(now, node).map_or(0, |it| it.mission_critical + it.key);
+        let (drain, obstacle) = match owed {
+            [0, 0] => (Duration::ZERO, None),
+            _ => self.bulk.drain_time(now, &self.store, &self.links, node, backlog),
+        };
         PeerStatus {
             node,
             link,
@@ -130,7 +134,8 @@ impl Node {
                 self.urgent.owed(now, node)
             },
             waiting: self.urgent.reports.waiting(now, node),
-            drain: self.bulk.drain_time(now, &self.store, &self.links, node, backlog),
+            drain,
+            obstacle,
         }
     }
 

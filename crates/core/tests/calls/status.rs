@@ -1,6 +1,9 @@
 //! The problems and debts that status names.
 
+use std::time::Duration;
+
 use rille_claims::Request;
+use rille_core::{Obstacle, TypeMark};
 use rille_types::{NodeId, Radio, Urgency};
 
 use crate::team::*;
@@ -149,4 +152,87 @@ fn the_drain_time_of_a_teammate_that_has_stopped_stays_that_of_a_neighbour() {
             "{at_first:?}, and {drains:?} after {second} s"
         );
     }
+}
+
+/// What `node` says of the time to drain to the last node, and of the obstacle.
+fn drain_to_last(script: &Script, node: usize) -> (Duration, Option<Obstacle>) {
+    let peer = script.nodes[node].status(script.now).peers.pop().unwrap();
+    (peer.drain, peer.obstacle)
+}
+
+#[test]
+fn a_type_that_a_relay_lacks_has_no_time_to_drain_while_the_others_flow() {
+    let mut script = crate::bulletins::line(4, true);
+    let types = script.team.types.clone();
+    script.team.types.truncate(1);
+    script.replace_disk(2, rille_log::SimDisk::new(9));
+    script.run(10);
+    script.write(0, LATEST, "stuck", &[1; 50_000]);
+    for _ in 0..5 {
+        script.write(0, ALL, "", b"flows");
+        script.run(5);
+    }
+    let mark = TypeMark::of_name("latest");
+    assert_eq!(script.history(3, ALL).len(), 5);
+    assert_eq!(drain_to_last(&script, 0), (Duration::MAX, Some(Obstacle::Stalled(mark))));
+    assert_eq!(drain_to_last(&script, 1), (Duration::MAX, Some(Obstacle::Unshared(NodeId(2), mark))));
+
+    script.team.types = types;
+    script.restart(2);
+    script.run(20);
+    assert_eq!([0, 1].map(|node| drain_to_last(&script, node)), [(Duration::ZERO, None); 2]);
+}
+
+#[test]
+fn a_teammate_that_is_away_or_full_is_the_obstacle() {
+    let mut script = Script::new(2, None);
+    script.run(3);
+    script.in_range[1] = false;
+    script.write(0, ALL, "", &[1; 50_000]);
+    script.run(5);
+    assert!(matches!(drain_to_last(&script, 0), (time, Some(Obstacle::OutOfReach)) if time.as_secs() < 1));
+
+    script.disks[1].set_capacity(Some(1 << 20));
+    script.run(3);
+    script.in_range[1] = true;
+    script.run(30);
+    assert_eq!(drain_to_last(&script, 0), (Duration::MAX, Some(Obstacle::Full)));
+}
+
+#[test]
+fn one_large_record_on_its_way_along_a_line_has_not_stalled() {
+    let mut script = crate::bulletins::line(5, true);
+    script.write(0, ALL, "", &vec![1; 8_000_000]);
+    script.write(0, LATEST, "behind", &[2; 500_000]);
+    for second in 0..50 {
+        script.run(1);
+        let (time, obstacle) = drain_to_last(&script, 0);
+        assert!(obstacle.is_none() && !time.is_zero(), "{obstacle:?} at {second} s");
+    }
+}
+
+#[test]
+fn a_paused_node_blames_no_radio_and_dates_the_frames_that_waited_for_it() {
+    let mut script = Script::new(3, None);
+    script.run(10);
+    let (mut socket, paused_at) = (Vec::new(), script.now);
+    // Node 0 is paused for a minute, with room for a few frames, and node 2 dies meanwhile.
+    while script.now < paused_at + Duration::from_secs(60) {
+        script.now += Duration::from_millis(10);
+        for node in [1, 2] {
+            while let Some(transmit) = script.nodes[node].poll_frame(script.now) {
+                if socket.len() < 8 {
+                    socket.push((script.now, transmit.frame));
+                }
+            }
+        }
+    }
+    script.in_range[2] = false;
+    for (arrived, frame) in socket {
+        script.nodes[0].handle_queued_frame(script.now, arrived, 0, &frame);
+    }
+    script.run(2);
+    let status = script.nodes[0].status(script.now);
+    assert!(status.problems.is_empty() && status.peers[0].loss < 0.1, "{status:?}");
+    assert!(status.peers[1].last_heard.unwrap() > Duration::from_secs(55), "{status:?}");
 }

@@ -117,6 +117,7 @@ fn peer(team: &Team, roles: Roles, status: &PeerStatus) -> proto::Peer {
         owed_key: status.owed_key,
         missing: status.missing,
         drain_us: micros(status.drain),
+        blocked: status.obstacle.map(|obstacle| obstacle.describe(team)),
         waiting: status.waiting.map(|Waiting { age, mission_critical, key, for_this_node, period }| {
             proto::Waiting {
                 age_us: micros(age),
