@@ -5,14 +5,15 @@ use std::process::{ExitCode, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rille_client::{Request, clock};
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::process::{Child, Command};
+use tokio::process::Child;
+use tokio::sync::oneshot;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use super::client::program::{self, Printed};
 use super::client::{Output, Printable, Target, records, text};
 
 /// Take the commands for this robot, print them, and reply
@@ -42,17 +43,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let mut replies = JoinSet::new();
         for _ in 0..args.count.unwrap_or(u64::MAX) {
             let request = Arc::new(requests.next().await?);
-            let program =
-                args.program.split_first().map(|(name, rest)| start(name, rest, &request)).transpose()?;
+            let program = (!args.program.is_empty()).then(|| start(&args.program, &request)).transpose()?;
             // A stalled reader of the output must not keep the program from its input until after the deadline.
             let (output, printed) = (args.output, request.clone());
             let printing = spawn_blocking(move || output.answer(&*printed));
             let left = request.deadline.saturating_sub(clock::now());
-            let mut replying = Box::pin(reply(request, program));
+            let (running, exited) = oneshot::channel();
+            replies.spawn(reply(request, program, running));
             // One that outlasts its command goes on beside the next, which may be the one that stops it.
-            if timeout(left, &mut replying).await.is_err() {
-                replies.spawn(replying);
-            }
+            let _ = timeout(left, exited).await;
             printing.await?;
             while replies.try_join_next().is_some() {}
         }
@@ -61,41 +60,29 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-fn start(name: &OsString, arguments: &[OsString], request: &Request) -> Result<Child> {
-    let mut command = Command::new(name);
-    command.args(arguments).env("RILLE_CALLER", &request.caller).stdin(Stdio::piped()).stdout(Stdio::piped());
-    command.spawn().with_context(|| format!("cannot run {}", name.display()))
+fn start(words: &[OsString], request: &Request) -> Result<Child> {
+    program::start(words, &request.payload, |it| {
+        it.env("RILLE_CALLER", &request.caller).stdout(Stdio::piped())
+    })
 }
 
-async fn reply(request: Arc<Request>, program: Option<Child>) {
+/// Drops `running` once the program has exited.
+async fn reply(request: Arc<Request>, program: Option<Child>, running: oneshot::Sender<()>) {
     let replied = async {
-        let payload =
-            if let Some(program) = program { output_of(program, &request).await? } else { Vec::new() };
-        anyhow::Ok(request.reply(payload).await?)
+        let Some(program) = program else { return Ok(request.reply(Vec::new()).await?) };
+        let (mut printed, status) = Printed::until_exit(program).await?;
+        drop(running);
+        let output = async {
+            program::demand_success(status)?;
+            printed.whole(request.deadline).await
+        }
+        .await;
+        printed.discard_rest();
+        anyhow::Ok(request.reply(output?).await?)
     };
     if let Err(cause) = replied.await {
         rille_program::note(text::safe(format_args!("{} gets no reply: {cause:#}", request.caller)));
     }
-}
-
-/// What a program has printed by the time it exits. A job that it leaves in the background may keep its pipes open.
-async fn output_of(mut program: Child, request: &Request) -> Result<Vec<u8>> {
-    let (mut input, mut pipe) = program.stdin.take().zip(program.stdout.take()).expect("both are piped");
-    let (payload, mut output) = (request.payload.clone(), Vec::new());
-    // A program need not read its input.
-    tokio::spawn(async move { input.write_all(&payload).await });
-    let status = loop {
-        tokio::select! {
-            status = program.wait() => break status?,
-            Ok(1..) = pipe.read_buf(&mut output) => {}
-        }
-    };
-    let unread = rustix::io::ioctl_fionread(&pipe)?;
-    (&mut pipe).take(unread).read_to_end(&mut output).await?;
-    // Or that job would die of its next line.
-    tokio::spawn(async move { tokio::io::copy(&mut pipe, &mut tokio::io::sink()).await });
-    anyhow::ensure!(status.success(), "the program has failed ({status})");
-    Ok(output)
 }
 
 impl Printable for Request {

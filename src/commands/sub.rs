@@ -1,24 +1,27 @@
 //! `rille sub`
 
 use std::cell::RefCell;
+use std::ffi::OsString;
 use std::future::pending;
 use std::io::{self, Write};
 use std::pin::pin;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use rille_client::{Client, Error, Start, Subscription, Token};
+use anyhow::{Context, Result, bail, ensure};
+use rille_client::{Client, Error, Event, Start, Subscription, Token};
 use rille_program::interruption_or_hangup;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::client::{Output, Target};
+use super::client::stdout::Stdout;
+use super::client::{Output, Target, program};
 
 /// Each acknowledgement is a commit, and commits wear flash.
 const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(1);
-/// How long the output's reader has to take the last line, once a signal has come.
-const LAST_LINE_TIME: Duration = Duration::from_secs(1);
+/// How long the last event has to be taken, once a signal has come.
+const LAST_EVENT_TIME: Duration = Duration::from_secs(1);
 /// How long the node has to save the cursor, once a further signal has come. `timeout` sends two at once.
 const LAST_ACKNOWLEDGEMENT_TIME: Duration = Duration::from_secs(3);
 
@@ -28,6 +31,11 @@ pub struct Args {
     /// The types. Without any, every type but those for files
     #[arg(value_name = "TYPE")]
     kinds: Vec<String>,
+    /// Run this for each record instead, with the payload as its input, and with RILLE_TYPE, RILLE_KEY, RILLE_ORIGIN and
+    /// RILLE_EVENT: `record`, `deletion` or `gap`. With --json, its input is the object. If it fails the command stops, and
+    /// a cursor gives that record again
+    #[arg(last = true)]
+    program: Vec<OsString>,
     /// Skip what the node holds already
     #[arg(long, conflicts_with = "no_follow")]
     now: bool,
@@ -41,7 +49,7 @@ pub struct Args {
     #[arg(short, long, value_name = "N")]
     count: Option<u64>,
     /// Only forget a cursor, so that it no longer keeps records from being pruned
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["kinds", "now", "cursor", "no_follow", "count"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["kinds", "program", "now", "cursor", "no_follow", "count"])]
     delete_cursor: Option<String>,
     #[command(flatten)]
     target: Target,
@@ -54,7 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match (&args.delete_cursor, &args.cursor) {
             (Some(cursor), _) => client.delete_cursor(cursor).await?,
             (_, Some(cursor)) => follow_cursor(&client, cursor, &args).await?,
-            _ => drop(print(open(&client, &args).await?, &args, pending(), |_| {}).await?),
+            _ => drop(follow(open(&client, &args).await?, &args, None, pending(), |_| {}).await?),
         }
         Ok(ExitCode::SUCCESS)
     })
@@ -79,44 +87,48 @@ async fn open(client: &Client, args: &Args) -> Result<Subscription> {
     })
 }
 
-/// Prints events, and moves the cursor past those that the output has taken, however the command ends.
+/// Hands events over, and moves the cursor past those that have been taken, however the command ends.
 async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()> {
-    let subscription = open(client, args).await?;
+    let (subscription, stdout) = (open(client, args).await?, Arc::new(Stdout::open()?));
     let mut acknowledged = subscription.token().clone();
-    let printed = RefCell::new(acknowledged.clone());
+    let taken = RefCell::new(acknowledged.clone());
     let mut acknowledge = async || {
-        let token = printed.borrow().clone();
+        let (token, stdout) = (taken.borrow().clone(), stdout.clone());
         if token != acknowledged {
+            spawn_blocking(move || stdout.sync()).await?.context("cannot save the output")?;
             client.acknowledge(cursor, &token).await?;
             acknowledged = token;
         }
-        Ok::<_, Error>(())
+        anyhow::Ok(())
     };
+    let passed = |token: &Token| taken.borrow_mut().clone_from(token);
     let outcome = tokio::select! {
-        outcome = print(subscription, args, interruption_or_hangup()?, |token| printed.borrow_mut().clone_from(token)) => outcome,
-        never = async {
+        outcome = follow(subscription, args, Some(&stdout), interruption_or_hangup()?, passed) => outcome,
+        unsaved = async {
             loop {
                 sleep(ACKNOWLEDGE_EVERY).await;
-                // While the node is down this fails, and a later turn makes up for it.
-                let _ = acknowledge().await;
+                // While the node is down this fails, and a later turn makes up for it. Nothing does for a failed fsync.
+                if let Err(error) = acknowledge().await && !error.is::<Error>() {
+                    break error;
+                }
             }
-        } => never,
+        } => return Err(unsaved),
     };
     if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::NodeDown { .. }))) {
         return outcome.map(drop);
     }
-    let (last_line, outcome) = match outcome {
-        Ok(last_line) => (last_line, Ok(())),
+    let (last, outcome) = match outcome {
+        Ok(last) => (last, Ok(())),
         Err(error) => (None, Err(error)),
     };
     let acknowledge_all = async {
         acknowledge().await?;
-        // The reader may have taken it meanwhile.
-        if let Some(LastLine { writing, token }) = last_line
-            && writing.is_finished()
-            && let Ok(Ok(())) = writing.await
+        // The reader may have taken it meanwhile. A program is waited for, or the next run would start a second beside it.
+        if let Some(LastEvent { handover, token }) = last
+            && (handover.is_finished() || !args.program.is_empty())
+            && let Ok(Ok(())) = handover.await
         {
-            printed.replace(token);
+            taken.replace(token);
         }
         acknowledge().await
     };
@@ -126,25 +138,27 @@ async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()>
         sleep(LAST_ACKNOWLEDGEMENT_TIME).await;
     };
     tokio::select! {
-        saved = acknowledge_all => saved.context("the cursor has not passed all that was printed")?,
-        () = given_up => bail!("the cursor may not have passed all that was printed"),
+        saved = acknowledge_all => saved.context("the cursor has not passed all that was taken")?,
+        () = given_up => bail!("the cursor may not have passed all that was taken"),
     }
     outcome
 }
 
-/// A line that the output had yet to take when the command was stopped, and the place behind it.
-struct LastLine {
-    writing: JoinHandle<io::Result<()>>,
+/// An event that had yet to be taken when the command was stopped, and the place behind it.
+struct LastEvent {
+    handover: JoinHandle<Result<()>>,
     token: Token,
 }
 
-/// Prints events until there are no more or `stop` is ready, and tells `passed` how far the output has taken them.
-async fn print(
+/// Hands events over until there are no more or `stop` is ready, and tells `passed` how far they have been taken.
+/// With `stdout`, a line counts only once it has been read.
+async fn follow(
     mut subscription: Subscription,
     args: &Args,
+    stdout: Option<&Arc<Stdout>>,
     stop: impl Future<Output = ()>,
     passed: impl Fn(&Token),
-) -> Result<Option<LastLine>> {
+) -> Result<Option<LastEvent>> {
     let (mut stop, mut left) = (pin!(stop), args.count.unwrap_or(u64::MAX));
     while left > 0 {
         let event = tokio::select! {
@@ -156,27 +170,55 @@ async fn print(
         let mut lines = Vec::new();
         args.output.write(&mut lines, &event)?;
         left -= 1;
-        // Of several lines, a write that fails would not say which it has printed.
-        while args.cursor.is_none()
-            && left > 0
-            && let Some(event) = subscription.next_received()?
-        {
-            args.output.write(&mut lines, &event)?;
-            left -= 1;
-        }
-        // On another thread, because a reader that stalls must not keep signals from being heeded.
-        let mut writing = tokio::task::spawn_blocking(move || io::stdout().write_all(&lines));
+        // Lines go on another thread, because a reader that stalls must not keep signals from being heeded.
+        let mut handover = if !args.program.is_empty() {
+            run_program(args, &event, &lines)?
+        } else if let Some(stdout) = stdout.cloned() {
+            spawn_blocking(move || Ok(stdout.hand_over(&lines)?))
+        } else {
+            while left > 0
+                && let Some(event) = subscription.next_received()?
+            {
+                args.output.write(&mut lines, &event)?;
+                left -= 1;
+            }
+            spawn_blocking(move || Ok(io::stdout().write_all(&lines)?))
+        };
         tokio::select! {
             biased;
-            written = &mut writing => written??,
-            () = &mut stop => {
-                let Ok(written) = timeout(LAST_LINE_TIME, &mut writing).await else { return Ok(Some(LastLine { writing, token: subscription.token().clone() })) };
-                written??;
-                left = 0;
-            }
+            () = &mut stop => match timeout(LAST_EVENT_TIME, &mut handover).await {
+                Ok(Ok(Ok(()))) => left = 0,
+                // The same signal has ended the reader or the program.
+                Ok(_) => return Ok(None),
+                Err(_) => return Ok(Some(LastEvent { handover, token: subscription.token().clone() })),
+            },
+            taken = &mut handover => taken??,
         }
         passed(subscription.token());
     }
     passed(subscription.token());
     Ok(None)
+}
+
+/// `line` is how the event would be printed.
+fn run_program(args: &Args, event: &Event, line: &[u8]) -> Result<JoinHandle<Result<()>>> {
+    let (what, id, key, payload) = match event {
+        Event::Record(record) => ("record", &record.id, &record.key[..], &record.payload[..]),
+        Event::Deletion(deletion) => ("deletion", &deletion.id, &deletion.key[..], &[][..]),
+        Event::Gap(place) => ("gap", place, "", &[][..]),
+    };
+    let subject = format!("stopped at a {what} of {:?} from {:?} with the key {key:?}", id.kind, id.origin);
+    let mut program = if args.output.json {
+        program::start(&args.program, line, |command| command)?
+    } else {
+        ensure!(!key.contains('\0'), "{subject}: RILLE_KEY cannot hold that, so use --json");
+        let variables = [
+            ("RILLE_EVENT", what),
+            ("RILLE_TYPE", &id.kind),
+            ("RILLE_ORIGIN", &id.origin),
+            ("RILLE_KEY", key),
+        ];
+        program::start(&args.program, payload, |command| command.envs(variables))?
+    };
+    Ok(tokio::spawn(async move { program::demand_success(program.wait().await?).context(subject) }))
 }

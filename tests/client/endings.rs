@@ -2,7 +2,9 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -61,30 +63,56 @@ fn the_exit_status_is_the_answer_whatever_becomes_of_the_output() {
 }
 
 #[tokio::test]
-async fn a_cursor_passes_just_what_was_printed_however_sub_ends() {
+async fn a_cursor_passes_just_what_was_read_however_sub_ends() {
     // Under `nohup` the command would inherit that SIGHUP is ignored. A signal that is caught is not inherited.
     let _caught = signal(SignalKind::hangup()).unwrap();
     let (_team, node) = team::alone();
     fill(&node, 3000, 50).await;
-    for (cursor, signal) in
-        [("closed", None), ("hung up", Some(Signal::HUP)), ("stalled", Some(Signal::TERM))]
+    for (is_socket, signal) in
+        [None, Some(Signal::HUP), Some(Signal::TERM)].into_iter().flat_map(|it| [(false, it), (true, it)])
     {
-        let arguments = ["sub", "diagnostics", "--cursor", cursor];
-        let mut sub = node.command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
-        let (mut output, mut printed) = (BufReader::new(sub.stdout.take().unwrap()), String::new());
-        (0..100).for_each(|_| drop(output.read_line(&mut printed)));
-        signal.into_iter().for_each(|signal| kill_process(Pid::from_child(&sub), signal).unwrap());
-        let output = signal.map(|_| output);
-        assert_eq!(status_of(sub), Some(0), "{cursor}");
-        let rest = text(&node, &[&arguments[..], &["--no-follow"]].concat(), 0).lines().count();
-        match output {
-            Some(mut output) => {
-                output.read_to_string(&mut printed).unwrap();
-                assert_eq!(printed.lines().count() + rest, 3000, "{cursor}");
-            }
-            None => assert!((1..=2900).contains(&rest), "{rest}"),
+        let (reader, writer): (OwnedFd, OwnedFd) = match is_socket {
+            true => UnixStream::pair().map(|(reader, writer)| (reader.into(), writer.into())).unwrap(),
+            false => io::pipe().map(|(reader, writer)| (reader.into(), writer.into())).unwrap(),
+        };
+        let cursor = format!("{is_socket} {signal:?}");
+        let arguments = ["sub", "diagnostics", "--cursor", &cursor];
+        let sub = node.command(&arguments).stdout(writer).spawn().unwrap();
+        let mut output = BufReader::new(File::from(reader));
+        assert_eq!((&mut output).lines().take(100).count(), 100);
+        // The next line is never read.
+        while rustix::io::ioctl_fionread(output.get_ref()).unwrap() == 0 && output.buffer().is_empty() {
+            std::thread::sleep(Duration::from_millis(5));
         }
+        match signal {
+            Some(signal) => kill_process(Pid::from_child(&sub), signal).unwrap(),
+            None => drop(output),
+        }
+        assert_eq!(status_of(sub), Some(0), "{cursor}");
+        let rest = text(&node, &[&arguments[..], &["--no-follow"]].concat(), 0);
+        assert_eq!(rest.lines().count(), 2900, "{cursor}");
     }
+}
+
+#[test]
+fn a_cursor_passes_a_record_only_once_its_program_has_succeeded() {
+    let (_team, node) = team::alone();
+    for key in ["a", "b", "c"] {
+        text(&node, &["put", "finding", key, &key.to_uppercase()], 0);
+    }
+    let run = |options: &[&str], script, status| {
+        let arguments = [&["sub", "finding", "--cursor", "log"], options, &["--", "sh", "-c", script]];
+        text(&node, &arguments.concat(), status)
+    };
+    let failing = r#"echo $RILLE_EVENT $RILLE_TYPE $RILLE_ORIGIN $RILLE_KEY $(cat); test $RILLE_KEY != b"#;
+    assert_eq!(run(&[], failing, 1), "record finding lander a A\nrecord finding lander b B\n");
+    // One signal ends both, as at a shutdown.
+    assert_eq!(run(&[], "cat; kill $PPID; sleep 0.5; kill $$", 0), "B");
+    // A program that ends its work after the signal has had its record.
+    assert_eq!(run(&[], "kill $PPID; sleep 2; cat", 0), "B");
+    let rest: serde_json::Value = run(&["--json", "--no-follow"], "cat", 0).parse().unwrap();
+    assert_eq!([&rest["key"], &rest["text"]], ["c", "C"]);
+    assert_eq!(run(&["--no-follow"], "cat", 0), "");
 }
 
 #[tokio::test]

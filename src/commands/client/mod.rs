@@ -2,9 +2,11 @@
 
 pub mod files;
 pub mod payload;
+pub mod program;
 pub mod records;
 pub mod saving;
 pub mod status;
+pub mod stdout;
 pub mod tasks;
 mod team;
 pub mod text;

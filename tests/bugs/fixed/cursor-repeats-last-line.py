@@ -1,7 +1,7 @@
 """X2: `sub --cursor` repeats records only if it is killed outright, or its node is away at the end or is slow after a further signal.
 
-The command's reader is slow, so the pipe is full. It gets one SIGTERM, and the reader goes on 4 s later. The node is slow to save the cursor
-(it is paused until after that). Expected: the next run starts after the last line that was printed. With --control the node is not paused.
+The command's reader is slow, so a line waits in the pipe. It gets one SIGTERM, and the reader goes on 4 s later. The node is slow to save the cursor
+(it is paused until after that). Expected: the next run starts after the last line that was printed. With --control neither pauses.
 """
 
 import contextlib
@@ -21,9 +21,11 @@ lab.started.append(first)
 output = first.stdout.read(1)
 time.sleep(0.2)
 lab.CONTROL or node.process.send_signal(signal.SIGSTOP)
+output += first.stdout.readline()
+select.select([first.stdout], [], [], 5)
 first.terminate()
 with contextlib.suppress(subprocess.TimeoutExpired):
-    first.wait(4)
+    first.wait(0 if lab.CONTROL else 4)
 output += first.stdout.read(1 << 20)
 select.select([first.stdout], [], [], 5)
 time.sleep(0.5)
