@@ -636,3 +636,12 @@ A model that wrote none of those changes followed the verdicts above. No tighten
 
 **Needs a second reader.** `guests-111040106` was the checker's fault. It demanded a record because a node had read it that was a member by the time of its writer's wipe. That node had read and pruned it as a full observer, and nobody was told "replicated".
 Where budgets can prune, a node that read a record before it knew of its promotion no longer counts as its holder. `a_promoted_node_may_have_pruned_only_what_it_read_as_an_observer` tests both conditions.
+
+## A line counts only once it is read
+
+**Needs a second reader.** Two tests demanded that `rille sub --cursor` pass lines which lay unread in its pipe, and that was the bug.
+
+| test | now |
+| --- | --- |
+| `a_cursor_passes_just_what_was_printed_however_sub_ends` | It is `…_was_read_…`. After 100 lines are read, exactly 2,900 must be left, for each ending, and for a socket too. A closed pipe had been allowed any number. |
+| `cursor-repeats-last-line` | Its reader finishes a line after the node is paused, so that the command still waits for the node when the last line is read. Its demand is unchanged. |
