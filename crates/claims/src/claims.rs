@@ -44,7 +44,7 @@ pub struct Claims {
     /// A teammate has told this boot of one that its disk did not know.
     pub(crate) lacks_boots: bool,
     pub(crate) generations: Generations,
-    /// The barrier that follows this boot's new fingerprint, or 0. No task is confirmed before it has passed.
+    /// The barrier that follows this boot's new fingerprint, or the news of a grant from another's round. No task is confirmed before it has passed.
     pub(crate) fingerprint_barrier: u32,
     /// Present if a copy of this node may have been granted tasks.
     pub(crate) own_grants: Option<OwnGrants>,

@@ -109,10 +109,16 @@ impl Claims {
         if let Fact::Chosen(..) = fact {
             self.note_view(task);
         }
-        self.tasks.merge(self.config.me, task, fact);
+        let (me, known) = (self.config.me, self.tasks.get(task).chosen_value());
+        self.tasks.merge(me, task, fact);
+        // The grant may be a copy's. Its fingerprint need not have come along, but it precedes a majority's next acknowledgements.
+        let grant = self.tasks.get(task).chosen_value().grant_of(me);
+        if grant.is_some() && grant != known.grant_of(me) && fact.ballot().boot != self.config.boot {
+            self.fingerprint_barrier = self.barriers.request();
+        }
         // An operator may have taken the task away.
         if let Some(&fence) = self.calls.confirmed.get(task)
-            && self.tasks.get(task).chosen_value().grant_of(self.config.me) != Some(fence)
+            && grant != Some(fence)
         {
             self.calls.confirmed.remove(task);
         }

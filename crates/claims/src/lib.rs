@@ -23,6 +23,7 @@ mod capacity;
 mod claims;
 mod copies;
 mod exchange;
+mod fingerprint;
 mod intents;
 mod job;
 mod own_grants;
@@ -48,8 +49,8 @@ pub use api::{
 };
 pub use capacity::Capacity;
 pub use claims::Claims;
-pub use copies::Fingerprint;
 pub use exchange::SNAPSHOT_SPACING;
+pub use fingerprint::Fingerprint;
 pub use recovery::Handover;
 pub use roll_call::Sighting;
 pub use roster::{Change, Newcomer, Roster};

@@ -82,7 +82,8 @@ impl Claims {
     /// A copy has this node's vote too. So its majorities are met only by as many teammates as a recovery takes.
     pub(crate) fn takeover_lacks_listeners(&self) -> bool {
         // A boot that was vouched for has recovered with fewer.
-        let needed = self.roster.replies_needed(&self.config, 0).min(self.peers.repliers().0.len());
+        let most = if self.is_vouched_for { self.peers.repliers().0 } else { self.teammates() };
+        let needed = self.roster.replies_needed(&self.config, 0).min(most.len());
         self.votes() && self.barriers.listeners(self.fingerprint_barrier, &self.peers).len() < needed
     }
 

@@ -258,7 +258,7 @@ impl Claims {
     }
 
     /// The other voters that are not retired.
-    fn teammates(&self) -> NodeSet {
+    pub(crate) fn teammates(&self) -> NodeSet {
         self.roster.voters() - NodeSet::of(self.config.me) - self.retired
     }
 

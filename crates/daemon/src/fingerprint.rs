@@ -5,6 +5,7 @@
 
 mod directory;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
@@ -15,8 +16,6 @@ use rille_claims::Fingerprint;
 use sha2::{Digest, Sha256};
 
 /// The sources' numbers are stored in logs, so none may change.
-const DISKS: u8 = 1;
-const NETWORK_CARDS: u8 = 2;
 const PROCESSOR: u8 = 3;
 /// Below `/sys`. Only root can read the first two.
 const BOARD_FILES: [(u8, &str); 6] = [
@@ -29,6 +28,13 @@ const BOARD_FILES: [(u8, &str); 6] = [
 ];
 /// Where SD and eMMC, NVMe, SCSI and virtio disks have their identities, below `/sys/block/NAME`.
 const DISK_FILES: [&str; 4] = ["device/cid", "device/serial", "device/wwid", "serial"];
+/// How the identity begins that a SCSI or SATA disk has from its maker.
+const WORLD_WIDE_NAMES: [&str; 3] = ["naa.", "eui.", "t10.ATA"];
+/// The buses of cards that are part of their computer.
+const INTERNAL_BUSES: [&str; 3] = ["pci", "platform", "sdio"];
+/// What makers leave in place of a serial number. The last two are the UUID of a common firmware, in both byte orders.
+const PLACEHOLDERS: [&str; 5] =
+    ["serial", "123456", "00000000000", "030002000400050000060007", "000200030004000500060007"];
 /// In the first byte of a MAC address: software has chosen it, perhaps anew at each boot.
 const LOCALLY_ADMINISTERED: u8 = 2;
 /// The drivers of virtual machines' cards. Their hosts choose such addresses, but for good, and another for each clone.
@@ -63,14 +69,23 @@ pub fn read(log: &Path, is_path_in_use: bool) -> io::Result<Fingerprint> {
 
 fn of_hardware(root: &Path) -> Fingerprint {
     let sys = root.join("sys");
-    let board = BOARD_FILES.into_iter().filter_map(|(source, file)| Some((source, text(&sys.join(file))?)));
-    let disks = entries(&sys.join("block")).filter_map(|disk| Some((DISKS, disk_identity(&disk)?)));
-    let cards =
-        entries(&sys.join("class/net")).filter_map(|card| Some((NETWORK_CARDS, makers_address(&card)?)));
-    let processor = processor_serial(&root.join("proc/cpuinfo")).map(|serial| (PROCESSOR, serial));
+    let board =
+        BOARD_FILES.into_iter().filter_map(|(source, file)| Some((source, text(&sys.join(file))?, true)));
+    let disks = entries(&sys.join("block")).filter_map(|disk| {
+        let identity = disk_identity(&disk)?;
+        let is_own = is_disks_own(&disk, &identity);
+        Some((Fingerprint::DISKS, identity, is_own))
+    });
+    let cards = entries(&sys.join("class/net"))
+        .filter_map(|card| Some((Fingerprint::NETWORK_CARDS, makers_address(&card)?, is_built_in(&card))));
+    let processor = processor_serial(&root.join("proc/cpuinfo")).map(|serial| (PROCESSOR, serial, true));
     let mut fingerprint = Fingerprint::default();
-    for (source, value) in board.chain(disks).chain(cards).chain(processor) {
-        fingerprint.insert(source, crc32fast::hash(value.as_bytes()));
+    for (source, value, may_be_unique) in board.chain(disks).chain(cards).chain(processor) {
+        let hash = crc32fast::hash(value.as_bytes());
+        fingerprint.insert(source, hash);
+        if !may_be_unique || is_placeholder(&value) {
+            fingerprint.insert(Fingerprint::DOUBTED, hash);
+        }
     }
     if is_virtual(root) {
         fingerprint.insert(Fingerprint::VIRTUAL, 0);
@@ -97,6 +112,33 @@ fn is_guests(card: &Path) -> bool {
 fn disk_identity(disk: &Path) -> Option<String> {
     let is_fixed = text(&disk.join("removable"))? == "0";
     DISK_FILES.into_iter().filter(|_| is_fixed).find_map(|file| text(&disk.join(file)))
+}
+
+/// A bridge may give its own serial number for any disk behind it.
+fn is_disks_own(disk: &Path, identity: &str) -> bool {
+    let is_nvme = disk.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"nvme"));
+    let has_name = WORLD_WIDE_NAMES.iter().any(|start| identity.starts_with(start));
+    (is_nvme || has_name || disk.join("device/cid").exists()) && !is_on_usb(disk)
+}
+
+/// Modems and adapters of one make may all have one address, and move from robot to robot.
+fn is_built_in(card: &Path) -> bool {
+    let bus = fs::read_link(card.join("device/subsystem")).unwrap_or_default();
+    let is_modem = text(&card.join("uevent")).is_some_and(|facts| facts.contains("DEVTYPE=wwan"));
+    INTERNAL_BUSES.iter().any(|name| bus.ends_with(name)) && !is_modem && !is_on_usb(card)
+}
+
+fn is_on_usb(device: &Path) -> bool {
+    let path = device.canonicalize().unwrap_or_default();
+    path.iter().any(|part| part.as_encoded_bytes().starts_with(b"usb"))
+}
+
+/// Such as "Default string", "0123456789" or "FFFF-FFFF".
+fn is_placeholder(value: &str) -> bool {
+    let plain: String = value.to_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
+    !plain.contains(|it: char| it.is_ascii_digit())
+        || BTreeSet::from_iter(plain.chars()).len() < 4
+        || PLACEHOLDERS.iter().any(|part| plain.contains(part))
 }
 
 /// Virtual interfaces have none, and neither has a card whose address was drawn or set.
@@ -126,13 +168,16 @@ fn text(file: &Path) -> Option<String> {
 mod tests {
     use super::*;
 
-    /// A machine that has these files, each given as `path=text`.
+    /// A machine that has these files, each given as `path=text`, or as `path=->target` for a link.
     fn machine(files: &[String]) -> Fingerprint {
         let root = tempfile::tempdir().unwrap();
         for (path, text) in files.iter().map(|file| file.split_once('=').unwrap()) {
             let path = root.path().join(path);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, format!("{text}\n")).unwrap();
+            match text.strip_prefix("->") {
+                Some(target) => std::os::unix::fs::symlink(target, path).unwrap(),
+                None => fs::write(path, format!("{text}\n")).unwrap(),
+            }
         }
         of_hardware(root.path())
     }
@@ -194,12 +239,61 @@ mod tests {
             format!("proc/cpuinfo=cpu MHz\t: {boot}"),
             format!("etc/machine-id={boot}")
         ]));
-        let built_in = || card("eth0", "00:00:5e:00:53:09", 0, "device");
-        assert!(!differs(|boot| [
-            built_in(),
-            card("wlan0", &format!("00:00:5e:00:53:0{boot}"), 0, "device")
-        ]
-        .concat()));
-        assert!(!differs(|boot| if boot == 1 { built_in() } else { Vec::new() }));
+        assert!(!differs(|boot| if boot == 1 { wired("pci") } else { Vec::new() }));
+    }
+
+    fn wired(bus: &str) -> Vec<String> {
+        let link = format!("sys/class/net/eth0/device/subsystem=->../../bus/{bus}");
+        [card("eth0", "00:00:5e:00:53:09", 0, "device/vendor"), vec![link]].concat()
+    }
+
+    fn board(serial: &str) -> Vec<String> {
+        vec![format!("sys/class/dmi/id/board_serial={serial}")]
+    }
+
+    fn fixed_disk(folder: &str, file: &str, identity: &str) -> Vec<String> {
+        vec![format!("sys/{folder}/device/{file}={identity}"), format!("sys/{folder}/removable=0")]
+    }
+
+    fn sd_card() -> Vec<String> {
+        fixed_disk("block/mmcblk0", "cid", "035344534333324780b95c4e2101389d")
+    }
+
+    fn differs_by_radio(rest: &[Vec<String>]) -> bool {
+        differs(|robot| {
+            [rest.concat(), card("wlan0", &format!("00:00:5e:00:53:0{robot}"), 0, "device")].concat()
+        })
+    }
+
+    #[test]
+    fn two_of_a_board_a_disk_and_a_built_in_card_outweigh_a_swapped_radio() {
+        let nvme = fixed_disk("block/nvme0n1", "serial", "S4EWNX0R417352");
+        for rest in [
+            [board("BTCY9170042K"), sd_card()],
+            [nvme, wired("pci")],
+            [board("BTCY9170042K"), wired("platform")],
+        ] {
+            assert!(!differs_by_radio(&rest), "{rest:?}");
+            assert!(rest.iter().all(|part| differs_by_radio(std::slice::from_ref(part))), "{rest:?}");
+        }
+    }
+
+    #[test]
+    fn values_that_machines_may_share_outweigh_nothing() {
+        let placeholders = [
+            "Default string",
+            "To be filled by O.E.M.",
+            "0123456789",
+            "0000000000000000",
+            "Type2 - Board Serial Number",
+        ];
+        for serial in placeholders.into_iter().chain(["03000200-0400-0500-0006-000700080009"]) {
+            assert!(differs_by_radio(&[board(serial), sd_card()]), "{serial}");
+        }
+        let modem = [wired("pci"), vec!["sys/class/net/eth0/uevent=DEVTYPE=wwan".into()]].concat();
+        let bridge = fixed_disk("devices/usb2/sda", "wwid", "naa.5001b448b9e3a7c2");
+        let bridge = [bridge, vec!["sys/block/sda=->../devices/usb2/sda".into()]].concat();
+        assert!(differs_by_radio(&[board("BTCY9170042K"), wired("usb"), bridge]));
+        assert!(differs_by_radio(&[sd_card(), modem]));
     }
 }

@@ -15,7 +15,7 @@ Two smaller ideas were not built. Saving that a copy was heard misses a clone th
 
 **Cost.** After a reboot, the first call about tasks on a virtual machine, or on one without serial numbers, takes up to one more round trip.
 
-**What is left, by the code.** The original could learn of its grant only from a member that has finished its round, and so miss the generation, which only voters pass on. No random run has shown that.
+**What is left, by the code.** The original could learn of its grant only from a member that has finished its round, and so miss the generation, which only voters pass on. No random run has shown that. [A script did later](clone-and-original-miss-each-other.md), and it is fixed.
 
 **Tests.** `a_clone_and_its_original_never_share_a_later_grant` fails without the fix, and `a_restart_does_not_end_a_clones_watch_before_the_team_knows_of_it` without the saving.
 `task-granted-twice-to-clone-that-claims-out-of-range` held in ten runs of ten.

@@ -27,11 +27,11 @@ def made(name: str, content: bytes) -> Path:
 
 
 class Robot(Node):
-    def start(self, new_boot: bool = False) -> "Robot":
+    def start(self, *prefix: str, new_boot: bool = False) -> "Robot":
         """`new_boot`: as after a power cut, the kernel has a new boot id. That takes a mount namespace."""
         if new_boot:
             self.boot_id = made("boot_id", f"{uuid.uuid4()}\n".encode())
-        return super().start(*lab.with_boot_id(getattr(self, "boot_id", None)))
+        return super().start(*prefix, *lab.with_boot_id(getattr(self, "boot_id", None)))
 
     def spawn(self, *words: object, after: tuple = (), **how) -> subprocess.Popen:
         process = subprocess.Popen([RILLE, *map(str, words), "-n", self.dir, *map(str, after)], **how)

@@ -8,7 +8,7 @@ use rand_pcg::Pcg64;
 use rille_types::{NodeSet, Role};
 
 use super::scripts::{A, B, C, D, E, call, call_within, claim, group, release};
-use super::world::{Disk, World};
+use super::world::{Disk, Machine, World};
 use crate::{Claims, DiskState, Fingerprint, Obstacle, Outcome, Request};
 
 const GRANTED: Outcome = Outcome::Granted { fence: 1 };
@@ -349,4 +349,109 @@ fn a_task_is_confirmed_only_once_the_team_has_the_new_fingerprint() {
     start(world, Some(disk.clone()), &[(0, 10), (0, 21), (1, 30)]);
     world.lose_past(D, world.team());
     assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+}
+
+/// A boot of a kernel that sees these cards, none of which is a witness, and more.
+fn with_cards(kernel_boot: u32, cards: &[u32], more: &[(u8, u32)]) -> Vec<(u8, u32)> {
+    let cards =
+        cards.iter().flat_map(|&card| [(Fingerprint::NETWORK_CARDS, card), (Fingerprint::DOUBTED, card)]);
+    [machine(kernel_boot, None), cards.collect(), more.into()].concat()
+}
+
+#[test]
+fn an_address_that_two_robots_share_neither_hides_a_clone_nor_shows_that_a_run_has_ended() {
+    let cases = [(&[40, 42][..], Obstacle::OtherHardware), (&[40], Obstacle::UnknownHardware)];
+    for (cards, obstacle) in cases {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &with_cards(1, &[40, 41], &[]));
+        world.settle(world.team());
+        let image = world.machine(D).disk.clone();
+        assert_eq!(call(world, D, claim()), GRANTED);
+        start(world, Some(image), &with_cards(2, cards, &[]));
+        assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+        assert_eq!(world.claims(D).obstacle(), Some(obstacle));
+    }
+}
+
+#[test]
+fn a_card_that_is_swapped_or_found_late_needs_no_operator() {
+    let board_and_disk = [(8, 31), (Fingerprint::DISKS, 30)];
+    for (boots, more) in [([&[40][..], &[41], &[42]], &board_and_disk[..]), ([&[40, 41], &[40], &[41]], &[])]
+    {
+        let world = &mut World::settled(4, 1, None);
+        for (kernel_boot, cards) in (1..).zip(boots) {
+            start(world, None, &with_cards(kernel_boot, cards, more));
+            assert!(matches!(call(world, D, claim()), Outcome::Granted { .. }), "{cards:?}");
+        }
+    }
+}
+
+/// Five voters with a virtual machine `D`, and its clone, which is off.
+fn team_with_clone() -> (World, Machine) {
+    let mut world = World::settled(5, 1, None);
+    start(&mut world, None, &guest(1));
+    world.settle(world.team());
+    let clone = world.clone_machine(D);
+    (world, clone)
+}
+
+/// Lets `group` talk, but `D` hears nothing from its own node.
+fn talk(world: &mut World, group: NodeSet, trips: usize) {
+    for node in group.iter().cycle().take(trips * group.len()) {
+        world.fire_timer(node);
+        world.deliver_each(node, group - NodeSet::of(node), usize::MAX);
+    }
+}
+
+#[test]
+fn a_takeover_needs_as_many_listeners_when_a_replier_has_restarted() {
+    let (world, other) = &mut team_with_clone();
+    world.swap_machine(D, other);
+    start(world, None, &guest(2));
+    for node in [A, B, C] {
+        world.deliver_each(node, group([D]), usize::MAX);
+    }
+    world.deliver_each(D, group([A, B, C]), usize::MAX);
+    assert!(world.claims(D).recovered());
+    // The new boot of `C` is heard of, and has not heard the clone's fingerprint.
+    world.boot(C);
+    world.deliver_each(A, group([C]), usize::MAX);
+    world.ask(D, claim());
+    talk(world, group([A, B, D]), 20);
+    // Or the original could have a majority with `C` and `E`, which know nothing of the clone.
+    assert!(world.claims(D).is_taking_over() && world.answers[D.index()].is_none());
+    talk(world, world.team(), 20);
+    assert_eq!(world.answers[D.index()], Some(GRANTED));
+}
+
+#[test]
+fn an_original_does_not_take_its_clones_grant_from_a_message_after_a_gap() {
+    let (world, other) = &mut team_with_clone();
+    // The original's claim has its promises, and its proposal reaches nobody.
+    world.ask(D, claim());
+    for node in [A, B] {
+        world.deliver_each(node, group([D]), usize::MAX);
+    }
+    world.deliver_each(D, group([A, B]), usize::MAX);
+    world.swap_machine(D, other);
+    start(world, None, &guest(2));
+    world.lose_past(D, world.team());
+    talk(world, group([A, B, C, D]), 20);
+    world.ask(D, claim());
+    // A teammate finishes the clone's round.
+    talk(world, group([A, B, C, D]), 1);
+    world.ask(A, claim());
+    talk(world, group([A, B, C]), 20);
+    talk(world, group([A, B, C, D]), 20);
+    assert_eq!(world.answers[D.index()].take(), Some(GRANTED));
+
+    world.swap_machine(D, other);
+    let (stream, unread) = world.unread(D, group([A]))[0];
+    for skipped in 0..unread {
+        let world = &mut world.clone();
+        world.prune(D, stream, skipped);
+        world.deliver_each(D, group([A]), usize::MAX);
+        talk(world, world.team(), 20);
+        assert_eq!(world.answers[D.index()], None, "after a gap of {skipped}");
+    }
 }
