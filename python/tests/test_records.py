@@ -211,6 +211,24 @@ def test_a_scan_says_whether_it_is_in_step_even_if_it_finds_nothing(stopped: lis
         assert (len(list(scan)), scan.in_step) == (count, True)
 
 
+def test_a_read_says_with_whom_it_was_level_and_how_long_ago(stopped: list[Node]) -> None:
+    lander, rover, _ = stopped
+    lander.start()
+    lander.client.write("map.coarse", "a", b"x")
+    assert lander.client.get("map.coarse", "a").level_with == {}
+    rover.start()
+    eventually(lambda: lander.client.get("map.coarse", "a").level_with)
+    rover.kill()
+    time.sleep(1)
+    scan = lander.client.scan("map.coarse")
+    assert len(list(scan)) == 1
+    value, values = lander.client.get("map.coarse", "a"), lander.client.get_each_origin("map.coarse", "a")
+    for level_with in (value.level_with, values.level_with, scan.level_with):
+        assert list(level_with) == ["rover-1"] and 1 <= level_with["rover-1"] < 120
+    record, in_step = value
+    assert record and in_step
+
+
 def test_status_shows_what_waits_on_a_teammate(team: list[Node]) -> None:
     team[2].kill()
     team[1].client.write("finding", "k", b"ice")

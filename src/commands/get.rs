@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use rille_client::{Client, Value, Values};
+use rille_client::Client;
 
 use super::client::records::{Current, note_if_out_of_step};
 use super::client::{NO, Output, PENDING, Target, Timeout, text};
@@ -42,28 +42,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if args.fetch {
             return fetch(&client, &args).await;
         }
-        let Values { records, in_step } = if args.each_origin {
+        let values = if args.each_origin {
             client.get_each_origin(&args.kind, &args.key).await?
         } else {
-            let Value { record, in_step } = client.get(&args.kind, &args.key).await?;
-            Values { records: record.into_iter().collect(), in_step }
+            client.get(&args.kind, &args.key).await?.into()
         };
         // JSON tells of it in each value.
-        if !args.output.json || records.is_empty() {
-            note_if_out_of_step(in_step);
+        if !args.output.json || values.records.is_empty() {
+            note_if_out_of_step(&values);
         }
-        if records.is_empty() {
+        if values.records.is_empty() {
             rille_program::note(text::safe(format_args!(
                 "{} has no current value for {}",
                 args.kind, args.key
             )));
             return Ok(NO.into());
         }
-        for record in &records {
+        for record in &values.records {
             if args.raw {
                 write_raw(&record.payload)?;
             } else {
-                args.output.print(&Current { record, in_step })?;
+                args.output.print(&Current { record, read: &values })?;
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -31,11 +31,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let mut first = true;
         while let Some(page) = scan.next_page().await? {
             if std::mem::take(&mut first) && !args.output.json {
-                note_if_out_of_step(page.in_step);
+                note_if_out_of_step(&page);
             }
             // A slow reader of the output may have let a value expire since its page came.
             for record in page.records.iter().filter(|record| !record.is_expired()) {
-                args.output.write(&mut out, &Current { record, in_step: page.in_step })?;
+                args.output.write(&mut out, &Current { record, read: &page })?;
             }
             out.flush()?;
         }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rand::{RngCore, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
@@ -78,6 +79,17 @@ fn a_lone_node_says_that_a_missing_value_may_exist_elsewhere() {
     let (_team, node) = team::alone();
     let (_, errors) = finish(&mut node.command(&["get", "map.coarse", "3/4"]), 3);
     assert!(errors.contains("not been level with a peer"), "{errors}");
+}
+
+#[test]
+fn a_read_names_the_teammates_that_it_was_level_with() {
+    let (_team, [lander, ..]) = &team::running();
+    text(lander, &["put", "map.coarse", "3/4", "rock"], 0);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !objects(lander, &["get", "map.coarse", "3/4"], 0)[0]["level_with_ms_ago"]["rover-1"].is_u64() {
+        assert!(Instant::now() < deadline, "it is never level");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 #[test]

@@ -233,12 +233,22 @@ typedef struct {
   uint64_t expires_us;
 } rille_record;
 
+// The node has each value and deletion of a type that a teammate had some time ago, or a later one.
+typedef struct {
+  const char *node;
+  // How long before the read that was, at most.
+  uint64_t age_us;
+} rille_level;
+
 // Current values, in order of key and then of origin. Expired and deleted ones are left out.
 typedef struct {
   const rille_record *items;
   size_t count;
-  // Whether the node has been level with a teammate, for this type, since it started.
+  // Whether the node has been level with a teammate, for this type, since it started, and knows of nothing that it lacks.
   bool in_step;
+  // The teammates that it has been level with, the most recent first. A time-sensitive type has none.
+  const rille_level *level_with;
+  size_t level_count;
 } rille_values;
 
 // A radio on which a link is up.

@@ -8,19 +8,37 @@ use crate::error::{Code, Failure};
 use crate::owned::{Storage, close, give, open};
 use crate::record::Record;
 
+/// The node has each value and deletion of a type that a teammate had some time ago, or a later one.
+#[repr(C)]
+pub struct Level {
+    pub node: *const c_char,
+    /// How long before the read that was, at most.
+    pub age_us: u64,
+}
+
+impl Level {
+    fn new(level: rille_client::Level, storage: &mut Storage) -> Self {
+        Self { node: storage.text(level.node), age_us: level.age.as_micros() as u64 }
+    }
+}
+
 /// Current values, in order of key and then of origin. Expired and deleted ones are left out.
 #[repr(C)]
 pub struct Values {
     pub items: *const Record,
     pub count: usize,
-    /// Whether the node has been level with a teammate, for this type, since it started.
+    /// Whether the node has been level with a teammate, for this type, since it started, and knows of nothing that it lacks.
     pub in_step: bool,
+    /// The teammates that it has been level with, the most recent first. A time-sensitive type has none.
+    pub level_with: *const Level,
+    pub level_count: usize,
 }
 
 impl Values {
     fn new(values: rille_client::Values, storage: &mut Storage) -> Self {
         let (items, count) = storage.array(values.records, Record::new);
-        Self { items, count, in_step: values.in_step }
+        let (level_with, level_count) = storage.array(values.level_with, Level::new);
+        Self { items, count, in_step: values.in_step, level_with, level_count }
     }
 }
 
@@ -47,8 +65,7 @@ pub unsafe extern "C" fn rille_get(
             let values = if each_origin {
                 client.call(timeout_ms, client.inner.get_each_origin(kind, key))?
             } else {
-                let value = client.call(timeout_ms, client.inner.get(kind, key))?;
-                rille_client::Values { records: Vec::from_iter(value.record), in_step: value.in_step }
+                client.call(timeout_ms, client.inner.get(kind, key))?.into()
             };
             Ok(Values::new(values, storage))
         })

@@ -54,7 +54,7 @@ pub use commands::{Request, Requests};
 pub use error::{Error, Result};
 pub use files::{PEEK_OFFSET, PIECE_BYTES, Sending, check_file_name};
 pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};
-pub use read::{Scan, Value, Values};
+pub use read::{Level, Scan, Value, Values};
 pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 #[doc(hidden)]
 pub use socket::Socket;

@@ -1,5 +1,7 @@
 //! Reading current values.
 
+use std::time::Duration;
+
 use crate::connection::Repeat;
 use crate::floors::KEYS_IN_REQUEST;
 use crate::proto::{self, GetRequest, ScanRequest};
@@ -10,8 +12,19 @@ use crate::{Client, Deletion, Policy, Record, Result};
 pub struct Value {
     /// `None` if the key has no value, or it has expired or been deleted.
     pub record: Option<Record>,
-    /// Whether the node has been level with a peer, for this type, since it booted.
+    /// Whether the node has been level with a peer, for this type, since it booted, and knows of nothing that it lacks.
     pub in_step: bool,
+    /// The teammates that it has been level with, the most recent first. Empty for a time-sensitive type.
+    pub level_with: Vec<Level>,
+}
+
+/// The node has each value and deletion of a type that a teammate had some time ago, or a later one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Level {
+    /// The teammate.
+    pub node: String,
+    /// How long before the read that was, at most.
+    pub age: Duration,
 }
 
 /// Some current values.
@@ -21,13 +34,21 @@ pub struct Values {
     pub records: Vec<Record>,
     /// See [`Value::in_step`].
     pub in_step: bool,
+    /// See [`Value::level_with`].
+    pub level_with: Vec<Level>,
+}
+
+impl From<Value> for Values {
+    fn from(Value { record, in_step, level_with }: Value) -> Self {
+        Self { records: record.into_iter().collect(), in_step, level_with }
+    }
 }
 
 impl Client {
     /// The value of a key that all nodes converge on, for a `latest` or `none` type.
     pub async fn get(&self, kind: &str, key: &str) -> Result<Value> {
-        let Values { mut records, in_step } = self.read_key(kind, key, false).await?;
-        Ok(Value { record: records.pop(), in_step })
+        let Values { mut records, in_step, level_with } = self.read_key(kind, key, false).await?;
+        Ok(Value { record: records.pop(), in_step, level_with })
     }
 
     /// Every origin's value of a key.
@@ -72,7 +93,9 @@ impl Client {
             floors.note_deletion(&id.kind, &key, &id.origin, version);
         }
         records.retain(|record| !record.is_expired());
-        Ok(Values { records, in_step: values.in_step })
+        let level = |proto::Level { node, age_us }| Level { node, age: Duration::from_micros(age_us) };
+        let level_with = values.level_with.into_iter().map(level).collect();
+        Ok(Values { records, in_step: values.in_step, level_with })
     }
 }
 

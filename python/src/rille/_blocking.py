@@ -3,7 +3,7 @@
 import functools
 import os
 import weakref
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._client import AsyncClient
@@ -123,6 +123,11 @@ class Scan:
     def in_step(self) -> bool:
         """See `AsyncScan.in_step`."""
         return self._inner.in_step
+
+    @property
+    def level_with(self) -> Mapping[str, float]:
+        """See `AsyncScan.level_with`."""
+        return self._inner.level_with
 
     def __iter__(self) -> "Scan":
         return self

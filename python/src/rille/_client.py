@@ -13,7 +13,7 @@ from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
 from ._progress import Floors, refined, token_from_bytes
-from ._records import Confirmation, Receipt, Record, Value, Values, id_from, record_from
+from ._records import Confirmation, Receipt, Record, Value, Values, id_from, levels_from, record_from
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
@@ -95,8 +95,10 @@ class AsyncClient:
 
     async def get(self, kind: str, key: str) -> Value:
         """The value of a key that all nodes converge on, for a `latest` or `none` type."""
-        records, in_step = await self._read_key(kind, key, each_origin=False)
-        return Value(records[0] if records else None, in_step)
+        values = await self._read_key(kind, key, each_origin=False)
+        value = Value(values.records[0] if values.records else None, values.in_step)
+        vars(value).update(vars(values))
+        return value
 
     async def get_each_origin(self, kind: str, key: str) -> Values:
         """Every origin's value of a key."""
@@ -362,7 +364,9 @@ class AsyncClient:
         _check_key(key)
         values = await self._get(kind, each_origin, key)
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
-        return Values(fresh, values.in_step)
+        read = Values(fresh, values.in_step)
+        read.level_with = levels_from(values)
+        return read
 
     def _lift_floors(self, seen: Iterable[proto.Record], deletions: Iterable[proto.Deletion]) -> None:
         for deletion in deletions:

@@ -2,6 +2,8 @@
 
 import enum
 import time
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 from . import rille_pb2 as proto
@@ -81,21 +83,37 @@ class Deletion(Gap):
         return f"Deletion(place={self.place!r}, key={self.key!r}, version={self.version})"
 
 
-class Value(NamedTuple):
-    """The winning value of one key."""
+class _Read:
+    """What a read says beside the two items that it unpacks into."""
 
+    level_with: Mapping[str, float] = MappingProxyType({})
+    """The node has each value and deletion of the type that these teammates had so many seconds before the
+    read, or a later one. The most recent comes first. It is empty for a time-sensitive type."""
+
+
+class _Value(NamedTuple):
     record: Record | None
     """None if the key has no value, or it has expired or been deleted."""
     in_step: bool
-    """Whether the node has been level with a peer, for this type, since it booted. It is false again while a
-    neighbour is known to have a deletion that the node lacks, or a value that it has skipped."""
+    """Whether the node has been level with a peer, for this type, since it booted. It is false again while
+    the node is known to lack a deletion, or a value that it has skipped or has awaited for 10 s."""
 
 
-class Values(NamedTuple):
-    """Some current values, in order of key and then origin. Expired ones are left out."""
+class Value(_Value, _Read):
+    """The winning value of one key."""
 
+
+class _Values(NamedTuple):
     records: list[Record]
     in_step: bool
+
+
+class Values(_Values, _Read):
+    """Some current values, in order of key and then origin. Expired ones are left out."""
+
+
+def levels_from(values: proto.Values) -> dict[str, float]:
+    return {level.node: level.age_us / 1e6 for level in values.level_with}
 
 
 # A named tuple's own constructor is a Python function that calls this, and takes twice as long.

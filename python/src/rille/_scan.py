@@ -1,11 +1,11 @@
 """A scan in progress."""
 
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 from . import rille_pb2 as proto
 from ._progress import Floors
-from ._records import Record, record_from
+from ._records import Record, levels_from, record_from
 
 
 class AsyncScan:
@@ -32,11 +32,17 @@ class AsyncScan:
         self._read: dict[tuple[str, str], int] = {}
         self._given: set[tuple[str, str]] = set()
         self._in_step: bool | None = None
+        self._level_with: dict[str, float] | None = None
 
     @property
     def in_step(self) -> bool:
         """Whether every page so far was `in_step`, as in `Value`. False until the iteration begins."""
         return bool(self._in_step)
+
+    @property
+    def level_with(self) -> Mapping[str, float]:
+        """As in `Value`, with the greatest age of any page so far. Empty until the iteration begins."""
+        return self._level_with or {}
 
     def __aiter__(self) -> "AsyncScan":
         return self
@@ -71,6 +77,9 @@ class AsyncScan:
         self._records.extendleft(reversed(records))
         self._read.update(((record.key, record.id.origin), record.version) for record in records)
         self._in_step = values.in_step and self._in_step is not False
+        levels = levels_from(values)
+        before = levels if self._level_with is None else self._level_with
+        self._level_with = {node: max(age, before[node]) for node, age in levels.items() if node in before}
         return bool(records)
 
     def _is_outdated(self, record: Record) -> bool:

@@ -1,17 +1,21 @@
 //! How records are printed.
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
-use rille_client::{Deletion, Event, Record, RecordId, clock};
+use rille_client::{Deletion, Event, Record, RecordId, Values, clock};
 use rille_types::BootId;
 use serde_json::{Value, json};
 
 use super::Printable;
-use super::text::{safe, size};
+use super::text::{safe, size, span};
 
 /// The most of a text payload that one line shows.
 const TEXT_CHARACTERS: usize = 200;
 /// The same for a binary payload: enough to recognise its format.
 const BINARY_BYTES: usize = 12;
+/// Beside a neighbour, a node shows that it is level more often than this.
+const LEVEL_LATELY: Duration = Duration::from_secs(90);
 
 /// A record's identity, as the first members of a JSON object.
 pub fn identity(id: &RecordId) -> Value {
@@ -100,10 +104,10 @@ impl Printable for Event {
     }
 }
 
-/// A value that was read, and whether its node had been level with a peer.
+/// A value that was read, and the answer that it is part of.
 pub struct Current<'a> {
     pub record: &'a Record,
-    pub in_step: bool,
+    pub read: &'a Values,
 }
 
 impl Printable for Current<'_> {
@@ -113,18 +117,24 @@ impl Printable for Current<'_> {
 
     fn json(&self) -> Value {
         let mut object = self.record.json();
-        object["in_step"] = self.in_step.into();
+        object["in_step"] = self.read.in_step.into();
+        for level in &self.read.level_with {
+            object["level_with_ms_ago"][&level.node] = (level.age.as_millis() as u64).into();
+        }
         object
     }
 }
 
 /// Warns a person that teammates may hold newer values.
-pub fn note_if_out_of_step(in_step: bool) {
-    if !in_step {
-        rille_program::note(
-            "note: this node has not been level with a peer since it started; newer values may exist",
-        );
-    }
+pub fn note_if_out_of_step(read: &Values) {
+    let doubt = match read.level_with.first() {
+        None if !read.in_step => "has not been level with a peer since it started".into(),
+        Some(level) if !read.in_step || level.age > LEVEL_LATELY => {
+            format!("was last level with {}, {} ago", safe(&level.node), span(level.age))
+        }
+        _ => return,
+    };
+    rille_program::note(format_args!("note: this node {doubt}; newer values may exist"));
 }
 
 #[cfg(test)]

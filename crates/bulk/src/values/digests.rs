@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A node goes on telling the digest of a table that is not empty until each neighbour has told the same.
+//!   After that it is repeated now and then, so that reads can say how lately the two were level.
 //! - Silence is no agreement. A node *awaits* the digest of a neighbour that has just come, or has records that its own table lacks.
 //!   It asks for that, and is out of step if none comes.
 
@@ -21,6 +22,8 @@ use crate::{Bulk, Context};
 /// differences last: a neighbour may be full, or no recipient.
 const LEAST_GAP: Duration = Duration::from_secs(4);
 const MOST_GAP: Duration = Duration::from_secs(64);
+/// The time between two repeats of a digest that has been agreed.
+const REPEAT_GAP: Duration = Duration::from_secs(30);
 /// How long a node stays in step while it awaits a digest. That is time to ask three times.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The share of the air for a whole team's digests. It limits only teams with many busy types.
@@ -52,6 +55,8 @@ struct Told {
     /// When it was last told, and how long after that it is to be told again unasked.
     at: Option<Time>,
     gap: Duration,
+    /// When it was last repeated.
+    repeated_at: Time,
     /// The nodes whose next frame is to carry it, and whether it asks for theirs.
     untold: NodeSet,
     asks: bool,
@@ -183,6 +188,21 @@ impl Bulk {
                 told.gap = (told.gap * 2).clamp(LEAST_GAP, MOST_GAP);
             }
         }
+        if air.spend(cx.now, BURST / 2.0) {
+            self.repeat_digest(cx);
+        }
+    }
+
+    /// Has the digest that was told longest ago ride in the next frames again. A link whose bytes may be paid for stays idle.
+    fn repeat_digest(&mut self, cx: &Context) {
+        let told_at = |told: &Told| told.repeated_at.max(told.at.unwrap_or(Time::ZERO));
+        let oldest = self.digests.types.iter_mut().min_by_key(|(_, told)| told_at(told));
+        if let Some((&kind, told)) = oldest.filter(|(_, told)| told_at(told) + REPEAT_GAP <= cx.now) {
+            let listeners = (comparable(cx, kind) & cx.store.teammates()).iter();
+            told.asks &= !told.untold.is_empty();
+            told.untold |= listeners.filter(|node| !cx.links.best_to(*node).intervals.is_dedicated).collect();
+            told.repeated_at = cx.now;
+        }
     }
 
     pub(super) fn take_digest(
@@ -211,6 +231,11 @@ impl Bulk {
         let (ours, seeks_values) =
             (told.digest, !has_backlog && !told.has_backlog && has_voids(cx.store, kind));
         let may_lack_successor = told.has_skipped;
+        if ours.all == theirs.all || theirs.all == 0 {
+            let session = cx.radio.session(from);
+            let told_at = Time(session.anchor.earliest(session.stamp.0 as i64).max(0) as u64);
+            self.level.note_level(kind, from, told_at.min(cx.now));
+        }
         for (scope, ours, theirs, is_sought) in [
             (Scope::All, ours.all, theirs.all, seeks_values),
             (Scope::Tombstones, ours.tombstones, theirs.tombstones, true),

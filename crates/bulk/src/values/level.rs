@@ -6,6 +6,7 @@
 //! Invariant: a type is level only when this node has each of a neighbour's values, or what supersedes it. A void does not
 //! name its successor, so on a node that has any, only [matching](super::matching) shows that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::RunNo;
@@ -35,7 +36,11 @@ pub struct Level {
     round: u8,
     /// For each type, who has answered.
     answers: Vec<Answers>,
+    /// When this round's question was first asked. Each answer covers what its node had then.
+    first_asked_at: Option<Time>,
     asked_at: Vec<Time>,
+    /// This node has what each teammate had of a type at these times, or what supersedes it.
+    level_at: BTreeMap<(TypeId, NodeId), Time>,
     /// For each node, its open question.
     questions: Vec<Option<LevelQuestion>>,
     /// Whether to ask on behalf of time-sensitive types.
@@ -108,7 +113,9 @@ impl Level {
             is_stalled: true,
             round: store.is_behind().into(),
             answers: vec![Answers::default(); store.schema.types.len()],
+            first_asked_at: None,
             asked_at: vec![Time::ZERO; size],
+            level_at: BTreeMap::new(),
             questions: (0..size).map(|_| None).collect(),
             seeks_urgent: false,
         }
@@ -116,6 +123,19 @@ impl Level {
 
     pub fn is_level(&self, kind: TypeId) -> bool {
         !self.open.contains(&kind)
+    }
+
+    /// The teammates that this boot has been level with in a type, and how long ago at most. The most recent comes first.
+    pub fn ages(&self, now: Time, kind: TypeId) -> Vec<(NodeId, Duration)> {
+        let times = self.level_at.range((kind, NodeId(0))..=(kind, NodeId(u8::MAX)));
+        let mut ages = Vec::from_iter(times.map(|((_, node), at)| (*node, now - *at)));
+        ages.sort_by_key(|(_, age)| *age);
+        ages
+    }
+
+    /// Notes that this node has all that `node` had of a type at some time from `at` on.
+    pub(super) fn note_level(&mut self, kind: TypeId, node: NodeId, at: Time) {
+        self.level_at.entry((kind, node)).and_modify(|known| *known = at.max(*known)).or_insert(at);
     }
 
     /// The types whose reads must wait.
@@ -142,6 +162,7 @@ impl Level {
             (self.open, self.behind, self.round) =
                 (latest_types(store), latest_types(store), self.round % u8::MAX + 1);
             self.answers.fill(Answers::default());
+            (self.first_asked_at, self.level_at) = (None, BTreeMap::new());
             store.set_behind(true);
         }
     }
@@ -227,6 +248,7 @@ impl Level {
             && overdue
             && draft.push(&Item::AskLevel { round: self.round })
         {
+            self.first_asked_at.get_or_insert(cx.now);
             listeners.iter().for_each(|node| self.asked_at[node.index()] = cx.now);
         }
         let is_behind = |kind: &TypeId| self.behind.contains(kind) || cx.store.retired.contains(cx.store.me);
@@ -277,9 +299,13 @@ impl Level {
     /// Notes that this node has the values of those of `nodes` that have answered.
     pub(super) fn note_matched(&mut self, store: &Store, kind: TypeId, nodes: NodeSet) {
         let answers = &mut self.answers[kind.index()];
-        answers.matched |= answers.nodes & nodes;
+        let matched = answers.nodes & nodes;
+        answers.matched |= matched;
         if answers.suffice(answers.matched, store) {
             self.open.retain(|open| *open != kind);
+        }
+        if let Some(at) = self.first_asked_at {
+            (matched & store.teammates()).iter().for_each(|node| self.note_level(kind, node, at));
         }
     }
 

@@ -91,7 +91,7 @@ impl Node {
             .chain(below_floors)
             .any(|(key, is_refused)| is_refused && is_missing(key));
         let in_step = records.len() == found && !has_refused && self.urgent.is_level(now, read.kind);
-        Values { records, deletions: Vec::new(), next, in_step }
+        Values { records, deletions: Vec::new(), next, in_step, level_with: Vec::new() }
     }
 
     fn read_table(
@@ -184,7 +184,8 @@ impl Node {
                 }
             }
         }
-        Ok(Values { records, deletions, next, in_step: self.bulk.is_in_step(now, &self.store, read.kind) })
+        let in_step = self.bulk.is_in_step(now, &self.store, read.kind);
+        Ok(Values { records, deletions, next, in_step, level_with: self.bulk.level.ages(now, read.kind) })
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.

@@ -153,7 +153,7 @@ impl Node {
         if store.has_unread_values(stream.kind) || store.may_have_shown_unentered(stream.kind) {
             return None;
         }
-        let in_step = self.bulk.is_in_step(now, store, stream.kind);
+        let (kind, in_step) = (stream.kind, self.bulk.is_in_step(now, store, stream.kind));
         let (mut records, mut deletions, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_full = |count: usize, bytes: usize| count >= PAGE_KEYS || bytes as u64 >= PAGE_BYTES;
         while !is_full(records.len() + deletions.len(), bytes + deferred.bytes())
@@ -190,7 +190,8 @@ impl Node {
             keys.from(next).into_iter().for_each(|rest| stream.unread.push_front(rest));
         }
         self.follow_store(now);
-        (records.len() + deletions.len() > 0).then_some(Values { records, deletions, next: None, in_step })
+        let (is_any, level_with) = (records.len() + deletions.len() > 0, self.bulk.level.ages(now, kind));
+        is_any.then_some(Values { records, deletions, next: None, in_step, level_with })
     }
 
     /// Has the streams try again what they could not read.

@@ -662,3 +662,36 @@ fn a_node_gets_the_value_that_it_has_skipped_while_its_type_has_a_backlog() {
     }
     assert_eq!(team.get(3, LATEST, "key"), Some(b"first".into()), "it still lacks the value");
 }
+
+/// The seconds since node 1 was last level with each teammate.
+fn level_ages(team: &mut Script) -> Vec<(usize, u64)> {
+    let ages = try_read(team, 1).unwrap().level_with.into_iter();
+    ages.map(|(node, age)| (node.index(), age.as_secs())).collect()
+}
+
+#[test]
+fn a_read_says_with_whom_it_was_level_and_how_long_ago() {
+    for team in [Script::new(3, None), Script::new(3, None).without_broadcast()] {
+        let mut team = team;
+        assert_eq!(level_ages(&mut team), []);
+        team.write(0, LATEST, "key", b"value");
+        team.run(300);
+        let ages = level_ages(&mut team);
+        assert!(ages.len() == 2 && ages.iter().all(|(_, age)| *age <= 40), "{ages:?}");
+        team.group(&[1, 2]);
+        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
+        team.run(100);
+        assert_eq!(team.get(1, LATEST, "key").unwrap(), b"value");
+        let ages = level_ages(&mut team);
+        assert!(matches!(ages[..], [(2, ..=40), (0, 100..=140)]), "{ages:?}");
+        team.group(&[0, 1]);
+        let deleted_at = team.now - Duration::from_secs(100);
+        for _ in 0..10_000 {
+            team.step();
+            let values = try_read(&mut team, 1).unwrap();
+            let age = values.level_with.iter().find(|(node, _)| node.index() == 0).unwrap().1;
+            assert!(values.records.is_empty() || team.now - age <= deleted_at);
+        }
+        assert!(matches!(level_ages(&mut team)[..], [(0, ..=20), (2, 20..)]));
+    }
+}

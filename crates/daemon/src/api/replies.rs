@@ -6,6 +6,7 @@ use rille_core::{Deletion, Event, Receipt, Record, RecordId, Refusal, Token, Val
 use rille_types::{NodeId, Policy, Team, TypeId};
 use tonic::{Code, Status};
 
+use super::status::micros;
 use crate::shared::{Down, Shared};
 
 impl From<Down> for Status {
@@ -118,12 +119,15 @@ fn deletion(team: &Team, Deletion { id, key, version }: Deletion) -> proto::Dele
     proto::Deletion { id: Some(record_id(team, id)), key, version }
 }
 
-pub fn values(shared: &Shared, Values { records, deletions, next, in_step }: Values) -> proto::Values {
+pub fn values(shared: &Shared, values: Values) -> proto::Values {
+    let Values { records, deletions, next, in_step, level_with } = values;
+    let level = |(node, age)| proto::Level { node: node_name(shared.team(), node), age_us: micros(age) };
     proto::Values {
         records: records.into_iter().map(|each| record(shared, each)).collect(),
         deletions: deletions.into_iter().map(|each| deletion(shared.team(), each)).collect(),
         next,
         in_step,
+        level_with: level_with.into_iter().map(level).collect(),
         key_mark: None,
     }
 }

@@ -64,7 +64,7 @@ pub fn roster(team: &Team, node: &Node) -> proto::Roster {
     }
 }
 
-fn micros(duration: Duration) -> u64 {
+pub(super) fn micros(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
