@@ -90,17 +90,21 @@ impl FsDisk {
 
     /// The same, but only to [void the witnesses](crate::void_witnesses), which disturbs no reader.
     pub fn open_beside_readers(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self { writable: true, ..Self::open_read_only(path)? })
+        let mut disk = Self::open_read_only(path)?;
+        disk.writable = true;
+        Ok(disk)
     }
 
     /// Has these changes count as no sign of a restore.
-    pub fn overlooking(self, harmless: Vec<HarmlessChange>) -> Self {
-        Self { harmless, ..self }
+    pub fn overlooking(mut self, harmless: Vec<HarmlessChange>) -> Self {
+        self.harmless = harmless;
+        self
     }
 
     /// Has these change times of the directories above count as no sign of a move.
-    pub fn overlooking_above(self, harmless_above: Vec<u64>) -> Self {
-        Self { harmless_above, ..self }
+    pub fn overlooking_above(mut self, harmless_above: Vec<u64>) -> Self {
+        self.harmless_above = harmless_above;
+        self
     }
 
     fn lock(path: &Path, writable: bool) -> io::Result<Self> {
@@ -129,6 +133,13 @@ impl FsDisk {
         let outcome =
             if self.writable { change(&path) } else { Err(io::ErrorKind::ReadOnlyFilesystem.into()) };
         outcome.map_err(|error| name(&path, error))
+    }
+}
+
+/// Closing would not do: a child that another thread has forked has the descriptor until it executes its program.
+impl Drop for FsDisk {
+    fn drop(&mut self) {
+        self.directory.file.unlock().ok();
     }
 }
 
@@ -332,5 +343,19 @@ impl DiskFile for FsFile {
 
     fn forget_cache(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FsDisk::open(&directory).unwrap();
+        let _as_in_a_forked_child = disk.directory.file.try_clone().unwrap();
+        drop(disk);
+        FsDisk::open(&directory).unwrap();
     }
 }
