@@ -270,3 +270,59 @@ async fn a_robot_with_another_key_is_named_by_nodes_that_hear_each_other() {
     let _c = hosts.start(&team, "c").await;
     a.problem("Frames from 192.0.2.3 are rejected").await;
 }
+
+/// Each robot has its maker's fallback address first, in another subnet than its own address or in the same.
+async fn a_common_first_address_silences_nobody(transport: &[&str]) {
+    for fallback in ["198.51.100.1/24", "192.0.2.99/24"] {
+        let Some(hosts) = Hosts::new() else { return };
+        for (host, own) in [("a", "192.0.2.1/24"), ("b", "192.0.2.2/24")] {
+            hosts.plug_in(host, fallback);
+            hosts.ip(host, &format!("address add {own} dev radio0"));
+        }
+        let team = pair(transport);
+        let (a, b) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await);
+        carry(&a, &b, "there").await;
+        b.stop().await;
+        let b = hosts.start(&team, "b").await;
+        carry(&b, &a, "back").await;
+        for node in [&a, &b] {
+            node.healthy().await;
+            assert_eq!(node.client.status().await.unwrap().counters.unwrap().frames_rejected, 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn multicast_leaves_from_an_address_that_no_teammate_has() {
+    a_common_first_address_silences_nobody(&MULTICAST).await;
+}
+
+#[tokio::test]
+async fn broadcast_leaves_from_an_address_that_no_teammate_has() {
+    a_common_first_address_silences_nobody(&["--interface", "radio0", "--broadcast"]).await;
+}
+
+#[tokio::test]
+async fn unicast_leaves_from_the_listed_address() {
+    a_common_first_address_silences_nobody(&["--interface", "radio0", "--addresses", "192.0.2.1,192.0.2.2"])
+        .await;
+}
+
+#[tokio::test]
+async fn an_interface_works_by_its_alternative_name() {
+    let Some(hosts) = Hosts::connected() else { return };
+    ["a", "b"].into_iter().for_each(|host| hosts.ip(host, "link property add dev radio0 altname mesh"));
+    let team = pair(&["--interface", "mesh"]);
+    let (a, b) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await);
+    carry(&a, &b, "there").await;
+    a.healthy().await;
+}
+
+#[tokio::test]
+async fn status_names_the_bridge_of_which_the_interface_is_a_port() {
+    let Some(hosts) = Hosts::connected() else { return };
+    hosts.ip("a", "link add br0 up type bridge");
+    hosts.ip("a", "link set radio0 master br0");
+    let team = pair(&MULTICAST);
+    hosts.start(&team, "a").await.problem("Name br0 as `interface`").await;
+}

@@ -2,14 +2,17 @@
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::task::{Context, Poll};
 use std::{fs, io};
 
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
-use nix::net::if_::{InterfaceFlags, if_nametoindex};
+use nix::net::if_::{InterfaceFlags, if_indextoname, if_nametoindex};
+use rille_types::Time;
 
 use super::route::Route;
 use super::socket::{self, Datagram, RadioSocket};
+use super::source::Sources;
 use crate::clock::Clock;
 
 /// More than are sent between two reads of the socket.
@@ -25,12 +28,20 @@ pub struct Interface {
     pub outage: Option<String>,
     /// The ends of frames that the host will loop back to us.
     echoes: VecDeque<[u8; 16]>,
+    sources: Sources,
 }
 
 impl Interface {
     /// The socket is opened by the first [`mend`](Self::mend).
     pub fn new(name: Option<String>) -> Self {
-        Self { name, socket: None, index: None, outage: None, echoes: VecDeque::new() }
+        Self {
+            name,
+            socket: None,
+            index: None,
+            outage: None,
+            echoes: VecDeque::new(),
+            sources: Sources::default(),
+        }
     }
 
     /// Opens the socket if it is missing or out of date. Returns whether the outage has changed.
@@ -40,7 +51,8 @@ impl Interface {
     }
 
     fn reopen(&mut self, route: &Route, clock: Clock) -> Result<(), String> {
-        let index = self.name.as_deref().map(index_if_usable).transpose()?;
+        let (index, addresses) = self.name.as_deref().map(look_up).transpose()?.unzip();
+        self.sources.set_own(addresses.unwrap_or_default());
         // An interface that has been away between two looks may have its old index, but it has left the socket's group.
         let has_left = || route.group().zip(index).is_some_and(|(group, index)| lacks_group(index, group));
         if self.socket.is_none() || index != self.index || self.outage.is_some() || has_left() {
@@ -65,21 +77,32 @@ impl Interface {
             let datagram = self.socket.as_mut()?.receive(buffer).ok()?;
             match self.echoes.iter().position(|end| buffer[..datagram.length].ends_with(end)) {
                 Some(place) => drop(self.echoes.drain(..=place)),
+                None if self.sources.handle(&buffer[..datagram.length], datagram.source.ip()) => {}
                 None => return Some((&buffer[..datagram.length], datagram)),
             }
         }
     }
 
     /// Sends without waiting. During an outage there is no outcome.
-    pub fn send(&mut self, route: &Route, datagram: &[u8], to: SocketAddr) -> Option<io::Result<()>> {
+    pub fn send(
+        &mut self,
+        now: Time,
+        route: &Route,
+        datagram: &[u8],
+        to: SocketAddr,
+    ) -> Option<io::Result<()>> {
         let socket = self.socket.as_ref().filter(|_| self.outage.is_none())?;
         if route.echoes(to) {
             if self.echoes.len() == ECHOES_KEPT {
                 self.echoes.pop_front();
             }
             self.echoes.extend(datagram.last_chunk());
+            if let Some((list, sources)) = self.sources.poll_list(now) {
+                // The frame's outcome tells of any trouble.
+                sources.into_iter().for_each(|source| drop(socket.send(&list, Some(source), to)));
+            }
         }
-        Some(socket.send(datagram, to))
+        Some(socket.send(datagram, self.sources.chosen(route.listed_address()), to))
     }
 
     /// The largest packet that the host would send to `destination`.
@@ -98,25 +121,43 @@ fn lacks_group(index: u32, group: Ipv4Addr) -> bool {
     })
 }
 
-/// The index of the interface `name`, or why it cannot carry frames.
-fn index_if_usable(name: &str) -> Result<u32, String> {
-    let all: Vec<InterfaceAddress> =
-        getifaddrs().map_err(|error| format!("Cannot list the network interfaces: {error}."))?.collect();
+/// The index and the addresses of the interface `name`, or why it cannot carry frames.
+fn look_up(name: &str) -> Result<(u32, Vec<Ipv4Addr>), String> {
+    let outage =
+        |state, fix| format!("The network interface {name} {state}. {fix}; the node then resumes by itself.");
+    let missing = |_| outage("does not exist", "Attach the radio, or correct `interface` in the team file");
+    let index = if_nametoindex(name).map_err(missing)?;
+    // `name` may be an alternative one, under which nothing is listed.
+    let first_name = if_indextoname(index).map_err(missing)?;
+    let first_name = first_name.to_string_lossy();
+    if let Some(master) = master(&first_name) {
+        return Err(format!(
+            "The network interface {name} is a port of {master}, which takes its packets. \
+             Name {master} as `interface` in the team file, and restart the node."
+        ));
+    }
+    let all = getifaddrs().map_err(|error| format!("Cannot list the network interfaces: {error}."))?;
     // An address with a label is listed under a name such as "wlan0:1".
-    let entries: Vec<_> =
-        all.iter().filter(|entry| entry.interface_name.split(':').next() == Some(name)).collect();
+    let entries: Vec<InterfaceAddress> =
+        all.filter(|entry| entry.interface_name.split(':').next() == Some(&first_name)).collect();
     let has_flag = |flag| entries.iter().any(|entry| entry.flags.contains(flag));
-    let has_address =
-        entries.iter().filter_map(|entry| entry.address).any(|address| address.as_sockaddr_in().is_some());
+    let addresses: Vec<_> =
+        entries.iter().filter_map(|entry| Some(entry.address?.as_sockaddr_in()?.ip())).collect();
+    if !has_flag(InterfaceFlags::IFF_UP) {
+        Err(outage("is down", "Bring it up"))
+    } else if !has_flag(InterfaceFlags::IFF_LOWER_UP) {
+        Err(outage("has no carrier", "Check the radio and its cable"))
+    } else if addresses.is_empty() {
+        Err(outage("has no IPv4 address", "Give it one"))
+    } else {
+        Ok((index, addresses))
+    }
+}
 
-    let (state, fix) = match if_nametoindex(name) {
-        Err(_) => ("does not exist", "Attach the radio, or correct `interface` in the team file"),
-        Ok(_) if !has_flag(InterfaceFlags::IFF_UP) => ("is down", "Bring it up"),
-        Ok(_) if !has_flag(InterfaceFlags::IFF_LOWER_UP) => {
-            ("has no carrier", "Check the radio and its cable")
-        }
-        Ok(_) if !has_address => ("has no IPv4 address", "Give it one"),
-        Ok(index) => return Ok(index),
-    };
-    Err(format!("The network interface {name} {state}. {fix}; the node then resumes by itself."))
+/// The bridge or bond of which an interface is a port. One whose master is a VRF works by itself.
+fn master(name: &str) -> Option<String> {
+    let device = Path::new("/sys/class/net").join(name);
+    let master = fs::read_link(device.join("master")).ok()?;
+    let is_port = ["brport", "bonding_slave"].iter().any(|sign| device.join(sign).exists());
+    Some(master.file_name().filter(|_| is_port)?.to_string_lossy().into_owned())
 }

@@ -10,6 +10,7 @@ mod route;
 mod send_errors;
 mod serial;
 mod socket;
+mod source;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;

@@ -107,7 +107,7 @@ impl Carrier for RadioLink {
         let datagram = route.datagram(transmit);
         for path in route.paths(now, transmit.to) {
             let interface = &mut self.interfaces[path.interface];
-            let Some(outcome) = interface.send(route, &datagram, path.address) else { continue };
+            let Some(outcome) = interface.send(now, route, &datagram, path.address) else { continue };
             let path_mtu = || interface.path_mtu(route, path.address);
             if self.send_errors.note(now, path, datagram.len(), outcome, path_mtu) {
                 self.problems_changed = true;

@@ -73,6 +73,12 @@ impl Route {
         }
     }
 
+    /// The address that the team file gives this node.
+    pub fn listed_address(&self) -> Option<Ipv4Addr> {
+        let Transport::Unicast { addresses, .. } = &self.transport else { return None };
+        Some(*addresses[&self.me].ip())
+    }
+
     /// The multicast group that each interface joins, if the transport has one.
     pub fn group(&self) -> Option<Ipv4Addr> {
         let Transport::Shared { destination, .. } = &self.transport else { return None };

@@ -1,11 +1,14 @@
 //! The UDP socket of a transport.
 
-use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::libc::{in_addr, in_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt, sockopt,
+};
 use nix::sys::time::{TimeVal, TimeValLike};
 use rille_radio::datagram::{self, Usage};
 use rille_types::{Time, Transport};
@@ -78,9 +81,24 @@ impl RadioSocket {
         })
     }
 
-    /// Sends without waiting.
-    pub fn send(&self, datagram: &[u8], destination: SocketAddr) -> io::Result<()> {
-        self.socket.send_to(datagram, destination).map(drop)
+    /// Sends without waiting. Without a `source`, the host chooses one.
+    pub fn send(&self, datagram: &[u8], source: Option<Ipv4Addr>, destination: SocketAddr) -> io::Result<()> {
+        let address = |address: Ipv4Addr| in_addr { s_addr: u32::from_ne_bytes(address.octets()) };
+        let info = source.map(|source| in_pktinfo {
+            ipi_ifindex: 0,
+            ipi_spec_dst: address(source),
+            ipi_addr: address(Ipv4Addr::UNSPECIFIED),
+        });
+        let (control, to) =
+            (info.as_ref().map(ControlMessage::Ipv4PacketInfo), SockaddrStorage::from(destination));
+        sendmsg(
+            self.socket.as_raw_fd(),
+            &[IoSlice::new(datagram)],
+            control.as_slice(),
+            MsgFlags::empty(),
+            Some(&to),
+        )?;
+        Ok(())
     }
 }
 
