@@ -1,8 +1,10 @@
 //! `rille init`
 
+mod edit;
 mod template;
 
 use std::cmp::max_by_key;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -132,14 +134,20 @@ fn create(dir: &Path, text: &str, team: &Team) -> Result<Vec<String>> {
 /// Returns the lines to print.
 fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Result<Vec<String>> {
     let keys = read_keys(&NodeDir::new(dir))?;
-    for (_, node_dir) in node_dirs(dir, team).filter(|(_, node_dir)| node_dir.team_file().exists()) {
-        let (_, before) = read_team_file(&node_dir.team_file(), newcomers)?;
+    let mut changed = BTreeSet::new();
+    for (node, node_dir) in node_dirs(dir, team).filter(|(_, node_dir)| node_dir.team_file().exists()) {
+        let (old_text, before) = read_team_file(&node_dir.team_file(), newcomers)?;
         ensure!(
             before.team.nodes == team.nodes,
             "the nodes differ from those in {}, and a team file's nodes cannot change\n  \
              fix: undo the change, and add a node with `rille team change --add NAME` or remove one with `rille retire`",
             node_dir.team_file().display()
         );
+        if old_text != text {
+            let fixed = edit::changes_fixed_at_first_use(&before.team, team);
+            edit::check_log(&node_dir, team, node, &fixed)?;
+            changed.extend(fixed);
+        }
     }
     let mut said = Vec::new();
     // Only the team knows whether a newcomer has run, so `rille team change` makes its directory.
@@ -158,6 +166,9 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
         };
         said.push(format!("Refreshed {}/{note}", node_dir.path().display()));
     }
+    said.extend(changed.iter().map(|change| {
+        format!("\nWarning: {change} has changed. The logs here allow that. A robot whose own log has used the old setting will not start.")
+    }));
     Ok(said)
 }
 

@@ -44,6 +44,41 @@ fn running_it_again_refreshes_team_files_and_never_makes_a_second_new_disk() {
     assert!(refusal(team.path(), &["init", "."]).contains("nodes cannot change"));
 }
 
+#[tokio::test]
+async fn running_it_again_refuses_an_edit_that_a_log_would() {
+    let team = Team::init(&["--nodes", "a,b"]);
+    let original = fs::read_to_string(team.path().join("team.toml")).unwrap();
+    let edit = |from: &str, to: &str| {
+        assert!(original.contains(from));
+        team.edit(".", |_| original.replace(from, to));
+    };
+    let node = team.start("a").await;
+    assert!(rille(team.path(), &["put", "finding", "site-7", "basalt", "-n", "a"]).status.success());
+    edit("\"finding\"\npolicy = \"all\"", "\"finding\"\npolicy = \"latest\"");
+    assert!(refusal(team.path(), &["init", "."]).contains("cannot tell whether"));
+    node.stop().await;
+    assert!(refusal(team.path(), &["init", "."]).contains("holds records of type \"finding\""));
+    edit("name = \"b\"", "name = \"b\"\nrole = \"member\"");
+    assert!(refusal(team.path(), &["init", "."]).contains("began with the role voter"));
+    for node in ["a", "b"] {
+        assert_eq!(fs::read_to_string(team.dir(node).team_file()).unwrap(), original);
+    }
+
+    // No log has a record of this type.
+    edit("\"map.coarse\"\npolicy = \"latest\"", "\"map.coarse\"\npolicy = \"all\"");
+    let output = rille(team.path(), &["init", "."]);
+    assert!(
+        output.status.success()
+            && String::from_utf8_lossy(&output.stdout).contains("\"map.coarse\" has changed")
+    );
+    let _node = team.start("a").await;
+    edit("mtu = 1500", "mtu = 1200");
+    team.edit(".", |text| {
+        text.replace("\"map.coarse\"\npolicy = \"latest\"", "\"map.coarse\"\npolicy = \"all\"")
+    });
+    assert!(rille(team.path(), &["init", "."]).status.success());
+}
+
 #[test]
 fn running_it_again_puts_no_old_key_back() {
     let team = Team::init(&["--nodes", "a,b"]);

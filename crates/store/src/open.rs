@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rille_log::Log;
-use rille_types::{BootId, NodeId, NodeSet, Roles, Team, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Roles, Team, TypeDef, TypeId};
 use rille_wire::OpenError;
 use rille_wire::schema::Schema;
 
@@ -190,32 +190,44 @@ pub fn has_place(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> 
         && table::load::<Identity>(log, &[table::IDENTITY]).is_some_and(|it| it.nodes == team.founders()))
 }
 
-/// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.
-fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
-    let mut taken: BTreeSet<u16> =
-        table::load_tagged::<StoredType>(log, table::TYPE).map(|(_, stored)| stored.number).collect();
+/// Refuses a team file that would have the log's records read as another sort of type.
+pub fn check_types(log: &Log, team: &Team) -> Result<(), OpenError> {
     let used: BTreeSet<u16> =
         table::load_tagged::<StoredRun>(log, table::RUN).map(|(_, run)| run.type_number).collect();
+    let clashes = |def: &&TypeDef| {
+        table::load::<StoredType>(log, &table::key(table::TYPE, def.name.as_bytes())).is_some_and(|stored| {
+            (stored.policy, stored.urgent) != def.layout() && used.contains(&stored.number)
+        })
+    };
+    team.types.iter().find(clashes).map_or(Ok(()), |def| {
+        Err(OpenError::Mismatch(format!(
+            "the log holds records of type {:?} with another policy or expiry than the team file now gives \
+             it: restore the type as it was, and give the new one another name",
+            def.name
+        )))
+    })
+}
+
+/// A number follows from the type's name, so that damage to a type's entry does not cut it off from its runs.
+fn number_types(log: &mut Log, schema: &Schema) -> Result<Vec<u16>, OpenError> {
+    check_types(log, &schema.team)?;
+    let mut taken: BTreeSet<u16> =
+        table::load_tagged::<StoredType>(log, table::TYPE).map(|(_, stored)| stored.number).collect();
     let mut number = |kind| {
         let def = &schema[kind];
         let key = table::key(table::TYPE, def.name.as_bytes());
         let urgent = schema.is_urgent(kind);
         match table::load::<StoredType>(log, &key) {
-            Some(stored) if (stored.policy, stored.urgent) == (def.policy, urgent) => Ok(stored.number),
-            Some(stored) if used.contains(&stored.number) => Err(OpenError::Mismatch(format!(
-                "the log holds records of type {:?} with another policy or expiry than the team file now gives \
-                 it: restore the type as it was, and give the new one another name",
-                def.name
-            ))),
+            Some(stored) if (stored.policy, stored.urgent) == (def.policy, urgent) => stored.number,
             _ => {
                 let mut number = crc32fast::hash(&table::encode(&(&def.name, def.policy, urgent))) as u16;
                 while !taken.insert(number) {
                     number = number.wrapping_add(1);
                 }
                 table::save(log, &key, &StoredType { number, policy: def.policy, urgent });
-                Ok(number)
+                number
             }
         }
     };
-    schema.ids().map(&mut number).collect()
+    Ok(schema.ids().map(&mut number).collect())
 }

@@ -123,6 +123,13 @@ pub struct TypeDef {
     pub files: bool,
 }
 
+impl TypeDef {
+    /// What cannot change once a node has records of the type: its policy, and whether it is time-sensitive.
+    pub fn layout(&self) -> (Policy, bool) {
+        (self.policy, self.limits.is_some())
+    }
+}
+
 /// Which of a type's records teammates are owed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

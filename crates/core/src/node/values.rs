@@ -36,6 +36,13 @@ impl Node {
         rille_store::has_place(&Log::open_read_only(disk)?, team, me)
     }
 
+    /// Fails as [`open`](Self::open) would if the disk does not suit this team file. Blocks on the disk, and does not change it.
+    pub fn check_team(team: &Team, me: NodeId, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
+        let log = Log::open_read_only(disk)?;
+        rille_store::check_identity(&log, team, me)?;
+        rille_store::check_types(&log, team)
+    }
+
     /// The nodes that have met a teammate, or may have. An empty disk of any other has lost nothing.
     pub fn have_met(&self) -> NodeSet {
         self.store.versions.standing().met | self.claims.machine.unwitnessed()
