@@ -132,13 +132,13 @@ fn as_json(team: &Team, step: &Archived) -> Value {
         object["seq"] = id.seq.into();
     }
     match step {
-        Archived::Record { record, saved_ms } => {
+        Archived::Record { record, saved_ms, .. } => {
             object["key"] = record.key.as_str().into();
             object["version"] = record.version.into();
             object["saved_ms"] = (*saved_ms).into();
             add_payload(&mut object, &record.payload);
         }
-        Archived::Deletion { deletion, saved_ms } => {
+        Archived::Deletion { deletion, saved_ms, .. } => {
             object["saved_ms"] = (*saved_ms).into();
             add_deletion(&mut object, &deletion.key, deletion.version);
         }

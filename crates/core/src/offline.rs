@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rille_log::{Disk, Log, RunNo};
+use rille_log::{Disk, FramePlace, Log, RunNo};
 use rille_store::record::{is_obsolete, take_placement, unnumbered_key};
 use rille_store::runs::reader::{Reader, Step};
 use rille_store::{Store, StoreEvent};
@@ -27,6 +27,8 @@ pub enum Archived {
         record: Record,
         /// The Unix time at which this node had saved all of it.
         saved_ms: u64,
+        /// Where in the log it saved that.
+        place: FramePlace,
     },
     /// A key of a `latest` type was deleted.
     Deletion {
@@ -34,6 +36,8 @@ pub enum Archived {
         deletion: Deletion,
         /// The Unix time at which this node had saved that.
         saved_ms: u64,
+        /// Where in the log it saved that.
+        place: FramePlace,
     },
     /// Records of an `all` or `none` stream, up to this place, have not arrived, were pruned or are damaged.
     Gap(RecordId),
@@ -49,10 +53,12 @@ impl Archived {
         }
     }
 
-    /// A gap has no time.
-    pub fn saved_ms(&self) -> Option<u64> {
+    /// When and where it was saved. A gap has neither.
+    pub fn saved(&self) -> Option<(u64, FramePlace)> {
         match self {
-            Self::Record { saved_ms, .. } | Self::Deletion { saved_ms, .. } => Some(*saved_ms),
+            Self::Record { saved_ms, place, .. } | Self::Deletion { saved_ms, place, .. } => {
+                Some((*saved_ms, *place))
+            }
             Self::Gap(_) => None,
         }
     }
@@ -94,7 +100,7 @@ struct Cursor {
     no: RunNo,
     offset: u64,
     reader: Reader,
-    times: VecDeque<(Range<u64>, u64)>,
+    times: VecDeque<(Range<u64>, u64, FramePlace)>,
     /// Where the last step started, and the last record if it is a teammate's time-sensitive one.
     start: u64,
     last: Option<Logged>,
@@ -224,7 +230,7 @@ impl Archive {
 
     /// Returns the branches that leave the run before this step.
     fn queue(&mut self, step: Archived, cursor: Cursor) -> Vec<RunNo> {
-        let saved_ms = step.saved_ms().unwrap_or(0);
+        let saved_ms = step.saved().map_or(0, |(saved_ms, _)| saved_ms);
         let mut branches = Vec::new();
         if self.store.has_records(cursor.no) {
             branches = self.followers(&cursor, cursor.start);
@@ -286,7 +292,7 @@ impl Archive {
                 Step::Record { mut content, end } => {
                     cursor.offset = end;
                     let id = self.store[no].id_at(end);
-                    let saved_ms = self.saved_ms(cursor, start..end)?;
+                    let (saved_ms, place) = self.saved(cursor, start..end)?;
                     if self.store.schema.is_urgent(id.kind) && id.origin != self.store.me {
                         take_placement(&mut content);
                         let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
@@ -296,9 +302,9 @@ impl Archive {
                     }
                     return Ok(Some(match content.into_record(id) {
                         Some(record) if let Some(deletion) = Deletion::of(&record) => {
-                            Archived::Deletion { deletion, saved_ms }
+                            Archived::Deletion { deletion, saved_ms, place }
                         }
-                        Some(record) => Archived::Record { record, saved_ms },
+                        Some(record) => Archived::Record { record, saved_ms, place },
                         None => Archived::Gap(id),
                     }));
                 }
@@ -321,10 +327,10 @@ impl Archive {
         }
     }
 
-    /// The latest time at which a part of `record` was committed.
-    fn saved_ms(&mut self, cursor: &mut Cursor, record: Range<u64>) -> io::Result<u64> {
+    /// The latest time at which a part of `record` was committed, and that part's place.
+    fn saved(&mut self, cursor: &mut Cursor, record: Range<u64>) -> io::Result<(u64, FramePlace)> {
         let Cursor { no, times, .. } = cursor;
-        if times.back().is_none_or(|(part, _)| part.end < record.end) {
+        if times.back().is_none_or(|(part, ..)| part.end < record.end) {
             let store = &mut self.store;
             let held_end = store.held(*no).get(&record.start).map_or(record.end, |held| held.end);
             let ahead = record.start..held_end.min(record.start + TIMES_AHEAD_BYTES).max(record.end);
@@ -332,9 +338,9 @@ impl Archive {
             let found = store.commit_times(*no, ahead).or_else(|_| store.commit_times(*no, record.clone()));
             *times = found.map_err(io::Error::other)?.into();
         }
-        while times.pop_front_if(|(part, _)| part.end <= record.start).is_some() {}
-        let parts = times.iter().take_while(|(part, _)| part.start < record.end);
-        Ok(parts.map(|(_, wall_ms)| *wall_ms).max().unwrap_or(0))
+        while times.pop_front_if(|(part, ..)| part.end <= record.start).is_some() {}
+        let parts = times.iter().take_while(|(part, ..)| part.start < record.end);
+        Ok(parts.map(|&(_, wall_ms, place)| (wall_ms, place)).max().unwrap_or_default())
     }
 }
 

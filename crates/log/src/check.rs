@@ -165,7 +165,7 @@ fn read_back(log: &mut Log, report: &mut Report) {
                 let step = start..range.end.min(start.saturating_add(STEP));
                 // Damage that an earlier step found may have reached into this one.
                 for part in log.runs.held_within(run, &step).collect::<Vec<_>>() {
-                    log.visit(run, part, |_| ()).ok();
+                    log.visit(run, part, |_, _| ()).ok();
                 }
             }
         }

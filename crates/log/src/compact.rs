@@ -117,7 +117,7 @@ impl Log {
             moved_cost = moved_cost.saturating_add(cost_of(&needed));
             let search = Search::NewestFirst { down_to: segment.name.number };
             let intact =
-                self.store.read(page.run, needed, search, &mut |chunk| compaction.add(page.run, chunk))?;
+                self.store.read(page.run, needed, search, &mut |chunk, _| compaction.add(page.run, chunk))?;
             if !intact || !self.store.suspect.is_empty() {
                 return Err(io::ErrorKind::InvalidData.into());
             }

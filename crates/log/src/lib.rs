@@ -51,6 +51,7 @@ use format::{Entry, SegmentNo};
 pub use lease::Lease;
 use rangemap::RangeSet;
 pub use spare::release_room;
+pub use store::FramePlace;
 use store::{Chunk, Suspect};
 pub use witness::{Witness, mark_restored, void_witnesses, void_witnesses_if_moved};
 pub use write::{Commit, Committed, is_lack_of_room};
@@ -203,21 +204,21 @@ impl Log {
     /// Appends the bytes of `range`, all of which must be held, to `out`. On an error `out` is as it was.
     pub fn read(&mut self, run: RunNo, range: Range<u64>, out: &mut Vec<u8>) -> Result<(), Unreadable> {
         let length = out.len();
-        self.visit(run, range, |chunk| out.extend(chunk.bytes)).inspect_err(|_| out.truncate(length))
+        self.visit(run, range, |chunk, _| out.extend(chunk.bytes)).inspect_err(|_| out.truncate(length))
     }
 
-    /// Cuts a held range into the parts that were committed together, each with its commit's `wall_ms`.
+    /// Cuts a held range into the parts that were committed together, each with its commit's `wall_ms` and its place.
     ///
     /// Bytes that are only staged have the time 0. Compaction gives small neighbouring parts the first one's time.
     pub fn commit_times(
         &mut self,
         run: RunNo,
         range: Range<u64>,
-    ) -> Result<Vec<(Range<u64>, u64)>, Unreadable> {
-        let mut parts: Vec<(Range<u64>, u64)> = Vec::new();
-        self.visit(run, range, |Chunk { offset, bytes, wall_ms }| match parts.last_mut() {
-            Some((part, time)) if *time == wall_ms => part.end += bytes.len() as u64,
-            _ => parts.push((offset..offset + bytes.len() as u64, wall_ms)),
+    ) -> Result<Vec<(Range<u64>, u64, FramePlace)>, Unreadable> {
+        let mut parts: Vec<(Range<u64>, u64, FramePlace)> = Vec::new();
+        self.visit(run, range, |Chunk { offset, bytes, wall_ms }, place| match parts.last_mut() {
+            Some((part, time, _)) if *time == wall_ms => part.end += bytes.len() as u64,
+            _ => parts.push((offset..offset + bytes.len() as u64, wall_ms, place)),
         })?;
         Ok(parts)
     }
@@ -226,7 +227,7 @@ impl Log {
         &mut self,
         run: RunNo,
         range: Range<u64>,
-        mut sink: impl FnMut(Chunk),
+        mut sink: impl FnMut(Chunk, FramePlace),
     ) -> Result<(), Unreadable> {
         if range.is_empty() {
             return Ok(());
@@ -255,7 +256,7 @@ impl Log {
         run: RunNo,
         next: &mut u64,
         end: u64,
-        sink: &mut impl FnMut(Chunk),
+        sink: &mut impl FnMut(Chunk, FramePlace),
     ) -> io::Result<bool> {
         let range = *next..end;
         let (search, mut intact) = (self.runs.search_order(run, &range), true);
@@ -265,7 +266,7 @@ impl Log {
                     self.store.read(run, std::iter::once(*next..staged.start).collect(), search, sink)?;
             }
             if !bytes.is_empty() {
-                sink(Chunk { offset: staged.start, bytes, wall_ms: 0 });
+                sink(Chunk { offset: staged.start, bytes, wall_ms: 0 }, FramePlace::default());
             }
             *next = staged.end;
         }

@@ -109,7 +109,7 @@ impl Store {
         &mut self,
         no: RunNo,
         range: Range<u64>,
-    ) -> Result<Vec<(Range<u64>, u64)>, Unreadable> {
+    ) -> Result<Vec<(Range<u64>, u64, rille_log::FramePlace)>, Unreadable> {
         self.log.commit_times(no, range)
     }
 

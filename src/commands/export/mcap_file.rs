@@ -3,12 +3,14 @@
 //! An MCAP message has no room for a key or an identity, so each is a JSON object that holds them and the payload.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io::Write;
 
 use mcap::records::{MessageHeader, Metadata};
 use mcap::write::NoSeek;
 use mcap::{McapResult, WriteOptions, Writer};
 use rille_core::{Archived, RecordId};
+use rille_log::FramePlace;
 use rille_types::{NodeId, Team, TypeId};
 
 const SCHEMA: &str = include_str!("record.schema.json");
@@ -18,10 +20,40 @@ pub struct McapFile<'a, W: Write> {
     writer: Writer<NoSeek<W>>,
     team: &'a Team,
     schema: u16,
-    /// The header of each stream's last message.
-    last: BTreeMap<(TypeId, NodeId), MessageHeader>,
+    channels: BTreeMap<(TypeId, NodeId), Channel>,
     /// The time of the last record. A gap has none of its own.
     time: u64,
+}
+
+#[derive(Default)]
+struct Channel {
+    id: u16,
+    /// The last message's number and log time.
+    last: Option<(u32, u64)>,
+    /// The place and time of the record that lies furthest on in the log.
+    furthest: (FramePlace, u64),
+    /// How far the node's clock has gone back along the stream.
+    shift: u64,
+}
+
+impl Channel {
+    /// A record with an earlier time than the one before it may only have arrived first. If it lies further on in the
+    /// log, the clock has gone back.
+    fn follow_clock(&mut self, time: u64, place: FramePlace) {
+        if place > self.furthest.0 {
+            self.shift = self.shift.saturating_add(self.furthest.1.saturating_sub(time));
+            self.furthest = (place, time);
+        }
+    }
+
+    /// Readers sort by log time, so it rises along a stream even where a record was saved after those that follow it.
+    fn next_header(&mut self, time: u64) -> MessageHeader {
+        let (sequence, least) =
+            self.last.map_or((1, 0), |(sequence, last)| (sequence.wrapping_add(1), last.saturating_add(1)));
+        let log_time = time.saturating_add(self.shift).max(least);
+        self.last = Some((sequence, log_time));
+        MessageHeader { channel_id: self.id, sequence, log_time, publish_time: time }
+    }
 }
 
 impl<'a, W: Write> McapFile<'a, W> {
@@ -32,38 +64,27 @@ impl<'a, W: Write> McapFile<'a, W> {
         let metadata = texts([("format", "1"), ("team", &team.name), ("node", &team.nodes[me.index()])]);
         writer.write_metadata(&Metadata { name: "rille".into(), metadata })?;
         let schema = writer.add_schema("rille.Record", "jsonschema", SCHEMA.as_bytes())?;
-        Ok(Self { writer, team, schema, last: BTreeMap::new(), time: 0 })
+        Ok(Self { writer, team, schema, channels: BTreeMap::new(), time: 0 })
     }
 
     pub fn add(&mut self, step: &Archived) -> McapResult<()> {
-        if let Some(saved_ms) = step.saved_ms() {
-            self.time = saved_ms.saturating_mul(NANOSECONDS_IN_MS);
-        }
-        let header = self.next_header(step.id())?;
-        self.writer.write_to_known_channel(&header, super::as_json(self.team, step).to_string().as_bytes())
-    }
-
-    /// Readers sort by log time, so it rises along a stream even where a record was saved after those that follow it.
-    fn next_header(&mut self, RecordId { kind, origin, .. }: RecordId) -> McapResult<MessageHeader> {
-        let (channel_id, sequence, log_time) = match self.last.get(&(kind, origin)) {
-            Some(last) => (
-                last.channel_id,
-                last.sequence.wrapping_add(1),
-                self.time.max(last.log_time.saturating_add(1)),
-            ),
-            None => {
+        let RecordId { kind, origin, .. } = step.id();
+        let channel = match self.channels.entry((kind, origin)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
                 let (kind, origin) = (&self.team.types[kind.index()].name, &self.team.nodes[origin.index()]);
                 let metadata = texts([("type", kind), ("origin", origin)]);
-                (
-                    self.writer.add_channel(self.schema, &format!("/{origin}/{kind}"), "json", &metadata)?,
-                    1,
-                    self.time,
-                )
+                let id =
+                    self.writer.add_channel(self.schema, &format!("/{origin}/{kind}"), "json", &metadata)?;
+                entry.insert(Channel { id, ..Channel::default() })
             }
         };
-        let header = MessageHeader { channel_id, sequence, log_time, publish_time: self.time };
-        self.last.insert((kind, origin), header);
-        Ok(header)
+        if let Some((saved_ms, place)) = step.saved() {
+            self.time = saved_ms.saturating_mul(NANOSECONDS_IN_MS);
+            channel.follow_clock(self.time, place);
+        }
+        let header = channel.next_header(self.time);
+        self.writer.write_to_known_channel(&header, super::as_json(self.team, step).to_string().as_bytes())
     }
 
     pub fn finish(mut self) -> McapResult<()> {

@@ -36,6 +36,10 @@ pub struct Chunk<'a> {
     pub wall_ms: u64,
 }
 
+/// Where a frame lies in the log. One that was written later has a higher place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FramePlace(SegmentNo, u32);
+
 /// The segment that commits are appended to.
 pub struct Tail {
     pub name: SegmentName,
@@ -221,7 +225,7 @@ impl Store {
         run: RunNo,
         mut ranges: RangeSet<u64>,
         search: Search,
-        sink: &mut impl FnMut(Chunk),
+        sink: &mut impl FnMut(Chunk, FramePlace),
     ) -> io::Result<bool> {
         let lost_before = self.lost.len();
         let mut pieces = Vec::new();
@@ -270,7 +274,12 @@ fn nearby(pieces: &[Piece]) -> (Span, usize) {
 
 /// Verifies the piece's frames, with which `bytes` start, as far as is needed to pass on the wanted bytes.
 /// Returns those that it could not pass on. A damaged frame takes only its own bytes with it.
-fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk)) -> Vec<Range<u64>> {
+fn unpack(
+    run: RunNo,
+    piece: &Piece,
+    bytes: &[u8],
+    sink: &mut impl FnMut(Chunk, FramePlace),
+) -> Vec<Range<u64>> {
     let (mut wanted, mut position) = (piece.wanted.clone(), piece.frames.start);
     let (mut unread, mut after_damage) = (Vec::new(), false);
     while position < piece.frames.end && !wanted.is_empty() {
@@ -290,7 +299,8 @@ fn unpack(run: RunNo, piece: &Piece, bytes: &[u8], sink: &mut impl FnMut(Chunk))
                     let end = wanted.end.min(offset + bytes.len() as u64);
                     if (offset..end).contains(&wanted.start) {
                         let bytes = &bytes[(wanted.start - offset) as usize..(end - offset) as usize];
-                        sink(Chunk { offset: wanted.start, bytes, wall_ms });
+                        let place = FramePlace(piece.segment.number, position);
+                        sink(Chunk { offset: wanted.start, bytes, wall_ms }, place);
                         (wanted.start, after_damage) = (end, false);
                     }
                 }

@@ -176,7 +176,9 @@ fn compaction_keeps_the_times_of_commits() {
     assert!(log.used() < 900_000);
     let expected: Vec<_> =
         (0..100).map(|commit| (commit * 3000..(commit + 1) * 3000, 1000 + commit)).collect();
-    assert_eq!(log.commit_times(0, 0..300_000).unwrap(), expected);
+    let times =
+        log.commit_times(0, 0..300_000).unwrap().into_iter().map(|(part, wall_ms, _)| (part, wall_ms));
+    assert_eq!(Vec::from_iter(times), expected);
 }
 
 #[test]
