@@ -645,3 +645,8 @@ Where budgets can prune, a node that read a record before it knew of its promoti
 | --- | --- |
 | `a_cursor_passes_just_what_was_printed_however_sub_ends` | It is `…_was_read_…`. After 100 lines are read, exactly 2,900 must be left, for each ending, and for a socket too. A closed pipe had been allowed any number. |
 | `cursor-repeats-last-line` | Its reader finishes a line after the node is paused, so that the command still waits for the node when the last line is read. Its demand is unchanged. |
+
+## A stamp is stale only if it was not synced
+
+**Needs a second reader.** `rsync-checksum-restore-after-power-cut --stale-stamp` always set the stamp back to the backup's time, so no sync could have passed it. It now kills the node as soon as the write is answered,
+and sets the stamp to the last time that strace saw synced. Its demand is unchanged, and 0.7.0 fails it.

@@ -82,7 +82,18 @@ impl Log {
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
         let removed = compaction.removed;
-        let plan = Plan { segment, position, bytes, seal, finishes_seal, indexes, removed, reserve, ahead };
+        let plan = Plan {
+            segment,
+            position,
+            bytes,
+            seal,
+            finishes_seal,
+            indexes,
+            removed,
+            reserve,
+            ahead,
+            syncs_stamp: false,
+        };
         Commit(Box::new((writer, plan)))
     }
 

@@ -47,7 +47,7 @@ type End = (SegmentNo, u32);
 /// A file whose modification time is made up, and says where the last commit ends.
 ///
 /// A tool that skips it leaves it ahead of the backup. One that copies it without its times makes its two times equal. It is set
-/// after the commit's sync, so a power cut can only leave it behind, by about a second.
+/// after the commit's sync, so a power cut can only leave it behind: by about a second, and by no commit that has [synced it](crate::Commit::sync_stamp).
 pub struct Stamp {
     pub file: String,
 }

@@ -42,3 +42,5 @@ sync for each write. Since 0.6.0 both are restores that need `rille restored`, a
 | Sync the stamp before every answer | It is the one whole fix, and doubles each commit. Two real nodes with poses at 10 Hz were given syncs of 50 ms, and then a second one in each commit. A long-lived value's median delay rose from 194–198 ms to 324–348 ms, and the slowest of 100 from 286–301 ms to 409–460 ms (three runs each, load 22 on 32 cores). None was late, but that radio lost no frame, and little of P6 is left for a repeat. |
 | Only after a quiet second | The other thread syncs such a commit's stamp at once, so this closes a window of one sync, and leaves a busy node's second. |
 | Count a lease that has ended as a sign | It would rest on a new file's birth time surviving every power cut, where a lost one now costs nothing without another sign. It also misses a write within the lease. |
+
+**Since built:** [a sync of the stamp for `latest` writes](stale-stamp-hides-restore.md).

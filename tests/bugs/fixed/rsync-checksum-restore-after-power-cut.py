@@ -2,11 +2,13 @@
 
 A backup of a's log is taken in its last boot, and put back with `rsync -rc --inplace` after it was killed. Expected: a, alone,
 is catching up, or has the replicated value. `--control` leaves out `-c`.
---stale-stamp: power fails within a second of the write, so the log's stamp still has the time that it had in the backup. That
-shows without `-c` too, so its control is the plain script.
+--stale-stamp: power fails as soon as the write is saved. Unless strace has seen a sync of the log's stamp by then, that has the time
+that it had in the backup. That shows without `-c` too, so its control is the plain script.
 """
-# Open variants: --stale-stamp
+# Variants: --stale-stamp
 
+import os
+import re
 import subprocess
 import sys
 import time
@@ -17,17 +19,33 @@ import values_lab as lab
 
 team = lab.Team("ab")
 a, b = team.start()
-client = a.client()
-for value in b"old", b"new":
-    client.wait_replicated(client.write("map.coarse", "k", value), timeout=10) or lab.give_up(
-        "not replicated"
-    )
+client, trace, is_stale = a.client(), team.home / "trace", "--stale-stamp" in sys.argv
+client.wait_replicated(client.write("map.coarse", "k", b"old"), timeout=10) or lab.give_up("not replicated")
+time.sleep(1.5)
+if is_stale:
+    options = ["-f", "-y", "-o", trace, "-e", "trace=utimensat,fsync", "-p", str(a.process.pid)]
+    tracer = subprocess.Popen(["strace", *options], stderr=subprocess.PIPE)
+    tracer.stderr.readline()
+    # The thread that syncs the stamp rests for a second after this.
     time.sleep(1.5)
-    value == b"old" and subprocess.run(["cp", "-a", a.dir / "log", team.home / "backup"], check=True)
+    client.write("diagnostics", "k", b"")
+    time.sleep(0.1)
+subprocess.run(["cp", "-a", a.dir / "log", team.home / "backup"], check=True)
+receipt = client.write("map.coarse", "k", b"new")
+if not is_stale:
+    client.wait_replicated(receipt, timeout=10) or lab.give_up("not replicated")
+    time.sleep(1.5)
 a.kill(), b.stop()
-if "--stale-stamp" in sys.argv:
+if is_stale:
+    tracer.wait()
     (stamp,) = (a.dir / "log").glob("stamp-*")
-    subprocess.run(["touch", "-r", team.home / "backup" / stamp.name, stamp], check=True)
+    calls = re.findall(r"(\w+)\(.*/stamp-[^,\n]*(?:, \[\{tv_sec=(\d+), tv_nsec=(\d+))?", trace.read_text())
+    synced = [
+        before for before, call in zip(calls, calls[1:]) if (before[0], call[0]) == ("utimensat", "fsync")
+    ]
+    times = [int(seconds) * 10**9 + int(nanos) for _, seconds, nanos in synced]
+    durable = times[-1] if times else (team.home / "backup" / stamp.name).stat().st_mtime_ns
+    os.utime(stamp, ns=(durable, durable))
 subprocess.run(
     ["rsync", "-r" if lab.CONTROL else "-rc", "--inplace", f"{team.home}/backup/", f"{a.dir}/log/"],
     check=True,
@@ -37,4 +55,4 @@ try:
     value = a.value("map.coarse", "k")
 except rille.CatchingUp:
     value = "CatchingUp"
-lab.verdict(value != b"old", f'"new" was replicated, and after the restore a reads {value}')
+lab.verdict(value != b"old", f'"new" was saved, and after the restore a reads {value}')

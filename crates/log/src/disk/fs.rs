@@ -269,6 +269,10 @@ impl Disk for FsDisk {
         self.change(file, |path| Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::empty())?))
     }
 
+    fn sync_times(&self, file: &str) -> io::Result<()> {
+        File::open(self.directory.path.join(file))?.sync_all()
+    }
+
     fn free_space(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(&self.directory.file)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))

@@ -36,6 +36,8 @@ pub trait Disk: Send + Sync {
     fn times_above(&self) -> io::Result<Vec<FileTimes>>;
     /// Sets a file's modification time, counted from the Unix epoch.
     fn set_modified(&self, name: &str, time: Duration) -> io::Result<()>;
+    /// Makes that time durable, which [`DiskFile::sync`] does not.
+    fn sync_times(&self, name: &str) -> io::Result<()>;
     /// The bytes by which files can still grow.
     fn free_space(&self) -> io::Result<u64>;
     /// How many more files can be made, or `u64::MAX` if the file system sets no limit.

@@ -63,6 +63,8 @@ pub struct Plan {
     pub reserve: u64,
     /// The room that the tail should have beyond its length.
     pub ahead: u64,
+    /// Whether to sync the [`Stamp`] too.
+    pub syncs_stamp: bool,
 }
 
 /// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
@@ -77,6 +79,16 @@ pub struct Committed {
 }
 
 impl Commit {
+    /// Whether the log keeps a stamp, by which it notices a backup of this boot that is copied over it.
+    pub fn has_stamp(&self) -> bool {
+        self.0.0.stamp.is_some()
+    }
+
+    /// Has no backup from before this commit go unnoticed once it has ended, even after a power cut. That takes one more fsync.
+    pub fn sync_stamp(&mut self) {
+        self.0.1.syncs_stamp = true;
+    }
+
     /// Blocks until everything staged before [`Log::begin_commit`](crate::Log::begin_commit) is durable.
     pub fn run(mut self) -> Committed {
         let (writer, plan) = &mut *self.0;
@@ -111,6 +123,9 @@ impl Writer {
 
         // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
         // next seal or the next open, and a disk that is broken for good fails the next commit.
+        if let Some(stamp) = self.stamp.as_ref().filter(|_| plan.syncs_stamp) {
+            self.disk.sync_times(&stamp.file).ok();
+        }
         for name in &plan.removed {
             self.disk.remove(&name.file()).ok();
             self.disk.remove(&name.index_file()).ok();

@@ -96,6 +96,9 @@ impl Disk for Flaky<dyn Disk> {
     fn set_modified(&self, name: &str, time: Duration) -> io::Result<()> {
         self.call(Times)?.set_modified(name, time)
     }
+    fn sync_times(&self, name: &str) -> io::Result<()> {
+        self.call(Sync)?.sync_times(name)
+    }
     fn free_space(&self) -> io::Result<u64> {
         self.call(Times)?.free_space()
     }

@@ -27,6 +27,7 @@ pub struct SimFile {
     pub number: u64,
     /// Its modification time, if that has been set.
     pub modified: Option<u64>,
+    durable_modified: Option<u64>,
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
     truncated_to: Option<u64>,
@@ -44,7 +45,8 @@ impl SimFile {
             size,
             durable_size: size,
             number: self.number,
-            modified: self.modified,
+            modified: self.durable_modified,
+            durable_modified: self.durable_modified,
             ..Self::default()
         }
     }
@@ -95,6 +97,9 @@ impl SimFile {
     /// Returns the number of blocks that went to the device, counting one for a change of size.
     pub fn sync(&mut self) -> u64 {
         let mut blocks = u64::from(self.size != self.durable_size);
+        if blocks > 0 {
+            self.sync_times();
+        }
         if let Some(size) = self.truncated_to.take() {
             self.medium.truncate(size);
         }
@@ -104,6 +109,10 @@ impl SimFile {
         }
         self.durable_size = self.size;
         blocks
+    }
+
+    pub fn sync_times(&mut self) {
+        self.durable_modified = self.modified;
     }
 
     /// An fsync that fails after some of the dirty blocks were written.
@@ -120,6 +129,7 @@ impl SimFile {
 
     /// Keeps none, some or all of the unsynced sectors, and the old size, the new one or one between.
     pub fn crash(&mut self, random: &mut impl Rng) {
+        self.modified = self.durable_modified;
         if self.pages.is_empty() && self.truncated_to.is_none() && self.size == self.durable_size {
             return;
         }

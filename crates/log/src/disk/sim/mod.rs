@@ -425,6 +425,14 @@ impl Disk for SimDisk {
         Ok(())
     }
 
+    fn sync_times(&self, name: &str) -> io::Result<()> {
+        let state = &mut *lock(&self.state);
+        state.operate()?;
+        state.syncs += 1;
+        lock(&*state.file(name)?).sync_times();
+        Ok(())
+    }
+
     fn free_space(&self) -> io::Result<u64> {
         Ok(lock(&self.state).free())
     }
