@@ -650,3 +650,9 @@ Where budgets can prune, a node that read a record before it knew of its promoti
 
 **Needs a second reader.** `rsync-checksum-restore-after-power-cut --stale-stamp` always set the stamp back to the backup's time, so no sync could have passed it. It now kills the node as soon as the write is answered,
 and sets the stamp to the last time that strace saw synced. Its demand is unchanged, and 0.7.0 fails it.
+## Breaks in a stream
+
+| test | change | why |
+| --- | --- | --- |
+| `known-13-gap-to-some`, `known-14-record-of-earlier-boot-comes-late` | They demanded what [no node can do](breaks.md). They now demand the honest answers, and that the stream goes on. | Needs a second reader. |
+| The checker's `order_across_a_lost_disk_is_free` | The records must be marked. | Stricter. |

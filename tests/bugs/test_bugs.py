@@ -90,6 +90,6 @@ def test_open(case: str, tmp_path: Path) -> None:
     play(case, tmp_path)
 
 
-@pytest.mark.parametrize("case", names("assumed"))
+@pytest.mark.parametrize("case", names("assumed") + variants("assumed"))
 def test_assumed(case: str, tmp_path: Path) -> None:
     play(case, tmp_path)

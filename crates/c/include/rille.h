@@ -231,6 +231,13 @@ typedef struct {
   size_t size;
   // When it expires, by `rille_now_us`. It is UINT64_MAX unless the record is time-sensitive.
   uint64_t expires_us;
+  // The host's time in suspend when the node worked that out. `rille_is_expired` allows for the error of later suspends.
+  uint64_t suspended_us;
+  // From a subscription: it is the first of its `all` stream after a fault of its origin's disk. Earlier ones may be lost, or
+  // may yet come late. A gap says that too, and may come in place of this.
+  bool follows_break;
+  // From a subscription: it is from before a disk fault, and later records of its stream have been passed.
+  bool is_late;
 } rille_record;
 
 // The node has each value and deletion of a type that a teammate had some time ago, or a later one.

@@ -1,9 +1,11 @@
 //! Records and receipts, as C sees them.
 
 use std::ffi::{c_char, c_void};
+use std::time::Duration;
+
+use rille_client::clock;
 
 use crate::arguments::{required, text};
-use crate::client::rille_now_us;
 use crate::error::Result;
 use crate::owned::Storage;
 
@@ -64,6 +66,13 @@ pub struct Record {
     pub size: usize,
     /// When it expires, by `rille_now_us`. It is UINT64_MAX unless the record is time-sensitive.
     pub expires_us: u64,
+    /// The host's time in suspend when the node worked that out. `rille_is_expired` allows for the error of later suspends.
+    pub suspended_us: u64,
+    /// From a subscription: it is the first of its `all` stream after a fault of its origin's disk. Earlier ones may be lost, or
+    /// may yet come late. A gap says that too, and may come in place of this.
+    pub follows_break: bool,
+    /// From a subscription: it is from before a disk fault, and later records of its stream have been passed.
+    pub is_late: bool,
 }
 
 impl Record {
@@ -75,6 +84,9 @@ impl Record {
             size: record.payload.len(),
             payload: storage.bytes(record.payload),
             expires_us: record.expires.map_or(u64::MAX, |expires| expires.as_micros() as u64),
+            suspended_us: record.suspended.as_micros() as u64,
+            follows_break: record.follows_break,
+            is_late: record.is_late,
         }
     }
 
@@ -86,12 +98,24 @@ impl Record {
         storage: &mut Storage,
     ) -> Self {
         let (id, key) = (RecordId::new(id, storage), storage.text(key));
-        Self { id, key, version, payload: c"".as_ptr().cast(), size: 0, expires_us: u64::MAX }
+        Self {
+            id,
+            key,
+            version,
+            payload: c"".as_ptr().cast(),
+            size: 0,
+            expires_us: u64::MAX,
+            suspended_us: 0,
+            follows_break: false,
+            is_late: false,
+        }
     }
 }
 
 /// Whether a record has expired by now. It had not when it was handed over. NULL counts as expired. Any thread.
 #[unsafe(no_mangle)]
 pub extern "C" fn rille_is_expired(record: Option<&Record>) -> bool {
-    record.is_none_or(|record| rille_now_us() >= record.expires_us)
+    record.is_none_or(|it| {
+        clock::has_passed(Duration::from_micros(it.expires_us), Duration::from_micros(it.suspended_us))
+    })
 }

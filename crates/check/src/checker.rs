@@ -10,6 +10,7 @@ use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
 use crate::promises::over_rate::Rates;
 use crate::promises::p2_skipped::Skips;
+use crate::promises::p3_breaks::Breaks;
 use crate::promises::p3_order::{Order, Start};
 use crate::promises::p4_holdings::Holdings;
 use crate::promises::p4_latest::{Latest, Read};
@@ -31,6 +32,7 @@ pub struct Checker {
     facts: Facts,
     violations: Violations,
     order: Order,
+    breaks: Breaks,
     /// The subscriptions that started during the run.
     joiners: Order,
     skips: Skips,
@@ -59,6 +61,7 @@ impl Checker {
         let facts = Facts::new(setup);
         Self {
             violations: Violations::new(&facts.setup),
+            breaks: Breaks::default(),
             order: Order::new(&facts, Start::Beginning),
             joiners: Order::new(&facts, Start::Never),
             starvation: Starvation::default(),
@@ -129,17 +132,23 @@ impl Checker {
                 if let Some(entry) = self.handed_over(at, node, &record) {
                     self.wants.seen(at, node, &record, None);
                     self.skips.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
+                    self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
                 }
             }
+            Observation::AfterBreak(node, id) => self.breaks.after_break.push((node, id)),
+            Observation::Late(node, id) => self.breaks.late.push((node, id)),
+            Observation::Rewound(node) => self.breaks.rewind(node),
             Observation::Repeated { node, record } => {
                 let entry = self.handed_over(at, node, &record);
                 if let Some(entry) = entry.filter(|entry| !self.order.has_passed(&self.facts, node, entry)) {
+                    self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
                 }
             }
             Observation::Gap { node, place } => {
                 if !self.is_latest(place.kind) {
+                    self.breaks.gap(&self.facts, node, place);
                     self.order.gap(&self.facts, &mut self.violations, at, node, place);
                 }
             }
@@ -160,6 +169,7 @@ impl Checker {
             Observation::Misled(node) => {
                 self.refusals.misled(node);
                 self.latest.mislead(node);
+                self.breaks.misled.insert(node);
             }
             Observation::Read { node, called, kind, key, each_origin, records, in_step } => {
                 self.read(at, &Read { node, called, kind, key: &key, each_origin, in_step }, &records);
@@ -448,6 +458,7 @@ impl Checker {
         history.conditions.disk_fault(setup, world, at, node, fault);
         history.lose_disk(node);
         self.skips.lose_disk(node);
+        self.breaks.disk_fault(node, fault);
     }
 
     /// Whether all that is owed has arrived and every call is answered. Cheap enough to ask every 100 ms.

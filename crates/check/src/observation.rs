@@ -87,6 +87,12 @@ pub enum Observation {
         /// The record.
         record: Record,
     },
+    /// The record that this node hands over next is marked as the first after a fault of its origin's disk.
+    AfterBreak(NodeId, RecordId),
+    /// It is marked as coming after later ones.
+    Late(NodeId, RecordId),
+    /// The node's application resumes from its named cursor, which may be behind what it has had.
+    Rewound(NodeId),
     /// That subscription told of a gap: records of the stream up to `place` will not come.
     Gap {
         /// The receiver.

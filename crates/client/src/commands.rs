@@ -211,9 +211,10 @@ impl Requests {
                 let taken = call.await;
                 self.stage = Stage::Idle;
                 let request = taken?.command.map(|command| Request {
+                    deadline: Duration::from_micros(command.deadline_us)
+                        .saturating_sub(clock::missed_since(clock::suspended_by(command.suspended_us))),
                     caller: command.caller,
                     payload: command.payload,
-                    deadline: Duration::from_micros(command.deadline_us),
                     kind,
                     reply_key: command.reply_key,
                     client: self.client.clone(),

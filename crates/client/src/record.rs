@@ -48,14 +48,21 @@ pub struct Record {
     pub payload: Bytes,
     /// For a time-sensitive record: when it expires, by [`clock::now`].
     pub expires: Option<Duration>,
+    /// For such a record: what [`clock::suspended`] gave when the node worked that out.
+    pub suspended: Duration,
     /// The policy of its type.
     pub policy: Policy,
+    /// From a subscription: it is the first of its `all` stream after a fault of its origin's disk. Earlier ones may be lost, or
+    /// may yet come late. A gap says that too, and may come in place of this.
+    pub follows_break: bool,
+    /// From a subscription: it is from before a disk fault, and later records of its stream have been passed.
+    pub is_late: bool,
 }
 
 impl Record {
     /// Whether it has expired by now. It had not when the client handed it over.
     pub fn is_expired(&self) -> bool {
-        self.expires.is_some_and(|expires| clock::now() >= expires)
+        self.expires.is_some_and(|expires| clock::has_passed(expires, self.suspended))
     }
 }
 
@@ -70,6 +77,9 @@ impl TryFrom<proto::Record> for Record {
             version: record.version,
             payload: record.payload,
             expires: record.expires_us.map(Duration::from_micros),
+            suspended: record.expires_us.map_or(Duration::ZERO, |_| clock::suspended_by(record.suspended_us)),
+            follows_break: false,
+            is_late: false,
         })
     }
 }

@@ -11,7 +11,7 @@ use crate::given::Given;
 use crate::proto::{
     self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
 };
-use crate::{Client, Deletion, Error, Event, Policy, Record, Result, Token};
+use crate::{Client, Deletion, Error, Event, Policy, Record, Result, Token, clock};
 
 /// Where a subscription starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +92,9 @@ pub struct Subscription {
     received: std::vec::IntoIter<proto::Event>,
     /// `None` from the node's going away until it is back.
     stream: Option<Streaming<proto::Events>>,
+    /// How many messages that has given, and the host's time in suspend before it began.
+    messages: u64,
+    suspended: Duration,
     /// The values that a replay has skipped because the client has seen newer ones. It asks for them in a second pass, and
     /// reads those that it has to skip again one by one.
     skipped: BTreeSet<Slot>,
@@ -108,6 +111,8 @@ impl Subscription {
             token: Token::default(),
             received: Vec::new().into_iter(),
             stream: None,
+            messages: 0,
+            suspended: Duration::ZERO,
             skipped: BTreeSet::new(),
             is_second_pass: false,
             given: Given::default(),
@@ -125,7 +130,11 @@ impl Subscription {
                 continue;
             }
             match receive(&mut self.stream).await? {
+                Some(message) if message.number.is_some_and(|number| number != self.messages) => {
+                    self.stream = None
+                }
                 Some(message) => {
+                    self.messages += 1;
                     self.received = message.events.into_iter();
                     if let Some(checkpoint) = message.checkpoint {
                         self.pass(checkpoint);
@@ -178,9 +187,18 @@ impl Subscription {
     /// The next event if it has already arrived. Use it to work in batches, storing the token once for each.
     pub fn next_received(&mut self) -> Result<Option<Event>> {
         self.given.prune(|| self.client.floors());
-        for proto::Event { place, replaces, record, deletion, link } in self.received.by_ref() {
+        while let Some(event) = self.received.next() {
+            let proto::Event { place, replaces, record, deletion, link, follows_break, is_late } = event;
             let place = place.ok_or(Error::BadAnswer("place for an event"))?;
-            let record = record.map(Record::try_from).transpose()?;
+            let record =
+                record.map(Record::try_from).transpose()?.map(|it| Record { follows_break, is_late, ..it });
+            // The node knows better how much life a suspend has left it.
+            if record.as_ref().is_some_and(|it| it.expires.is_some())
+                && !clock::missed_since(self.suspended).is_zero()
+            {
+                (self.received, self.stream) = Default::default();
+                break;
+            }
             self.token.advance(
                 &place,
                 &replaces,
@@ -249,10 +267,11 @@ impl Subscription {
                 stream.message().await?.ok_or_else(|| tonic::Status::unavailable("it is stopping"))?;
             Ok(Response::new((first, stream)))
         });
+        let suspended = clock::suspended();
         let (first, stream) = open.await?;
         self.token = first.start.ok_or(Error::BadAnswer("starting token"))?.into();
         self.received = first.events.into_iter();
-        self.stream = Some(stream);
+        (self.stream, self.messages, self.suspended) = (Some(stream), 1, suspended);
         Ok(())
     }
 

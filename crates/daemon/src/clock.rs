@@ -56,6 +56,10 @@ impl Clock {
         (Time(steady.saturating_add_signed(self.gained_micros(steady))), Duration::from_micros(suspended))
     }
 
+    pub fn suspended(&self) -> Duration {
+        self.now_and_suspended().1
+    }
+
     /// The same in all processes whose [`now`](Self::now) is the same clock, if the kernel tells.
     pub fn name(&self) -> Option<u64> {
         let mut hasher = DefaultHasher::new();

@@ -14,4 +14,4 @@ on the disk, so a restored one is bit for bit a cursor that has not moved: it re
 
 **Tests.** `tests/bugs/assumed/known-14-record-of-earlier-boot-comes-late.py`.
 
-It is now [an assumption](../../impossible.md), and no open bug.
+It is now [an assumption](../../impossible.md), and subscribers [are told](../../breaks.md).

@@ -1,6 +1,6 @@
 # An `all` record is a gap to some nodes and reaches others
 
-Open. No fix is possible short of blocking the stream for ever.
+No fix is possible short of blocking the stream for ever.
 
 ## Who found it
 The [swarm](../../swarm.md). It is known 13.
@@ -27,6 +27,6 @@ It is as narrow as it can safely be: a finished inquiry is saved and told on unt
 spreading the record at its first meeting. The record was never replicated, or more than one disk was lost.
 
 ## Test
-`tests/bugs/assumed/known-13-gap-to-some.py` shows it.
+`tests/bugs/assumed/known-13-gap-to-some.py` demands [the honest answer](../../breaks.md).
 
 It is now [an assumption](../../impossible.md), and no open bug.

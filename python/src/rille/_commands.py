@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from . import _clock
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown, Overtaken
@@ -130,9 +131,10 @@ class AsyncRequests:
                     return None
                 raise
             command = taken.command
-            if now_us() < command.deadline_us:
+            end = command.deadline_us / 1e6 - _clock.missed_since(_clock.suspended_by(command))
+            if _clock.now() < end:
                 reply = partial(self._write, self._kind, command.reply_key)
-                return Request(command.caller, command.payload, command.deadline_us / 1e6, reply)
+                return Request(command.caller, command.payload, end, reply)
             if deadline.left() == 0:
                 raise TimeoutError("no command has come in time")
 

@@ -1,11 +1,11 @@
 """Records, as applications give and get them."""
 
 import enum
-import time
 from collections.abc import Mapping
 from types import MappingProxyType
 from typing import NamedTuple
 
+from . import _clock
 from . import rille_pb2 as proto
 
 
@@ -48,9 +48,7 @@ class Confirmation(enum.Enum):
         return self is Confirmation.RECEIVED
 
 
-class Record(NamedTuple):
-    """A record as applications get it."""
-
+class _Fields(NamedTuple):
     id: RecordId
     key: str
     version: int
@@ -59,9 +57,24 @@ class Record(NamedTuple):
     expires: float | None
     """For a time-sensitive record: when it expires, by `time.clock_gettime(time.CLOCK_BOOTTIME)`."""
 
+
+class Record(_Fields):
+    """A record as applications get it."""
+
+    follows_break = False
+    """From a subscription: it is the first of its `all` stream after a fault of its origin's disk. Earlier
+    ones may be lost, or may yet come late. A `Gap` says that too, and may come in place of this."""
+    is_late = False
+    """From a subscription: it is from before a disk fault, and later ones of its stream have been passed."""
+    # The host's time in suspend when the node worked out `expires`.
+    _suspended: float | None = None
+
+    def _missed(self) -> float:
+        return 0.0 if self._suspended is None else _clock.missed_since(self._suspended)
+
     def is_expired(self) -> bool:
         """Whether it has expired by now. It had not when the client handed it over."""
-        return self.expires is not None and time.clock_gettime(time.CLOCK_BOOTTIME) >= self.expires
+        return self.expires is not None and _clock.now() + self._missed() >= self.expires
 
 
 class Gap(NamedTuple):
@@ -126,7 +139,10 @@ def id_from(message: proto.RecordId) -> RecordId:
 
 def record_from(message: proto.Record) -> Record:
     expires = message.expires_us / 1e6 if message.HasField("expires_us") else None
-    return new_tuple(Record, (id_from(message.id), message.key, message.version, message.payload, expires))
+    record = new_tuple(Record, (id_from(message.id), message.key, message.version, message.payload, expires))
+    if expires is not None:
+        record._suspended = _clock.suspended_by(message)
+    return record
 
 
 def deletion_from(message: proto.Deletion) -> Deletion:

@@ -83,6 +83,8 @@ class AsyncScan:
         return bool(records)
 
     def _is_outdated(self, record: Record) -> bool:
-        """Whether the client has seen a newer value or a deletion of the key since this one was read."""
+        """Whether a newer value, a deletion of the key or a suspend has come since this one was read."""
+        if record._missed():
+            return True
         floors = self._floors.above(record.id.kind, record.key, record.version)
         return any(floor > self._read.get((record.key, origin), 0) for origin, floor in floors)

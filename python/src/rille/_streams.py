@@ -6,8 +6,9 @@ from collections import deque
 from typing import Any, Generic, TypeVar
 
 import grpc
-from google.protobuf.message import Message
+from google.protobuf.message import DecodeError, Message
 
+from . import _clock
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import CatchingUp, Invalid
@@ -131,6 +132,12 @@ class ResumingStream(ABC, Generic[Item]):
         await self.close()
 
 
+def _with_order(record: Record, event: proto.Event) -> Record:
+    if event.follows_break or event.is_late:
+        record.follows_break, record.is_late = event.follows_break, event.is_late
+    return record
+
+
 class AsyncSubscription(ResumingStream[Record | Gap]):
     """An open subscription: an asynchronous iterator of records and gaps."""
 
@@ -149,6 +156,8 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         self._skipped: set[tuple[str, str, str]] = set()
         self._is_second_pass = False
         self._given = Given(floors)
+        # How many messages the present call has given, and the host's time in suspend before it began.
+        self._messages, self._suspended = 0, 0.0
 
     def token(self) -> bytes:
         """The place just after the last event that was handed over.
@@ -164,6 +173,11 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             event = self._received.popleft()
             place, message = id_from(event.place), event.record
             version = message.version
+            if version and message.HasField("expires_us") and _clock.missed_since(self._suspended):
+                # The node knows better how much life a suspend has left it.
+                self._received.clear()
+                self._drop_stream()
+                break
             self._token.advance(place, event.replaces, version or event.link)
             if not event.HasField("record"):
                 if not event.HasField("deletion"):
@@ -175,10 +189,10 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                     return deletion
                 continue
             if version == 0:
-                return bulk_record_from(place, message)
+                return _with_order(bulk_record_from(place, message), event)
             record = record_from(message)
             if message.policy != proto.POLICY_LATEST:
-                return Gap(place) if record.is_expired() else record
+                return Gap(place) if record.is_expired() else _with_order(record, event)
             slot = (record.id.kind, record.key, record.id.origin)
             if self._floors.lift(*slot, record.version):
                 self._skipped.discard(slot)
@@ -214,7 +228,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         return None
 
     def _request(self) -> Message:
-        request = self._subscribe
+        request, self._messages, self._suspended = self._subscribe, 0, _clock.suspended()
         if self._token:
             request.token.CopyFrom(self._token.message())
         # A bounded share of the floors: `next_received` applies all of them.
@@ -230,7 +244,14 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         return request
 
     def _take(self, message: bytes) -> None:
-        events = proto.Events.FromString(message)
+        # gRPC loses bytes to a child of `fork` that has started its threads again.
+        try:
+            events = proto.Events.FromString(message)
+        except DecodeError:
+            return self._drop_stream()
+        if events.HasField("number") and events.number != self._messages:
+            return self._drop_stream()
+        self._messages += 1
         if events.HasField("start"):
             self._token = Token(events.start)
         self._received.extend(events.events)

@@ -59,7 +59,12 @@ pub fn preview(payload: &[u8]) -> String {
 impl Printable for Record {
     fn text(&self) -> String {
         let RecordId { kind, origin, .. } = &self.id;
-        format!("{}  {}  {}  {}", safe(kind), safe(&self.key), safe(origin), preview(&self.payload))
+        let note = match self {
+            Self { is_late: true, .. } => "late: ",
+            Self { follows_break: true, .. } => "after a break: ",
+            _ => "",
+        };
+        format!("{note}{}  {}  {}  {}", safe(kind), safe(&self.key), safe(origin), preview(&self.payload))
     }
 
     fn json(&self) -> Value {
@@ -68,6 +73,11 @@ impl Printable for Record {
         object["version"] = self.version.into();
         if let Some(expires) = self.expires {
             object["expires_in_ms"] = (expires.saturating_sub(clock::now()).as_millis() as u64).into();
+        }
+        for (name, _) in
+            [("follows_break", self.follows_break), ("is_late", self.is_late)].iter().filter(|it| it.1)
+        {
+            object[name] = true.into();
         }
         add_payload(&mut object, &self.payload);
         object

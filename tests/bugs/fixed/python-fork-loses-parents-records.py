@@ -6,8 +6,7 @@ never touch the client. The parent's subscriptions then lack records in the midd
 --writes: three of its threads do the writing, and some calls never return. --children: the same, but the verdict is on the children, of which some die of a signal.
 --other-grpc: the program has made a gRPC channel before it imports rille. --asyncio: each thread follows with an asyncio client. --control: the children are started with `subprocess`, which runs no handlers of `fork`.
 """
-# Variants: --writes
-# Open variants: --other-grpc
+# Variants: --writes, --other-grpc
 
 import asyncio
 import collections

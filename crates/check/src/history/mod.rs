@@ -329,7 +329,7 @@ impl History {
     }
 
     /// Whether some node has had cause to start an epoch.
-    fn has_epochs(&self) -> bool {
+    pub fn has_epochs(&self) -> bool {
         self.conditions.has_had_fault() || !self.alarmed.is_empty()
     }
 

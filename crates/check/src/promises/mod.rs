@@ -9,6 +9,7 @@ pub mod p1_damage;
 pub mod p1_saved;
 pub mod p2_replicated;
 pub mod p2_skipped;
+pub mod p3_breaks;
 pub mod p3_order;
 pub mod p4_deletions;
 pub mod p4_holdings;

@@ -7,6 +7,7 @@ mod living;
 mod needless;
 mod p1_saved;
 mod p2_replicated;
+mod p3_breaks;
 mod p3_order;
 mod p4_deletions;
 mod p4_latest;

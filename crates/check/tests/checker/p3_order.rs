@@ -150,11 +150,15 @@ fn what_passes_for_a_repeat_is_checked_like_any_record() {
 }
 
 #[test]
-fn order_across_a_lost_disk_is_free() {
+fn order_across_a_lost_disk_is_free_if_it_is_marked() {
     let mut story = Story::new();
     let old = story.write(A, FINDING);
     story.at(1.0).wipe(A);
     let new = story.at(3.0).write(A, FINDING);
+    for node in [A, B, C] {
+        story.observe(Observation::AfterBreak(node, new.id));
+        story.observe(Observation::Late(node, old.id));
+    }
     story.deliver(&new, &[A, B, C]);
     story.deliver(&old, &[A, B, C]);
     story.keeps_all();

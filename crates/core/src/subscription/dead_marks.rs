@@ -55,6 +55,11 @@ impl DeadMarks {
         self.places.first_seen(now, place)
     }
 
+    /// By when the record at a token's place will have expired.
+    pub(super) fn latest_expiry(&mut self, now: Time, place: RecordId) -> Time {
+        self.first_seen(now, place) + self.schema[place.kind].limits.expect("a time-sensitive type").expiry
+    }
+
     /// Notes a time-sensitive value that a client is about to keep a floor of.
     pub fn note_read(&mut self, now: Time, Record { id, key, version, .. }: &Record) {
         self.values.first_seen(now, value_place(id.kind, key, id.origin, *version));

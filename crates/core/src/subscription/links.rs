@@ -42,12 +42,12 @@ fn unpack(version: u64) -> Option<[u64; 2]> {
 }
 
 fn parent_of(boot: BootId, ancestry: Ancestry) -> Option<u64> {
-    Some(hash(if ancestry == Ancestry::First { boot } else { ancestry.parent()?.0 }))
+    Some(hash(if ancestry.is_first() { boot } else { ancestry.parent()?.0 }))
 }
 
 fn root_of(store: &Store, no: RunNo) -> Option<u64> {
     let first = &store[store.ancestors(no).last().map_or(no, |(first, _)| first)];
-    (first.ancestry == Ancestry::First).then(|| hash(first.name.boot))
+    first.ancestry.is_first().then(|| hash(first.name.boot))
 }
 
 impl BootLink {

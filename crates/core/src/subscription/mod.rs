@@ -1,5 +1,6 @@
 //! Subscriptions. Each is a place to read from, not a queue, so one that stops reading costs nothing.
 
+mod breaks;
 mod checkpoints;
 pub mod cursors;
 mod dead_marks;
@@ -65,7 +66,7 @@ impl Subscription {
             kinds.iter().partition(|kind| store.schema.is_urgent(**kind));
         let mut subscription = Self {
             runs: RunCursor::new(store, run_kinds, token),
-            posts: PostCursor::new(now, &store.schema, posts, urgent_kinds, token),
+            posts: PostCursor::new(now, store, posts, urgent_kinds, token),
             floors: Floors::default(),
             first_tops: store.versions.tops().to_vec(),
             dry: false,

@@ -2,6 +2,7 @@
 //!
 //! An `all` or `none` type has [marks of its boots](super::streams), and a `latest` type [marks of its keys](super::keys).
 
+use rille_store::Store;
 use rille_types::{Time, TypeId};
 use rille_urgent::{Board, Post};
 use rille_wire::schema::Schema;
@@ -40,17 +41,21 @@ impl super::Subscription {
 impl PostCursor {
     pub fn new(
         now: Time,
-        schema: &Schema,
+        store: &Store,
         (board, dead): (&Board, &mut DeadMarks),
         kinds: Vec<TypeId>,
         token: &Token,
     ) -> Self {
-        let mut marks = token.clone();
+        let (schema, mut marks) = (&store.schema, token.clone());
         marks.0.retain(|(kind, ..), _| kinds.contains(kind));
         let keys = KeyMarks::new(now, schema, board, &marks);
         let old_marks = select(schema, &marks, |it| matches!(it, MarkMeaning::OldBoot { .. }));
-        let streams =
-            StreamCursor::new(now, dead, select(schema, &marks, |it| matches!(it, MarkMeaning::Record(_))));
+        let streams = StreamCursor::new(
+            now,
+            store.boot,
+            dead,
+            select(schema, &marks, |it| matches!(it, MarkMeaning::Record(_))),
+        );
         Self {
             kinds,
             next: 0,

@@ -24,7 +24,7 @@ use super::checkpoints::RunProgress;
 use super::early::EarlyMarks;
 use super::links::BootLink;
 use super::marks::{Marks, widely_known};
-use super::{Floors, links, meaning, repeats};
+use super::{Floors, breaks, links, meaning, repeats};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};
 
 /// How many steps one run gets before the others have a turn.
@@ -365,7 +365,16 @@ impl RunCursor {
                     if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
                 replaces.extend(self.early.take_passed(no, place));
                 let link = if is_new_boot { links::of_event(store, place.into()) } else { 0 };
-                return Some(Event { link, ..Event::new(place, replaces, record) });
+                if is_new_boot && place.origin == store.me {
+                    store.rank_own_boots();
+                }
+                let order =
+                    record.as_ref().map(|_| breaks::order(store, (no, offset), |no| self.passed(store, no)));
+                return Some(Event {
+                    link,
+                    order: order.unwrap_or_default(),
+                    ..Event::new(place, replaces, record)
+                });
             }
         }
     }

@@ -4,18 +4,18 @@
 //! lives and is beyond its boot's mark.
 //!
 //! Invariants:
-//! - No record is given while a due one precedes it.
+//! - No record is given while a due one precedes it. A lost disk's records are not named, and may come after later ones. They say so.
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rille_store::refined;
 use rille_types::{BootId, NodeId, Time, TypeId};
 use rille_urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
 
 use super::DeadMarks;
-use crate::{Event, RecordId, Token};
+use crate::{Event, Mark, Order, Record, RecordId, Token};
 
 /// How many dropped marks a subscription remembers, at 24 bytes each. It is a guess at the restarts since an image was taken.
 const MOST_DROPPED: usize = 1024;
@@ -26,12 +26,21 @@ pub struct StreamCursor {
     dropped: VecDeque<RecordId>,
     /// The boots with an [early](Post::is_early) record that a gap kept back. The missing ones may yet come.
     stalled: BTreeSet<(TypeId, NodeId, BootId)>,
+    /// When the last record that was given of each marked boot expires.
+    expiries: BTreeMap<(TypeId, NodeId, BootId), Time>,
+    own_boot: BootId,
 }
 
 impl StreamCursor {
-    pub fn new(now: Time, dead: &mut DeadMarks, marks: Token) -> Self {
+    pub fn new(now: Time, own_boot: BootId, dead: &mut DeadMarks, marks: Token) -> Self {
         marks.places().for_each(|place| _ = dead.first_seen(now, place));
-        Self { marks, dropped: VecDeque::new(), stalled: BTreeSet::new() }
+        Self {
+            marks,
+            dropped: VecDeque::new(),
+            stalled: BTreeSet::new(),
+            expiries: BTreeMap::new(),
+            own_boot,
+        }
     }
 
     /// The next event on the way to a post. `None` if the subscriber is past it, or must wait.
@@ -50,10 +59,14 @@ impl StreamCursor {
             }
             Some(place) => Event::new(place, Vec::new(), None),
             None => {
-                Event::new(id, dead.others(now, board, &self.marks, id.boot_key()), Some(post.record.clone()))
+                let replaces = dead.others(now, board, &self.marks, id.boot_key());
+                let order = if self.is_late(now, board, dead, post) { Order::Late } else { Order::Next };
+                self.expiries.extend(post.record.expires.map(|expires| (id.boot_key(), expires)));
+                Event { order, ..Event::new(id, replaces, Some(post.record.clone())) }
             }
         };
         for place in event.replaces.iter().map(|&boot| RecordId { boot, ..id }) {
+            self.expiries.remove(&place.boot_key());
             self.dropped.extend(self.seq(place).map(|seq| RecordId { seq, ..place }));
         }
         self.dropped.drain(..self.dropped.len().saturating_sub(MOST_DROPPED));
@@ -96,6 +109,24 @@ impl StreamCursor {
                 None => 0 < version && refined(version) < refined(mark.version),
             }
         })
+    }
+
+    /// Whether a record of another disk has been passed that was written after this one. Their ages tell where those are known,
+    /// and otherwise their versions.
+    fn is_late(&self, now: Time, board: &Board, dead: &mut DeadMarks, post: &Post) -> bool {
+        let Record { id, version, expires, .. } = post.record;
+        let is_unnamed = |(boot, _): &(BootId, _)| !named(post).any(|it| it.boot == *boot);
+        let is_later = |(boot, mark): (BootId, &Mark)| {
+            let last = RecordId { boot, seq: mark.seq, ..id };
+            let held = || board.posts_of(last..=last).next()?.record.expires;
+            match self.expiries.get(&last.boot_key()).copied().or_else(held) {
+                Some(other) => expires < Some(other),
+                None => {
+                    refined(version) < refined(mark.version) && expires < Some(dead.latest_expiry(now, last))
+                }
+            }
+        };
+        id.boot != self.own_boot && self.marks.others(id.boot_key()).filter(is_unnamed).any(is_later)
     }
 
     /// The first due record of a boot, up to `last`.

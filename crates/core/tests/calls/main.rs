@@ -6,6 +6,7 @@ mod backlogs;
 mod batches;
 mod boots;
 mod branches;
+mod breaks;
 mod budget;
 mod bulletins;
 mod busy_keys;

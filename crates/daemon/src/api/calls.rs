@@ -126,7 +126,7 @@ impl Calls {
     }
 
     async fn read(&self, read: &Read) -> Reply<proto::Values> {
-        let mut deferred = Deferred::default();
+        let (mut deferred, suspended) = (Deferred::default(), self.shared.clock.suspended());
         let mut fetch = |shared: &Shared| {
             let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut deferred));
             let records = values.iter().flatten().flat_map(|values| &values.records);
@@ -143,7 +143,9 @@ impl Calls {
             Keys::One(key) => Some(rille_core::mark_of_key(key).to_u64()),
             Keys::Prefix { .. } => None,
         };
-        Ok(self.outbox.reply(proto::Values { key_mark, ..replies::values(&self.shared, values) }, share))
+        Ok(self
+            .outbox
+            .reply(proto::Values { key_mark, ..replies::values(&self.shared, suspended, values) }, share))
     }
 
     async fn set_cursor(

@@ -164,6 +164,7 @@ impl Commands {
             caller: replies::node_name(team, id.origin),
             payload,
             deadline_us: self.shared.clock.expiry_on_host(deadline),
+            suspended_us: Some(self.shared.clock.suspended().as_micros() as u64),
             reply_key: rille_commands::reply_key(team, id),
         });
         Ok(proto::TakenCommand { command, is_ready })

@@ -1,8 +1,10 @@
 //! From the node's values to the API's messages and error codes.
 
+use std::time::Duration;
+
 use rille_claims::{Outcome, TaskState, TaskView};
 use rille_client::proto::{self, outcome, task};
-use rille_core::{Deletion, Event, Receipt, Record, RecordId, Refusal, Token, Values};
+use rille_core::{Deletion, Event, Order, Receipt, Record, RecordId, Refusal, Token, Values};
 use rille_types::{NodeId, Policy, Team, TypeId};
 use tonic::{Code, Status};
 
@@ -102,7 +104,12 @@ fn receipt_group(team: &Team, receipts: &mut [Receipt], with_keys: bool) -> prot
     }
 }
 
-fn record(shared: &Shared, Record { id, key, version, payload, expires }: Record) -> proto::Record {
+/// `suspended`: the host's time in suspend before the record was read.
+fn record(
+    shared: &Shared,
+    suspended: Duration,
+    Record { id, key, version, payload, expires }: Record,
+) -> proto::Record {
     let team = shared.team();
     let expires_us = expires.map(|time| shared.clock.expiry_on_host(time));
     proto::Record {
@@ -111,6 +118,7 @@ fn record(shared: &Shared, Record { id, key, version, payload, expires }: Record
         version,
         payload,
         expires_us,
+        suspended_us: expires.map(|_| suspended.as_micros() as u64),
         policy: policy(team, id.kind),
     }
 }
@@ -119,11 +127,11 @@ fn deletion(team: &Team, Deletion { id, key, version }: Deletion) -> proto::Dele
     proto::Deletion { id: Some(record_id(team, id)), key, version }
 }
 
-pub fn values(shared: &Shared, values: Values) -> proto::Values {
+pub fn values(shared: &Shared, suspended: Duration, values: Values) -> proto::Values {
     let Values { records, deletions, next, in_step, level_with } = values;
     let level = |(node, age)| proto::Level { node: node_name(shared.team(), node), age_us: micros(age) };
     proto::Values {
-        records: records.into_iter().map(|each| record(shared, each)).collect(),
+        records: records.into_iter().map(|each| record(shared, suspended, each)).collect(),
         deletions: deletions.into_iter().map(|each| deletion(shared.team(), each)).collect(),
         next,
         in_step,
@@ -132,13 +140,15 @@ pub fn values(shared: &Shared, values: Values) -> proto::Values {
     }
 }
 
-pub fn event(shared: &Shared, event: Event) -> proto::Event {
+pub fn event(shared: &Shared, suspended: Duration, event: Event) -> proto::Event {
     proto::Event {
         place: Some(record_id(shared.team(), event.place)),
         replaces: event.replaces.into_iter().map(|boot| boot.to_u64()).collect(),
-        record: event.record.map(|each| record(shared, each)),
+        record: event.record.map(|each| record(shared, suspended, each)),
         deletion: event.deletion.map(|each| deletion(shared.team(), each)),
         link: event.link,
+        follows_break: event.order == Order::AfterBreak,
+        is_late: event.order == Order::Late,
     }
 }
 

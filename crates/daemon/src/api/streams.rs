@@ -3,7 +3,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rille_client::proto::{self, Events};
@@ -51,6 +51,8 @@ struct Subscription {
     turns: Turns,
     /// Whether it has events that are read and not yet sent, which no later ones may pass.
     has_read: AtomicBool,
+    /// How many messages have been made.
+    messages: AtomicU64,
 }
 
 /// The events of one message.
@@ -113,19 +115,22 @@ impl Drop for Subscription {
 }
 
 impl Subscription {
-    fn message(&self, events: Vec<Event>) -> Events {
-        Events {
-            start: None,
-            checkpoint: None,
-            events: events.into_iter().map(|event| replies::event(&self.shared, event)).collect(),
-        }
+    /// The next message, with nothing but its number.
+    fn blank(&self) -> Events {
+        Events { number: Some(self.messages.fetch_add(1, Ordering::Relaxed)), ..Events::default() }
+    }
+
+    /// `suspended`: the host's time in suspend before the events were read.
+    fn message(&self, suspended: Duration, events: Vec<Event>) -> Events {
+        let events = events.into_iter().map(|event| replies::event(&self.shared, suspended, event));
+        Events { events: events.collect(), ..self.blank() }
     }
 
     /// Asks the client to say when it has handed over all that has been read.
     fn checkpoint(&self) -> Result<Events> {
         let number = self.shared.with_same_boot(self.boot, |boot, _| boot.node.set_checkpoint(self.id))?;
         let checkpoint = proto::Checkpoint { boot: self.boot.to_u64(), subscription: self.id.0, number };
-        Ok(Events { checkpoint: Some(checkpoint), ..Events::default() })
+        Ok(Events { checkpoint: Some(checkpoint), ..self.blank() })
     }
 
     /// Waits for its next `batch`, and sends time-sensitive events until that has been read.
@@ -145,11 +150,12 @@ impl Subscription {
             if self.has_read.load(Ordering::Relaxed) {
                 return batch.await;
             }
+            let suspended = self.shared.clock.suspended();
             let Batch { events, .. } = self.shared.with_same_boot(self.boot, |boot, now| {
                 Batch::gather(|_| boot.node.next_urgent_event(now, self.id))
             })?;
             if !events.is_empty() {
-                outlet.send(self.message(events), None).await?;
+                outlet.send(self.message(suspended, events), None).await?;
             }
         }
     }
@@ -197,7 +203,14 @@ impl Subscriber {
             Result::<_>::Ok((boot.id, id, start, boot.readiness_of(id)))
         })??;
         Ok((
-            Subscription { shared: self.shared.clone(), boot, id, turns, has_read: false.into() },
+            Subscription {
+                shared: self.shared.clone(),
+                boot,
+                id,
+                turns,
+                has_read: false.into(),
+                messages: 0.into(),
+            },
             start,
             readiness,
         ))
@@ -254,10 +267,11 @@ impl Subscriber {
             if let Some(saved) = cursor_saved {
                 saved.await?;
             }
-            outlet.send(Events { start: Some(start), ..Events::default() }, None).await?;
+            outlet.send(Events { start: Some(start), ..subscription.blank() }, None).await?;
             let (mut moved_at, mut checkpoint_at) = (Instant::now(), None);
             loop {
                 outlet.ready().await;
+                let suspended = subscription.shared.clock.suspended();
                 let batch = async {
                     let share = if is_urgent { None } else { Some(outbox.reserve().await) };
                     Ok((share, subscription.batch().await?))
@@ -267,7 +281,7 @@ impl Subscriber {
                 if events.is_empty() {
                     drop(share);
                 } else {
-                    outlet.send(subscription.message(events), share).await?;
+                    outlet.send(subscription.message(suspended, events), share).await?;
                     moved_at = Instant::now();
                     checkpoint_at = checkpoint_at.or(has_checkpoints.then(|| moved_at + CHECKPOINT_GAP));
                 }

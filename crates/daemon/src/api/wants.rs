@@ -41,7 +41,7 @@ impl OpenWant {
         };
         let Some(values) = turns.take(read).await? else { return Ok(None) };
         let values = packing::inflate(values, deferred, Deferred::fill_values).await?;
-        Ok(Some(replies::values(&self.shared, values)))
+        Ok(Some(replies::values(&self.shared, self.shared.clock.suspended(), values)))
     }
 }
 

@@ -32,7 +32,14 @@ impl Session<'_> {
                 Event::Deletion(deletion) => bail!("it gave {deletion:?}, though nothing is deleted"),
                 Event::Record(record) => {
                     let is_latest = record.policy == Policy::Latest;
+                    let (follows_break, is_late) = (record.follows_break, record.is_late);
                     let record = recorder.record(record)?;
+                    if follows_break {
+                        recorder.observe(Observation::AfterBreak(node, record.id));
+                    }
+                    if is_late {
+                        recorder.observe(Observation::Late(node, record.id));
+                    }
                     if is_latest {
                         self.to_read.set(Some((record.id.kind, record.key.clone())));
                     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_check::Observation;
-use rille_core::{CallId, Event, Start, Subscribe, SubscriptionId, Token};
+use rille_core::{CallId, Event, Order, RecordId, Start, Subscribe, SubscriptionId, Token};
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use super::Context;
@@ -87,6 +87,7 @@ impl Subscriber {
                 (self.open, self.readable) = (Some(id), true);
                 if let Some(cursor) = &mut self.cursor {
                     cursor.resume(&token);
+                    cx.observe(Observation::Rewound(cx.me));
                 }
                 memory.token = token;
             }
@@ -117,6 +118,7 @@ impl Subscriber {
             match self.cursor.as_mut().map_or(Novelty::New, |cursor| cursor.take(&event, cx)) {
                 Novelty::New => handle(event, memory, cx),
                 Novelty::Repeat if let Some(record) = event.record => {
+                    observe_order(event.order, record.id, cx);
                     cx.observe(Observation::Repeated { node: cx.me, record: recorder::record(record) });
                 }
                 Novelty::Repeat | Novelty::History => {}
@@ -217,5 +219,14 @@ fn handle(event: Event, memory: &mut Memory, cx: &mut Context) {
         0x10_0000.. => cx.recorder.count(Path::MebibyteRecordDelivered),
         _ => {}
     }
+    observe_order(event.order, record.id, cx);
     cx.observe(Observation::Delivered { node: cx.me, record: recorder::record(record) });
+}
+
+fn observe_order(order: Order, id: RecordId, cx: &mut Context) {
+    match order {
+        Order::Next => {}
+        Order::AfterBreak => cx.observe(Observation::AfterBreak(cx.me, recorder::record_id(id))),
+        Order::Late => cx.observe(Observation::Late(cx.me, recorder::record_id(id))),
+    }
 }

@@ -68,6 +68,10 @@ impl Store {
         let name = RunName { kind, origin: self.me, boot: self.boot };
         self.find(&name).unwrap_or_else(|| {
             let ancestry = match self.runs.own_ancestry[kind.index()] {
+                Ancestry::First if self.is_first_since_fault(kind) => Ancestry::FirstAfterFault,
+                Ancestry::After { boot, len } if self.is_first_since_fault(kind) => {
+                    Ancestry::AfterFault { boot, len }
+                }
                 Ancestry::After { boot, len } if self.may_continue(kind) => Ancestry::Continues { boot, len },
                 other => other,
             };

@@ -1,7 +1,8 @@
 //! The order of the *branches* into which disk faults cut an `all` stream (P3).
 //!
-//! A boot after a fault cannot name the records that it has lost. Once its node learns of them, it gives that boot a *rank* above
-//! theirs, which all later boots of its chain inherit. Readers take the lower rank first, and of equal ones the run that was known first.
+//! A boot after a fault cannot name the records that it has lost. If it knows of the fault, it says so, and has a *rank* one above its
+//! parent's. Once its node learns of those records, it raises that above theirs. Later boots of its chain inherit the rank.
+//! Readers take the lower rank first, and of equal ones the run that was known first.
 //!
 //! Invariant: a reader waits for an earlier branch only while that is arriving. So an absent teammate holds up no later one.
 
@@ -46,6 +47,13 @@ impl Store {
         }
     }
 
+    /// Whether this disk knows of a fault, and has written nothing of an `all` type since.
+    pub(super) fn is_first_since_fault(&self, kind: TypeId) -> bool {
+        self.is_of_records(kind)
+            && self.incarnation() != 0
+            && self.log.get(&self.type_key(table::FIRST_WRITER, kind)).is_none()
+    }
+
     /// The other runs of an `all` stream.
     pub fn other_branches(&self, no: RunNo) -> impl Iterator<Item = RunNo> {
         let RunName { kind, origin, .. } = self[no].name;
@@ -54,6 +62,16 @@ impl Store {
 
     /// That of the byte at `offset`.
     pub fn rank_at(&self, no: RunNo, offset: u64) -> u8 {
+        let mut chain = std::iter::once(no).chain(self.ancestors(no).map(|(no, _)| no));
+        let fault = chain.find(|no| self[*no].ancestry.follows_fault());
+        let before = |no: RunNo| {
+            self[no].parent.map_or(0, |(parent, len)| self.rank_at(parent, len.saturating_sub(1)))
+        };
+        self.given_rank_at(no, offset).max(fault.map_or(0, |no| before(no).saturating_add(1)))
+    }
+
+    /// The highest that the origin has given to a boot up to that byte.
+    fn given_rank_at(&self, no: RunNo, offset: u64) -> u8 {
         let [first, last] =
             [[0; 6], [u8::MAX; 6]].map(|boot| RunName { boot: BootId(boot), ..self[no].name });
         let earlier = self.runs.branches.ranks.range(first..=last).filter(|(name, _)| {

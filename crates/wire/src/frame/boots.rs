@@ -100,12 +100,13 @@ mod tests {
         let (boot, len) = (BootId::from_u64(7), (1 << 46) - 1);
         let name = RunName { kind: TypeId(100), origin: NodeId(127), boot };
         let ancestries = [Ancestry::Continues { boot, len }, Ancestry::After { boot, len }];
+        let faults = [Ancestry::FirstAfterFault, Ancestry::AfterFault { boot, len }];
         let list = |last| Boots::List { name, ancestries: [&ancestries[..], &[last]].concat() };
         let lists =
             [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, ancestries[0]].map(list);
         let ask = Boots::Ask { node: NodeId(3), name, most: 200 };
         let query = Boots::Query { name, seq: len, asked_in: boot, signed: NodeSet::ANYBODY };
-        for item in lists.into_iter().chain([ask, query]).map(Item::Boots) {
+        for item in lists.into_iter().chain(faults.map(list)).chain([ask, query]).map(Item::Boots) {
             let mut out = Vec::new();
             item.encode(&mut out, &mut Said::default());
             assert!(out.len() <= Boots::LIST_BYTES + 3 * Boots::ROW_BYTES);

@@ -36,15 +36,30 @@ pub enum Ancestry {
     Proxy,
     /// The first `len` bytes of `boot`, which end with a whole record. It may share that boot's run.
     Continues { boot: BootId, len: u64 },
+    /// As `First`, on a disk that knows of a fault. Records of an earlier disk may exist.
+    FirstAfterFault,
+    /// As `After`, on a disk that has had a fault since. More of `boot`, and later boots, may exist.
+    AfterFault { boot: BootId, len: u64 },
 }
 
 impl Ancestry {
     /// The boot before, and how many of its bytes precede.
     pub fn parent(self) -> Option<(BootId, u64)> {
         match self {
-            Self::After { boot, len } | Self::Continues { boot, len } => Some((boot, len)),
+            Self::After { boot, len } | Self::Continues { boot, len } | Self::AfterFault { boot, len } => {
+                Some((boot, len))
+            }
             _ => None,
         }
+    }
+
+    /// Whether the boot begins a chain.
+    pub fn is_first(self) -> bool {
+        matches!(self, Self::First | Self::FirstAfterFault)
+    }
+
+    pub fn follows_fault(self) -> bool {
+        matches!(self, Self::FirstAfterFault | Self::AfterFault { .. })
     }
 
     /// Whether it says more of a boot than `other`. A restored backup can bring back a link that was lost.
@@ -65,6 +80,8 @@ impl Ancestry {
             Self::Lost => 3,
             Self::Proxy => 5,
             Self::Continues { .. } => 6,
+            Self::FirstAfterFault => 4,
+            Self::AfterFault { .. } => 7,
         }
     }
 
@@ -74,8 +91,10 @@ impl Ancestry {
             1 => Some(Self::First),
             2 => parent().map(|(boot, len)| Self::After { boot, len }),
             3 => Some(Self::Lost),
+            4 => Some(Self::FirstAfterFault),
             5 => Some(Self::Proxy),
             6 => parent().map(|(boot, len)| Self::Continues { boot, len }),
+            7 => parent().map(|(boot, len)| Self::AfterFault { boot, len }),
             _ => None,
         }
     }
@@ -146,7 +165,8 @@ impl Label {
         };
         let (form, kind) = (first >> 5 & 3 | second >> 7 << 2, TypeId(second & 127));
         if first & SAME_BOOTS == 0 {
-            said.add_boots(origin, input.boot()?, if form & 3 == 2 { Some(input.boot()?) } else { None });
+            let has_parent = matches!(form, 2 | 6 | 7);
+            said.add_boots(origin, input.boot()?, if has_parent { Some(input.boot()?) } else { None });
         }
         let (boot, parent) = said.boots(origin)?;
         let ancestry = Ancestry::of_form(form, || parent.zip(take_offset(input)))?;

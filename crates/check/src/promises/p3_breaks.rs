@@ -1,0 +1,94 @@
+//! P3 across a disk fault: a subscriber is told of the break by the time of the first record after it, and a record that comes
+//! after later ones is marked as late.
+//!
+//! A stream that has had one fault, which its origin has noticed, gets just those marks. After one that it has not, or two that it has,
+//! a node may be in doubt, and mark too much as late. After more it may take the wrong disk for the later.
+
+use rille_types::{NodeId, NodeSet, Policy, Time};
+use rustc_hash::FxHashMap;
+
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::Violations;
+use crate::{NodeChange, Promise, RecordId};
+
+/// How far one application has come among the lives of one origin's disk, in one stream.
+#[derive(Clone, Copy, Default)]
+struct Reader {
+    /// The latest of which it has had a record since it last went back.
+    read: u32,
+    /// The latest of which it has ever had a record or a gap.
+    reached: u32,
+}
+
+#[derive(Default)]
+pub struct Breaks {
+    readers: FxHashMap<(NodeId, usize), Reader>,
+    /// For each node with disk faults, whether each shows at its next start.
+    faults: FxHashMap<NodeId, Vec<bool>>,
+    /// The nodes that a client has shown a past which they never had.
+    pub misled: NodeSet,
+    /// The records that are about to be delivered with a mark.
+    pub after_break: Vec<(NodeId, RecordId)>,
+    pub late: Vec<(NodeId, RecordId)>,
+}
+
+impl Breaks {
+    pub fn disk_fault(&mut self, node: NodeId, fault: NodeChange) {
+        let is_noticed = matches!(fault, NodeChange::Wipe | NodeChange::Restore(_));
+        self.faults.entry(node).or_default().push(is_noticed);
+        if matches!(fault, NodeChange::Wipe | NodeChange::NewLog) {
+            self.readers.retain(|(reader, _), _| *reader != node);
+        }
+    }
+
+    /// `node`'s application goes on from what its cursor has saved.
+    pub fn rewind(&mut self, node: NodeId) {
+        self.readers.iter_mut().filter(|((of, _), _)| *of == node).for_each(|(_, reader)| reader.read = 0);
+    }
+
+    pub fn gap(&mut self, facts: &Facts, node: NodeId, place: RecordId) {
+        let index = facts.history.stream_index(place.origin, place.kind);
+        let stream = &facts.history.streams[index];
+        let life =
+            stream.run_of(place.boot).map_or(facts.history.life(place.origin), |run| stream.runs[run].life);
+        let reader = self.readers.entry((node, index)).or_default();
+        reader.reached = reader.reached.max(life);
+    }
+
+    pub fn delivered(
+        &mut self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        (node, id): (NodeId, RecordId),
+        entry: &Entry,
+    ) {
+        let [is_after_break, is_late] = [&mut self.after_break, &mut self.late]
+            .map(|marks| marks.extract_if(.., |it| *it == (node, id)).count() > 0);
+        let mut object = |how: &str| {
+            violations.add(Promise::P3, at, node, || format!("got {} {how}", facts.describe(entry)))
+        };
+        let Some(faults) = self.faults.get(&id.origin) else {
+            // A false alarm is a break too.
+            if is_late || is_after_break && !facts.history.has_epochs() && !self.misled.contains(id.origin) {
+                object("with the mark of a disk fault that has not been");
+            }
+            return;
+        };
+        if facts.def(id.kind).policy != Policy::All {
+            return;
+        }
+        let reader = self.readers.entry((node, facts.history.stream_index(id.origin, id.kind))).or_default();
+        let (life, is_plain) = (entry.rank.life, faults == &[true]);
+        let is_ordered = matches!(faults[..], [_] | [true, true]);
+        if is_ordered && life < reader.read && !is_late {
+            object("after records of a later disk, and was not told that it is late");
+        } else if is_plain && life > reader.reached && !is_after_break {
+            object("from a new disk, and was not told of the break");
+        } else if is_plain && is_late && life >= reader.reached {
+            object("as late, though it has had nothing later");
+        }
+        *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life) };
+    }
+}

@@ -1,0 +1,48 @@
+use rille_check::{Observation, Promise, Record};
+
+use crate::story::*;
+
+/// `a` writes a record that only `c` gets, loses its disk, and writes another.
+fn across_a_fault() -> (Story, [Record; 2]) {
+    let mut story = Story::unsettled();
+    let first = story.write(A, FINDING);
+    story.deliver(&first, &[C]);
+    story.wipe(A);
+    let second = story.at(2.0).write(A, FINDING);
+    (story, [first, second])
+}
+
+#[test]
+fn demands_the_break_and_the_mark_of_a_late_record() {
+    let cases =
+        [(false, true, "not told of the break"), (true, false, "not told that it is late"), (true, true, "")];
+    for (has_break, has_late, evidence) in cases {
+        let (mut story, [first, second]) = across_a_fault();
+        if has_break {
+            story.observe(Observation::AfterBreak(B, second.id));
+        }
+        story.deliver(&second, &[B]);
+        if has_late {
+            story.observe(Observation::Late(B, first.id));
+        }
+        story.deliver(&first, &[B]);
+        match evidence {
+            "" => story.keeps_all(),
+            _ => drop(story.breaks(Promise::P3, evidence)),
+        }
+    }
+}
+
+#[test]
+fn objects_to_needless_marks() {
+    let (mut story, [first, _]) = across_a_fault();
+    story.observe(Observation::Late(B, first.id));
+    story.deliver(&first, &[B]);
+    story.breaks(Promise::P3, "has had nothing later");
+
+    let mut story = Story::unsettled();
+    let record = story.write(A, FINDING);
+    story.observe(Observation::AfterBreak(B, record.id));
+    story.deliver(&record, &[B]);
+    story.breaks(Promise::P3, "a disk fault that has not been");
+}

@@ -1,0 +1,117 @@
+//! What a subscriber is told when a disk fault breaks the order of an `all` stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rille_core::{Node, Order, Start, Token};
+use rille_log::SimDisk;
+use rille_types::{NodeId, Policy, TypeId};
+
+use crate::team::*;
+
+/// What node 1 gives after a token, which it moves. With `resumes`, each event comes from a new subscription.
+fn read(team: &mut Script, kind: TypeId, token: &mut Token, resumes: bool) -> Vec<String> {
+    let mut lines = Vec::new();
+    loop {
+        let (subscription, start) = team.subscribe(1, kind, Start::Token(token.clone()));
+        *token = start;
+        let mut events = team.drain(1, subscription);
+        team.nodes[1].unsubscribe(subscription);
+        events.truncate(if resumes { 1 } else { usize::MAX });
+        if events.is_empty() {
+            return lines;
+        }
+        for event in events {
+            token.advance(&event);
+            let text = event.record.map_or("gap".into(), |it| String::from_utf8(it.payload.into()).unwrap());
+            lines.push(if event.order == Order::Next { text } else { format!("{text} {:?}", event.order) });
+        }
+    }
+}
+
+/// Node 0 writes two records that only node 2 gets. It has a disk fault, and writes two that node 1 gets.
+fn across_a_fault(team: &mut Script, kind: TypeId, disk: Option<SimDisk>) {
+    team.group(&[0, 2]);
+    for payload in ["old 1", "old 2"] {
+        let receipt = team.write(0, kind, "", payload.as_bytes());
+        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+    }
+    team.run(3);
+    team.group(&[0, 1]);
+    team.wall_ms += 10_000;
+    let is_restored = disk.is_some();
+    team.disks[0] = disk.unwrap_or_else(|| SimDisk::new(9));
+    if is_restored {
+        Node::mark_restored(&team.team, NodeId(0), Arc::new(team.disks[0].clone())).unwrap();
+    }
+    team.restart(0);
+    team.run(3);
+    for payload in ["new 1", "new 2"] {
+        team.write(0, kind, "", payload.as_bytes());
+    }
+    team.run(5);
+}
+
+#[test]
+fn a_new_disks_first_record_follows_a_break_and_the_old_ones_come_late() {
+    for case in 0..16 {
+        let [is_restored, has_shared, resumes, origin_stays] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        team.run(3);
+        if has_shared {
+            team.write(0, ALL, "", b"shared");
+            team.run(3);
+            assert_eq!(read(&mut team, ALL, &mut token, resumes), ["shared"]);
+        }
+        let backup = is_restored.then(|| team.disks[0].snapshot());
+        across_a_fault(&mut team, ALL, backup);
+        assert_eq!(read(&mut team, ALL, &mut token, resumes), ["new 1 AfterBreak", "new 2"], "case {case}");
+        team.group(if origin_stays { &[0, 1, 2] } else { &[1, 2] });
+        team.run(10);
+        team.restart(1);
+        assert_eq!(read(&mut team, ALL, &mut token, resumes), ["old 1 Late", "old 2 Late"], "case {case}");
+        team.group(&[0, 1]);
+        team.restart(0);
+        team.write(0, ALL, "", b"new 3");
+        team.run(5);
+        assert_eq!(read(&mut team, ALL, &mut token, resumes), ["new 3"], "case {case}");
+        let replay = read(&mut team, ALL, &mut Token::default(), resumes);
+        let whole = ["old 1", "old 2", "new 1 AfterBreak", "new 2", "new 3"];
+        assert_eq!(replay[usize::from(has_shared)..], whole, "case {case}");
+    }
+}
+
+#[test]
+fn an_image_that_was_put_back_unnoticed_is_a_break_to_those_who_have_read_beyond_it() {
+    let (mut team, mut token) = (Script::new(3, None), Token::default());
+    team.write(0, ALL, "", b"shared");
+    team.run(3);
+    let image = team.disks[0].snapshot();
+    team.write(0, ALL, "", b"old");
+    team.run(3);
+    assert_eq!(read(&mut team, ALL, &mut token, false), ["shared", "old"]);
+    team.group(&[]);
+    team.replace_disk(0, image);
+    team.write(0, ALL, "", b"new 1");
+    team.write(0, ALL, "", b"new 2");
+    team.group(&[0, 1]);
+    team.run(10);
+    assert_eq!(read(&mut team, ALL, &mut token, true), ["new 1 AfterBreak", "new 2"]);
+}
+
+#[test]
+fn a_time_sensitive_stream_has_a_gap_for_its_break_and_the_old_records_come_late() {
+    for resumes in [false, true] {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+        team.run(3);
+        across_a_fault(&mut team, kind, None);
+        assert_eq!(read(&mut team, kind, &mut token, resumes), ["gap", "new 1", "new 2"]);
+        team.group(&[0, 1, 2]);
+        team.run(10);
+        team.write(0, kind, "", b"new 3");
+        team.run(1);
+        let lines = read(&mut team, kind, &mut token, resumes);
+        assert_eq!(lines, ["gap", "old 1 Late", "old 2 Late", "new 3"]);
+    }
+}

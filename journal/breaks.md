@@ -1,0 +1,41 @@
+# What a subscriber is told when a disk fault breaks a stream
+
+## The problem
+
+After a disk fault, a record that only an absent teammate has comes after newer ones. A record that the team has given up can come back with a backup. Up to 0.7.0 neither was told.
+
+## The two histories of each
+
+| | one history | the other | why no node can do better |
+| --- | --- | --- | --- |
+| A late record | `a` writes a record that only `c` gets, and `c` leaves. `a` loses its disk, and writes another to `b`. | The same without the first record, and `c` is dead. | The disks of `a` and `b`, and all that they hear, are the same for as long as `c` is away. Order in the first needs `b` to hold the new record back. In the second it would hold it for ever. |
+| A record that comes back | `a` writes a record of which `b` only hears, and its disk is destroyed. | The same, and a backup with the record lies in a drawer. | The team's disks are the same, and must give the gap in the first. The backup's disk is also the same whether it is put back before that or after, and must deliver before. |
+
+## The honest answers
+
+A record says `follows_break` if it is the first after a fault, and `is_late` if the subscriber has passed later ones. A record that comes back has its old id, and "lost" means that no disk of the team had it when it was given up.
+
+| how to tell of the break | verdict |
+| --- | --- |
+| A new kind of event | Rust's `match` and C's `switch` of existing programs break. 0.7.0's clients would show it as a gap. |
+| A gap | It says that records will never come, though as a rule none is lost. Time-sensitive streams have had one there since 0.6.0, and keep it. |
+| **A field of the record** | Old clients and programs ignore it, and it is stored with the token of that record. |
+
+| how a reader learns that a boot follows a fault | verdict |
+| --- | --- |
+| From the branches that it knows | In the first history `b` knows none but the new one. |
+| From a [rank](branches.md), given at once | A rank is an item of its own, and the bytes can pass it on a lossy link. |
+| From a flag in the first record | Pruning takes that, and later readers could not order the branches. |
+| **From its ancestry** | No byte is read before that is known. Its three bits had two values to spare, so no frame grows. |
+
+Such a boot has a rank one above its parent's. So after one fault nobody need wait for the origin to learn which branch is the earlier.
+
+## Wrong guesses
+
+- The first build compared ranks, and used the fault only to break a tie. Nine of 150 `disks` seeds had an unmarked late record, as when a second new disk had rank 0 and the first had 1.
+- For time-sensitive records it went by versions once the other disk's record had left the board. Versions fall with a lost disk, and six seeds marked a fresh record as late. A subscription now remembers when its last record of each boot expires.
+
+## What is left
+
+Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
+An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
