@@ -656,3 +656,7 @@ and sets the stamp to the last time that strace saw synced. Its demand is unchan
 | --- | --- | --- |
 | `known-13-gap-to-some`, `known-14-record-of-earlier-boot-comes-late` | They demanded what [no node can do](breaks.md). They now demand the honest answers, and that the stream goes on. | Needs a second reader. |
 | The checker's `order_across_a_lost_disk_is_free` | The records must be marked. | Stricter. |
+## Files that have been taken
+
+**Needs a second reader.** `test_a_file_reaches_everybody_and_then_takes_no_room` demanded an empty `files/` at a recipient. It now allows just `taken`, with 32 bytes.
+`cancel-after-upgrade-leaves-name-empty` has moved to the assumptions, and its file in `bugs/files` has the two histories.

@@ -73,7 +73,8 @@ def test_a_file_reaches_everybody_and_then_takes_no_room(team: list[Node], inbox
     eventually(lambda: not shelf(team[0]))
     assert "scan é\\u{1b}.laz" in command(team[1], "receive", "file", "--into", inbox, "--no-follow")
     assert [path.read_bytes() for path in inbox.iterdir()] == [source.read_bytes()]
-    eventually(lambda: not shelf(team[1]))
+    eventually(lambda: len(shelf(team[1])) == 1)
+    assert (team[1].directory / "files/taken").stat().st_size == 32
 
     # The same file is there already, which is no error.
     file = team[2].client.receive_file("file", source.name, into=inbox)

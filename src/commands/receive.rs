@@ -13,6 +13,8 @@ use super::client::{Output, PENDING, Target, Timeout, files, text};
 
 /// How often the node is asked for files that have arrived.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Each answer lists every file, so for so many more of them the pause grows by another interval.
+const FILES_IN_POLL: usize = 2000;
 /// How long after a failure a file is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -82,7 +84,9 @@ async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        for file in client.transfers().await? {
+        let files = client.transfers().await?;
+        let pause = POLL_INTERVAL * (1 + files.len() / FILES_IN_POLL) as u32;
+        for file in files {
             let is_free = || args.into.join(&file.name).symlink_metadata().is_err();
             let is_due = |at: &Instant| at.elapsed() >= RETRY_INTERVAL && is_free();
             let is_kept = match file.superseded {
@@ -118,7 +122,7 @@ async fn take_all(client: &Client, args: &Args) -> rille_client::Result<ExitCode
         if args.no_follow {
             return Ok(status);
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(pause).await;
     }
 }
 

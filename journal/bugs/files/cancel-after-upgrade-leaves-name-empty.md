@@ -10,4 +10,6 @@
 0.6.0 writes nothing for a read, so the disks are the same. After the upgrade B is cancelled. In the first history the name must not give A, which would be an older file after a newer one.
 In the second it should. The node cannot know, so it waits, and gives both files by id.
 
-**Test.** `cancel-after-upgrade-leaves-name-empty`.
+The bytes' access time does not tell them apart: the node has read them itself, for the checksum, and `relatime` notes no second read. Giving B by name would be wrong in the second history too.
+
+**Test.** `cancel-after-upgrade-leaves-name-empty`, among the assumptions since 0.8.0. It demands that `receive` names both files, that each comes by its id, and that the next file has the name.

@@ -6,8 +6,9 @@
 
 **Cause.** A relay writes no notes, so only a direct link shows that it carries no more.
 
-**Fix.** None was tried. A relay's acknowledgements reach the recipient, but do not say that they are from after the loss.
+**Fix.** Every node's report of what waits on it already goes round the team, with an upper bound on its age. A relay now also counts as heard once a report that is younger than the
+loss says that it holds nothing for the recipient. Its acknowledgements would not do, since they have no age. Answers that name the relays which their writers have met would not reach the second of two relays in a line.
 
-**Cost.** None.
+**Cost.** None on the air. A report counts all types together, and in a large team all recipients, so a relay that is never drained still keeps the file `receiving`.
 
-**Test.** `far-relay-keeps-file-from-ending`, which is expected to fail.
+**Test.** `far-relay-keeps-file-from-ending`, which fails on 6b5e05c5. `file-on-relay-is-given-up` guards the other side.

@@ -9,7 +9,8 @@ use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
-use super::notes::{FileId, Manifest, Source, id_text};
+use super::notes::{FileId, Manifest, Source, id_text, name_hash};
+use super::taken::Place;
 use super::worker::Worker;
 use crate::api::{Subject, refusal};
 
@@ -21,7 +22,7 @@ impl Worker {
             Call::Send(piece, answer) => self.take_or_wait(piece, answer),
             Call::Receive(request, answer) => self.waiting.push((request, answer)),
             Call::Remove(request, answer) => drop(answer.send(self.remove(&request))),
-            Call::List(None, answer) => drop(answer.send(Ok(self.list(|_| true)))),
+            Call::List(None, answer) => drop(answer.send(Ok(self.list(self.all_ids())))),
             Call::List(Some(id), answer) => drop(answer.send(Ok(Vec::from_iter(self.describe(id))))),
         }
     }
@@ -129,9 +130,11 @@ impl Worker {
         let Transfer { id, kind, name, size, offered, carry, .. } = file;
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         // Outranking other files would pass one teammate's wrong clock on to the whole team.
-        let is_rival = |it: &Manifest| it.origin == self.catalog.me || (&it.kind, &it.name) == (&kind, &name);
-        let rivals = self.manifests().filter(|(_, it)| is_rival(it));
-        let known = rivals.map(|(_, it)| it.sent_ms).fold(self.catalog.cancelled_ms, u64::max);
+        let named = self.ids_named(&kind, &name);
+        let rivals = named.iter().filter_map(|id| self.manifest(*id)).map(|it| it.sent_ms);
+        let taken = self.receiver.taken.last(name_hash(&kind, &name)).map(Place::sent_ms);
+        let own = [self.catalog.cancelled_ms, self.catalog.latest_ms, self.sender.latest_ms];
+        let known = rivals.chain(taken).chain(own).fold(0, u64::max);
         let (origin, sent_ms) = (self.catalog.me.clone(), now_ms.max(known.saturating_add(1)));
         let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
@@ -147,7 +150,7 @@ impl Worker {
             })
         };
         // Any later file of that name may have taken it from the last, also one that is cancelled or that the log has lost.
-        let last = self.in_order(|it| it.has_name_of(&manifest)).pop().filter(|_| !self.sender.is_behind());
+        let last = self.in_order(named).pop().filter(|_| !self.sender.is_behind());
         let is_sound = |file: &Transfer| self.shelf.checksum(file.id).is_ok_and(|found| found == sha256);
         match last.and_then(|id| self.list_one(id)).filter(|it| is_same(it) && is_awaited(it) && is_sound(it))
         {
@@ -258,7 +261,7 @@ impl Worker {
 
     fn named(&self, request: &FileRequest) -> Vec<Transfer> {
         match request.id {
-            0 => self.list(|it| it.kind == request.kind && it.name == request.name),
+            0 => self.list(self.ids_named(&request.kind, &request.name)),
             id => Vec::from_iter(
                 self.list_one(id).filter(|it| it.kind == request.kind && it.name == request.name),
             ),

@@ -2,12 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rille_client::proto::peer::Link;
 use rille_client::{Client, Record, Status, check_file_name};
-use rille_types::{FILE_NOTES, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
+use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
 
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
+use super::table::{OfFile, Table};
+
+impl OfFile for (Manifest, Source) {
+    fn manifest(&self) -> &Manifest {
+        &self.0
+    }
+}
 
 pub struct Catalog {
     pub client: Client,
@@ -18,15 +26,21 @@ pub struct Catalog {
     /// Whether the node has caught up with those, after a disk fault.
     pub knows_roles: bool,
     pub retired: BTreeSet<String>,
-    /// For each lost file, the neighbours since this boot has known of that.
-    met_since_loss: BTreeMap<FileId, NodeSet>,
-    pub manifests: BTreeMap<FileId, (Manifest, Source)>,
+    /// For each lost file, since when this boot has known that.
+    lost_since: BTreeMap<FileId, Instant>,
+    /// For each teammate, when it was last a neighbour, or said that it holds nothing for this node.
+    heard_at: BTreeMap<NodeId, Instant>,
+    pub manifests: Table<(Manifest, Source)>,
+    /// The files that have had a note since the sender and the receiver were last told.
+    pub news: BTreeSet<FileId>,
     /// The version of each manifest's note, which for a file that has ended tells when.
     pub versions: BTreeMap<FileId, u64>,
     /// By recipient. One may come before its manifest.
     progress: BTreeMap<FileId, BTreeMap<String, Progress>>,
     /// The highest value of [`CANCELLED`].
     pub cancelled_ms: u64,
+    /// The highest time of this node's files.
+    pub latest_ms: u64,
 }
 
 impl Catalog {
@@ -36,7 +50,10 @@ impl Catalog {
             client,
             roles: team.roles,
             knows_roles: false,
-            met_since_loss: BTreeMap::new(),
+            lost_since: BTreeMap::new(),
+            heard_at: BTreeMap::new(),
+            news: BTreeSet::new(),
+            latest_ms: 0,
             team,
             me,
             manifests,
@@ -90,6 +107,7 @@ impl Catalog {
         self.manifests.remove(&id);
         self.versions.remove(&id);
         self.progress.remove(&id);
+        self.news.insert(id);
     }
 
     /// Whether the origin still has its copy, if its manifest is here. A retired one cannot say that it has not.
@@ -128,15 +146,16 @@ impl Catalog {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
     }
 
-    fn met_since_loss(&self, id: FileId) -> NodeSet {
-        self.met_since_loss.get(&id).copied().unwrap_or_default()
+    fn heard_since_loss(&self, id: FileId) -> NodeSet {
+        let is_since = |at: &Instant| self.lost_since.get(&id).is_some_and(|since| at > since);
+        self.heard_at.iter().filter(|(_, at)| is_since(at)).map(|(node, _)| *node).collect()
     }
 
     /// The unretired nodes that may carry chunks of a lost file, since they have yet to answer its loss. A relay writes no
-    /// notes, so it must be met.
+    /// notes, so it must be met, or have reported that it holds nothing for this node.
     pub fn unheard_since_loss(&self, id: FileId) -> impl Iterator<Item = &str> {
         let origin = self.manifests.get(&id).map(|(manifest, _)| manifest.origin.as_str());
-        let relays = self.team.everyone() - self.roles.readers() - self.met_since_loss(id);
+        let relays = self.team.everyone() - self.roles.readers() - self.heard_since_loss(id);
         let carriers = (self.team.everyone() & self.roles.keepers() | relays).iter();
         carriers.map(|node| self.team.nodes[node.index()].as_str()).filter(move |node| {
             self.source(id) == Some(Source::Lost)
@@ -167,7 +186,7 @@ impl Catalog {
 
     /// Asks the node for its status, and notes the roles and retirements in it.
     pub async fn refresh(&mut self) -> rille_client::Result<Status> {
-        let status = self.client.status().await?;
+        let (asked_at, status) = (Instant::now(), self.client.status().await?);
         let peers = status.peers.iter().map(|peer| (&peer.node, &peer.role));
         for (name, role) in peers.chain([(&status.node, &status.role)]) {
             if let Some((node, role)) = self.team.node_id(name).zip(role.parse().ok()) {
@@ -176,11 +195,20 @@ impl Catalog {
         }
         let retired = status.peers.iter().filter(|peer| peer.link() == Link::Retired);
         self.retired = retired.map(|peer| peer.node.clone()).collect();
-        let neighbours = status.peers.iter().filter(|peer| peer.link() == Link::Up);
-        let neighbours: NodeSet = neighbours.filter_map(|peer| self.team.node_id(&peer.node)).collect();
-        let lost = self.manifests.keys().filter(|id| self.source(**id) == Some(Source::Lost));
-        self.met_since_loss = lost.map(|id| (*id, self.met_since_loss(*id) | neighbours)).collect();
+        for peer in &status.peers {
+            let idle =
+                peer.waiting.filter(|it| it.for_this_node == 0).map(|it| Duration::from_micros(it.age_us));
+            let age = if peer.link() == Link::Up { Some(Duration::ZERO) } else { idle };
+            self.heard_at
+                .extend(self.team.node_id(&peer.node).zip(age.and_then(|age| asked_at.checked_sub(age))));
+        }
         Ok(status)
+    }
+
+    pub fn note_losses(&mut self) {
+        let lost = self.manifests.keys().filter(|id| self.source(**id) == Some(Source::Lost));
+        self.lost_since =
+            lost.map(|id| (*id, self.lost_since.get(id).copied().unwrap_or_else(Instant::now))).collect();
     }
 
     pub fn is_relay(&self) -> bool {
@@ -192,8 +220,12 @@ impl Catalog {
     }
 
     fn enter(&mut self, id: FileId, origin: &str, version: u64, note: Note) {
+        self.news.insert(id);
         match note {
             Note::Manifest(mut manifest, source) => {
+                if origin == self.me {
+                    self.latest_ms = self.latest_ms.max(manifest.sent_ms);
+                }
                 manifest.epoch.get_or_insert(epoch_of(version));
                 self.versions.insert(id, version);
                 self.manifests.insert(id, (manifest, source));

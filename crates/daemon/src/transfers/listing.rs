@@ -1,6 +1,6 @@
 //! Works out the state of each file that this node knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rille_client::Transfer;
 use rille_client::proto::transfer::{Recipient, State};
@@ -10,11 +10,16 @@ use super::worker::Worker;
 
 impl Worker {
     /// Those of the notes, and those that only this disk has.
-    pub fn manifests(&self) -> impl Iterator<Item = (FileId, &Manifest)> {
+    pub fn all_ids(&self) -> BTreeSet<FileId> {
         let here = self.sender.files.keys().chain(self.receiver.files.keys());
-        let ids =
-            self.catalog.manifests.keys().chain(here.filter(|id| !self.catalog.manifests.contains_key(id)));
-        ids.filter_map(|id| Some((*id, self.manifest(*id)?)))
+        self.catalog.manifests.keys().chain(here).copied().collect()
+    }
+
+    /// The same of one name.
+    pub fn ids_named(&self, kind: &str, name: &str) -> BTreeSet<FileId> {
+        let noted = self.catalog.manifests.named(kind, name).map(|(id, _)| id);
+        let outgoing = self.sender.files.named(kind, name).map(|(id, _)| id);
+        noted.chain(outgoing).chain(self.receiver.files.named(kind, name).map(|(id, _)| id)).collect()
     }
 
     pub fn manifest(&self, id: FileId) -> Option<&Manifest> {
@@ -27,16 +32,15 @@ impl Worker {
     }
 
     /// Oldest first.
-    pub fn list(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
-        let mut files = self.list_all(is_chosen);
+    pub fn list(&self, ids: BTreeSet<FileId>) -> Vec<Transfer> {
+        let mut files = self.list_all(ids);
         files.retain(|file| self.is_listed(file));
         files
     }
 
     /// The same with those that are cancelled and gone.
-    pub fn list_all(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<Transfer> {
-        let mut files: Vec<_> =
-            self.in_order(is_chosen).into_iter().filter_map(|id| self.describe(id)).collect();
+    pub fn list_all(&self, ids: BTreeSet<FileId>) -> Vec<Transfer> {
+        let mut files: Vec<_> = self.in_order(ids).into_iter().filter_map(|id| self.describe(id)).collect();
         self.find_superseded(&mut files);
         files
     }
@@ -51,9 +55,9 @@ impl Worker {
     }
 
     /// Oldest first.
-    pub fn in_order(&self, is_chosen: impl Fn(&Manifest) -> bool) -> Vec<FileId> {
+    pub fn in_order(&self, ids: BTreeSet<FileId>) -> Vec<FileId> {
         let mut chosen: Vec<_> =
-            self.manifests().filter(|(_, it)| is_chosen(it)).map(|(id, it)| (it.sent_ms, id, it)).collect();
+            ids.into_iter().filter_map(|id| self.manifest(id).map(|it| (it.sent_ms, id, it))).collect();
         chosen.sort_by_key(|(_, _, manifest)| manifest.rank());
         // No file counts as sent before an earlier one of its origin.
         let mut latest_ms = BTreeMap::new();

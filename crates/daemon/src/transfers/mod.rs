@@ -10,6 +10,7 @@
 //! - A recipient's cursor passes a chunk only once that is fsynced in `files/`, or has been dropped.
 //! - A file is whole only once it is fsynced and has its manifest's checksum.
 //! - The origin keeps its copy until there is an unretired recipient, and each has had it whole or has declined it.
+//! - A call, a note or a chunk visits only its own file, and those of its name. The others wait for a *review*.
 
 mod calls;
 mod catalog;
@@ -24,6 +25,8 @@ mod report;
 mod room;
 mod sender;
 mod shelf;
+mod table;
+mod taken;
 mod uploads;
 mod worker;
 

@@ -9,8 +9,10 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use rille_client::Transfer;
 use rille_client::proto::transfer::State;
+use tokio::task::coop::consume_budget;
 
-use super::notes::FileId;
+use super::notes::{FileId, name_hash};
+use super::taken::Place;
 use super::worker::Worker;
 
 impl Worker {
@@ -21,11 +23,21 @@ impl Worker {
         let files: Vec<_> = files.iter_mut().filter(|file| file.origin != self.catalog.me).collect();
         let uncancelled: BTreeSet<_> =
             files.iter().filter(|file| !is_cancelled(file)).map(|file| name(file)).collect();
+        let place = |file: &Transfer| self.manifest(file.id).map(Place::of);
+        let known: BTreeSet<_> =
+            files.iter().filter(|file| self.is_taken(file)).map(|file| (name(file), place(file))).collect();
+        // The list orders files better while it has the one that was taken.
+        let is_before_forgotten = |file: &Transfer| {
+            let last = self.receiver.taken.last(name_hash(&file.kind, &file.name));
+            last.zip(place(file)).is_some_and(|(last, it)| last.is_after(it))
+                && !known.contains(&(name(file), last))
+        };
         let mut passed = BTreeSet::new();
         for file in files.into_iter().rev() {
             let is_marked = self.receiver.files.get(&file.id).is_some_and(|it| it.is_superseded);
             let yields = is_cancelled(file) && uncancelled.contains(&name(file));
-            file.superseded = is_marked || yields || passed.contains(&name(file));
+            file.superseded =
+                is_marked || yields || passed.contains(&name(file)) || is_before_forgotten(file);
             if is_marked || self.is_taken(file) || file.state() == State::Whole && !yields {
                 passed.insert(name(file));
             }
@@ -41,10 +53,21 @@ impl Worker {
     /// Saves which files of the same name as `id` have lost it for good, since the origin will forget the later one.
     pub fn mark_superseded(&mut self, id: FileId) -> Result<()> {
         let Some(named) = self.manifest(id) else { return Ok(()) };
-        let files = self.list_all(|it| it.has_name_of(named));
+        let files = self.list_all(self.ids_named(&named.kind, &named.name));
         let last_taken =
             files.iter().rposition(|file| file.origin != self.catalog.me && self.is_taken(file)).unwrap_or(0);
         files[..last_taken].iter().try_for_each(|file| self.receiver.supersede(&self.shelf, file.id))
+    }
+
+    /// Saves which files the notes show to have been taken, before those are forgotten. 0.7.0 saved none.
+    pub async fn save_taken(&mut self) -> Result<()> {
+        for (id, (file, _)) in self.catalog.manifests.iter() {
+            if self.catalog.progress(*id, &self.catalog.me).is_some_and(|own| own.is_taken(file.size)) {
+                self.receiver.taken.note(&self.shelf, file)?;
+                consume_budget().await;
+            }
+        }
+        Ok(())
     }
 
     /// Whether a program may have had it.

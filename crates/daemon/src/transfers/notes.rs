@@ -4,9 +4,18 @@ use std::ops::Range;
 
 use rille_client::proto::transfer::State;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// Names a file. It is random, and never 0.
 pub type FileId = u64;
+
+/// Stands for a type and a name. It is saved.
+pub type NameHash = u64;
+
+pub fn name_hash(kind: &str, name: &str) -> NameHash {
+    let digest = Sha256::new().chain_update(name).chain_update("/").chain_update(kind).finalize();
+    u64::from_le_bytes(digest.as_chunks().0[0])
+}
 
 /// The key under which 0.6.0 kept the highest [`Manifest::sent_ms`] of the files that it had cancelled, by deleting their notes.
 /// A recipient may still have those, and later files must outrank them.
@@ -37,13 +46,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Whether its name has ceased to stand for `other`.
-    pub fn supersedes(&self, other: &Self) -> bool {
-        self.has_name_of(other) && self.origin == other.origin && self.rank() > other.rank()
-    }
-
-    pub fn has_name_of(&self, other: &Self) -> bool {
-        (&self.kind, &self.name) == (&other.kind, &other.name)
+    pub fn name_hash(&self) -> NameHash {
+        name_hash(&self.kind, &self.name)
     }
 
     /// Its place among its origin's files. Those that have no note yet come last.

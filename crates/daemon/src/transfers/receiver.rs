@@ -1,6 +1,5 @@
 //! Puts teammates' files together from their chunks, and tells their origins how far that has got.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -8,11 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
+use tokio::task::coop::consume_budget;
+use tokio::task::{JoinSet, yield_now};
 
 use super::catalog::Catalog;
 use super::notes::{Ask, FileId, Manifest, Note, Piece, Progress, Source, Stage};
 use super::shelf::{Saved, Shelf};
+use super::table::{OfFile, Table};
+use super::taken::Taken;
 
 /// How often a recipient says how many bytes it has, and tries again to find room. A note takes about 60 bytes of air.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
@@ -52,6 +54,12 @@ pub struct Incoming {
     /// Whether it is known not to have been removed here. A log that is behind may have yet to regain that note.
     #[serde(skip)]
     is_wanted: bool,
+}
+
+impl OfFile for Incoming {
+    fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
 }
 
 impl Incoming {
@@ -124,6 +132,41 @@ impl Incoming {
         }
     }
 
+    async fn settle(
+        &mut self,
+        catalog: &mut Catalog,
+        shelf: &Shelf,
+        id: FileId,
+        checks: &mut Checks,
+    ) -> Result<()> {
+        let is_due = self.told_at.elapsed() >= REPORT_INTERVAL;
+        if self.stage == Stage::NoRoom && is_due {
+            self.find_room(shelf, id);
+            self.told_at = Instant::now();
+        }
+        let progress = Progress {
+            stage: self.stage,
+            bytes: self.bytes(),
+            ask: self.ask.clone(),
+            is_dropped_unread: self.stage == Stage::Removed && !self.is_handed_over,
+            knows_of_loss: catalog.source(id) == Some(Source::Lost),
+            sent_ms: self.manifest.sent_ms,
+        };
+        if self.stage == Stage::Receiving && progress.bytes == self.manifest.size {
+            self.check(shelf, id, checks);
+            return Ok(());
+        }
+        let told = catalog.progress(id, &catalog.me);
+        let is_news =
+            told.map_or((Stage::Receiving, &None), |told| (told.stage, &told.ask)) != (self.stage, &self.ask);
+        let is_moving = self.stage == Stage::Receiving && (!self.is_told || told != Some(&progress));
+        if (is_news || is_moving && is_due) && catalog.manifests.contains_key(&id) {
+            catalog.write(id, Note::Progress(progress)).await?;
+            (self.told_at, self.is_told) = (Instant::now(), true);
+        }
+        Ok(())
+    }
+
     fn save(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
         if self.stage == Stage::Receiving
             && let Err(error) = shelf.open(id).and_then(|file| file.sync_data())
@@ -139,7 +182,8 @@ type Checks = JoinSet<(FileId, io::Result<[u8; 32]>)>;
 
 #[derive(Default)]
 pub struct Receiver {
-    pub files: BTreeMap<FileId, Incoming>,
+    pub files: Table<Incoming>,
+    pub taken: Taken,
     checks: Checks,
 }
 
@@ -158,9 +202,9 @@ impl Receiver {
             Some((_, Source::Kept | Source::Lost)) => self.expect(catalog, shelf, id),
             Some((_, Source::Cancelled)) => {
                 self.drop_unless_whole(shelf, id)?;
-                self.files
-                    .entry(id)
-                    .and_modify(|file| file.is_unsaved |= !std::mem::replace(&mut file.is_cancelled, true));
+                if let Some(file) = self.files.get_mut(&id) {
+                    file.is_unsaved |= !std::mem::replace(&mut file.is_cancelled, true);
+                }
             }
             _ => {}
         }
@@ -188,7 +232,7 @@ impl Receiver {
     fn begin(&mut self, shelf: &Shelf, id: FileId, manifest: &Manifest) -> &mut Incoming {
         let mut file = Incoming::new(manifest);
         file.find_room(shelf, id);
-        self.files.entry(id).insert_entry(file).into_mut()
+        self.files.insert(id, file)
     }
 
     /// Takes on bytes of which nothing is known. If their checksum is wrong, it asks for all of them.
@@ -235,15 +279,17 @@ impl Receiver {
 
     /// Some records of `origin` will never come, and a marker may be among them.
     pub fn note_gap(&mut self, origin: &str) {
-        self.files
-            .values_mut()
-            .filter(|file| file.manifest.origin == origin)
-            .for_each(|file| file.is_told = false);
+        let told = self.files.iter().filter(|(_, file)| file.is_told && file.manifest.origin == origin);
+        for id in told.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.files.get_mut(&id).expect("it has just been listed").is_told = false;
+        }
     }
 
     /// The origin has forgotten a file.
     pub fn note_deletion(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
-        self.files.entry(id).and_modify(|file| file.is_forgotten = true);
+        if let Some(file) = self.files.get_mut(&id) {
+            file.is_forgotten = true;
+        }
         self.drop_unless_whole(shelf, id)
     }
 
@@ -280,9 +326,18 @@ impl Receiver {
             .get(&id)
             .is_some_and(|file| file.stage == Stage::Removed || file.bytes() < file.manifest.size)
         {
-            shelf.remove_all(id)?;
-            self.files.remove(&id);
+            self.drop_state(shelf, id)?;
         }
+        Ok(())
+    }
+
+    fn drop_state(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+        let file = &self.files[&id];
+        if file.is_handed_over && !file.is_superseded {
+            self.taken.note(shelf, &file.manifest)?;
+        }
+        shelf.remove_all(id)?;
+        self.files.remove(&id);
         Ok(())
     }
 
@@ -303,50 +358,28 @@ impl Receiver {
     /// Starts the checks that are due, and writes the notes.
     pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
         let mut is_behind = false;
-        for (&id, file) in &mut self.files {
-            if !file.is_wanted && !file.stage.is_done() {
-                is_behind = is_behind || catalog.read(id).await.is_none();
-                if is_behind {
-                    continue;
+        for id in self.files.unsettled.clone() {
+            let file = self.files.get_mut(&id).expect("only files that are here are unsettled");
+            let is_new = !file.is_wanted && !file.stage.is_done();
+            is_behind = is_behind || is_new && catalog.read(id).await.is_none();
+            match catalog.progress(id, &catalog.me).filter(|own| is_new && own.stage == Stage::Removed) {
+                _ if is_new && is_behind => {}
+                Some(own) => {
+                    (file.stage, file.is_handed_over) = (Stage::Removed, own.is_taken(file.manifest.size))
                 }
-                file.is_wanted = true;
-                if let Some(own) = catalog.progress(id, &catalog.me).filter(|own| own.stage == Stage::Removed)
-                {
-                    (file.stage, file.is_handed_over) = (Stage::Removed, own.is_taken(file.manifest.size));
-                    continue;
+                None => {
+                    file.is_wanted |= is_new;
+                    file.settle(catalog, shelf, id, &mut self.checks).await?;
                 }
             }
-            let is_due = file.told_at.elapsed() >= REPORT_INTERVAL;
-            if file.stage == Stage::NoRoom && is_due {
-                file.find_room(shelf, id);
-                file.told_at = Instant::now();
+            // From now on the note keeps a removed file from being taken on again. None is written before its manifest is here.
+            if file.stage == Stage::Removed && (file.is_forgotten || catalog.manifests.contains_key(&id)) {
+                self.drop_state(shelf, id)?;
             }
-            let progress = Progress {
-                stage: file.stage,
-                bytes: file.bytes(),
-                ask: file.ask.clone(),
-                is_dropped_unread: file.stage == Stage::Removed && !file.is_handed_over,
-                knows_of_loss: catalog.source(id) == Some(Source::Lost),
-                sent_ms: file.manifest.sent_ms,
-            };
-            if file.stage == Stage::Receiving && progress.bytes == file.manifest.size {
-                file.check(shelf, id, &mut self.checks);
-                continue;
-            }
-            let told = catalog.progress(id, &catalog.me);
-            let is_news = told.map_or((Stage::Receiving, &None), |told| (told.stage, &told.ask))
-                != (file.stage, &file.ask);
-            let is_moving = file.stage == Stage::Receiving && (!file.is_told || told != Some(&progress));
-            if (is_news || is_moving && is_due) && catalog.manifests.contains_key(&id) {
-                catalog.write(id, Note::Progress(progress)).await?;
-                (file.told_at, file.is_told) = (Instant::now(), true);
-            }
+            self.files.unsettled.remove(&id);
+            consume_budget().await;
         }
-        // From now on the note keeps a removed file from being taken on again. None is written before its manifest is here.
-        let has_ended = |id: &FileId, file: &mut Incoming| {
-            file.stage == Stage::Removed && (file.is_forgotten || catalog.manifests.contains_key(id))
-        };
-        self.files.extract_if(.., has_ended).try_for_each(|(id, _)| shelf.remove_all(id))
+        Ok(())
     }
 
     /// Whether a whole file has been checked in this boot, which may run on a backup. If not, that begins.
@@ -395,10 +428,15 @@ impl Receiver {
     }
 
     /// Makes all that has been taken durable.
-    pub fn save(&mut self, shelf: &Shelf) -> Result<()> {
-        self.files
-            .iter_mut()
-            .filter(|(_, file)| file.is_unsaved)
-            .try_for_each(|(id, file)| file.save(shelf, *id))
+    pub async fn save(&mut self, shelf: &Shelf) -> Result<()> {
+        while let Some(&id) = self.files.unsaved.first() {
+            if self.files[&id].is_unsaved {
+                self.files.get_mut(&id).expect("it has just been read").save(shelf, id)?;
+                // The node may be stopping.
+                yield_now().await;
+            }
+            self.files.unsaved.remove(&id);
+        }
+        Ok(())
     }
 }

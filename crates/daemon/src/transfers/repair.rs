@@ -16,7 +16,8 @@ impl Worker {
             (true, true) if *source == Source::Kept => self.sender.add(&self.shelf, id, manifest.clone())?,
             (true, false) => {
                 // Nothing tells any longer whether a program has had a later file of its name.
-                let is_superseded = self.in_order(|it| it.has_name_of(manifest)).last() != Some(&id);
+                let is_superseded =
+                    self.in_order(self.ids_named(&manifest.kind, &manifest.name)).last() != Some(&id);
                 self.receiver.check_again(id, manifest, is_superseded);
             }
             _ => self.shelf.remove_all(id)?,

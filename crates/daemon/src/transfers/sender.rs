@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
@@ -11,11 +10,13 @@ use rille_client::proto::Peer;
 use rille_client::{Error, Receipt, Status};
 use rille_types::{FILE_NOTES, NodeId, TypeId, Urgency};
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
+use tokio::task::coop::consume_budget;
+use tokio::task::{JoinSet, yield_now};
 
 use super::catalog::Catalog;
 use super::notes::{FileId, Manifest, Note, Piece, Source, Stage};
 use super::shelf::{Saved, Shelf};
+use super::table::{OfFile, Table};
 
 /// How many seconds of the radio's rate may be written to one lane and not yet replicated. A new file waits that long
 /// for its turn. Each lane has its own, so that the core orders them, and an absent recipient holds up no other type.
@@ -46,7 +47,17 @@ pub struct Outgoing {
     pub is_cancelled: bool,
 }
 
+impl OfFile for Outgoing {
+    fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+}
+
 impl Outgoing {
+    fn has_chunks(&self) -> bool {
+        !self.queue.is_empty() && !self.is_cancelled
+    }
+
     fn new(manifest: Manifest) -> Self {
         let queue =
             Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
@@ -71,7 +82,11 @@ impl Outgoing {
 
 #[derive(Default)]
 pub struct Sender {
-    pub files: BTreeMap<FileId, Outgoing>,
+    pub files: Table<Outgoing>,
+    /// The highest time of those that it has had.
+    pub latest_ms: u64,
+    /// Those that have had chunks to write, by lane and by whether they are carried. In each set all may write, or none.
+    turns: BTreeMap<(String, bool), BTreeSet<FileId>>,
     last_turn: FileId,
     /// Each wait for a chunk's replication gives its type, and the bytes that it takes of the window.
     waits: JoinSet<(String, f64)>,
@@ -120,8 +135,14 @@ impl Sender {
 
     fn keep(&mut self, shelf: &Shelf, id: FileId, file: Outgoing) -> Result<()> {
         shelf.save(id, &Saved::Outgoing(file.clone()))?;
-        self.files.insert(id, file);
+        self.resume(id, file);
         Ok(())
+    }
+
+    /// Takes on a file whose state is saved.
+    pub fn resume(&mut self, id: FileId, file: Outgoing) {
+        self.latest_ms = self.latest_ms.max(file.manifest.sent_ms);
+        self.files.insert(id, file);
     }
 
     /// Gives a file that is sent again its new time, since a teammate may have sent another of its name meanwhile.
@@ -158,70 +179,76 @@ impl Sender {
 
     /// Does all that waits for no room in the window.
     pub async fn settle(&mut self, catalog: &mut Catalog, shelf: &Shelf) -> Result<()> {
-        let mut ids: Vec<_> = self.files.keys().copied().collect();
-        ids.sort_by_key(|id| self.files[id].manifest.rank());
+        let mut ids = Vec::from_iter(self.files.unsettled.clone());
+        ids.sort_by_cached_key(|id| self.files[id].manifest.rank());
         for id in ids {
-            let file = self.files.get_mut(&id).expect("it has just been listed");
-            // The copy is dropped for good, so the roles must be those of now. So must the first note's epoch, which the
-            // node raises if it turns out to have lost a disk.
-            let is_delivered = is_delivered(catalog, id, &file.manifest)
-                && catalog.read(id).await.is_some()
-                && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?;
-            // The folder may be a backup, and the log may have yet to regain the note of the file's end.
-            if file.manifest.epoch.is_some()
-                && catalog.source(id).is_none()
-                && catalog.read(id).await.is_none()
+            self.settle_file(catalog, shelf, id).await?;
+            self.files.unsettled.remove(&id);
+            if let Some(file) =
+                self.files.get(&id).filter(|it| it.has_chunks() && catalog.manifests.contains_key(&id))
             {
-                continue;
+                self.turns.entry((file.manifest.lane(), file.manifest.carry)).or_default().insert(id);
             }
-            let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
-            file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
-            file.take_epoch(catalog, shelf, id)?;
-            let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
-            let notes: Vec<_> = recipients
-                .filter(|node| !catalog.retired.contains(*node))
-                .filter_map(|node| catalog.progress(id, node))
-                .collect();
-            // A type that the team file has lost for now has no recipients, and its files wait.
-            if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
-                continue;
-            }
-            if file.queue.is_empty() {
-                let asks =
-                    notes.iter().filter_map(|note| note.ask.as_ref()).filter(|ask| ask.pass == file.pass);
-                let asked = asks
-                    .flat_map(|ask| &ask.ranges)
-                    .map(|range| range.start..range.end.min(file.manifest.size));
-                file.queue.extend(asked.filter(|range| !range.is_empty()));
-                if !file.queue.is_empty() {
-                    (file.pass, file.is_marked) = (file.pass.wrapping_add(1), false);
-                }
-            }
+            consume_budget().await;
+        }
+        Ok(())
+    }
 
-            let source = match () {
-                () if file.is_cancelled => Source::Cancelled,
-                () if is_delivered => Source::Delivered,
-                () => Source::Kept,
-            };
-            let is_told =
-                |(manifest, told): &(Manifest, Source)| *told == source && *manifest == file.manifest;
-            if !catalog.manifests.get(&id).is_some_and(is_told) {
-                let written = catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await;
-                if is_delivered && matches!(written, Err(Error::DiskFull(_))) {
-                    // The copy may be what takes the note's room.
-                    shelf.open(id)?.set_len(0)?;
-                }
-                written?;
-                file.take_epoch(catalog, shelf, id)?;
+    async fn settle_file(&mut self, catalog: &mut Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
+        let file = self.files.get_mut(&id).expect("only files that are here are unsettled");
+        // The copy is dropped for good, so the roles must be those of now. So must the first note's epoch, which the
+        // node raises if it turns out to have lost a disk.
+        let is_delivered = is_delivered(catalog, id, &file.manifest)
+            && catalog.read(id).await.is_some()
+            && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?;
+        // The folder may be a backup, and the log may have yet to regain the note of the file's end.
+        if file.manifest.epoch.is_some() && catalog.source(id).is_none() && catalog.read(id).await.is_none() {
+            return Ok(());
+        }
+        let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
+        file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
+        file.take_epoch(catalog, shelf, id)?;
+        let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);
+        let notes: Vec<_> = recipients
+            .filter(|node| !catalog.retired.contains(*node))
+            .filter_map(|node| catalog.progress(id, node))
+            .collect();
+        // A type that the team file has lost for now has no recipients, and its files wait.
+        if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
+            return Ok(());
+        }
+        if file.queue.is_empty() {
+            let asks = notes.iter().filter_map(|note| note.ask.as_ref()).filter(|ask| ask.pass == file.pass);
+            let asked =
+                asks.flat_map(|ask| &ask.ranges).map(|range| range.start..range.end.min(file.manifest.size));
+            file.queue.extend(asked.filter(|range| !range.is_empty()));
+            if !file.queue.is_empty() {
+                (file.pass, file.is_marked) = (file.pass.wrapping_add(1), false);
             }
-            if file.is_cancelled || is_delivered {
-                shelf.remove_all(id)?;
-                self.files.remove(&id);
-            } else if file.queue.is_empty() && !file.is_marked {
-                let key = Piece::EndOf { pass: file.pass }.key(id);
-                file.is_marked =
-                    self.refused.write(catalog, &file.manifest.lane(), &key, Vec::new()).await?.is_some();
+        }
+
+        let source = match () {
+            () if file.is_cancelled => Source::Cancelled,
+            () if is_delivered => Source::Delivered,
+            () => Source::Kept,
+        };
+        let is_told = |(manifest, told): &(Manifest, Source)| *told == source && *manifest == file.manifest;
+        if !catalog.manifests.get(&id).is_some_and(is_told) {
+            let written = catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await;
+            if is_delivered && matches!(written, Err(Error::DiskFull(_))) {
+                // The copy may be what takes the note's room.
+                shelf.open(id)?.set_len(0)?;
             }
+            written?;
+            file.take_epoch(catalog, shelf, id)?;
+        }
+        if file.is_cancelled || is_delivered {
+            shelf.remove_all(id)?;
+            self.files.remove(&id);
+        } else if file.queue.is_empty() && !file.is_marked {
+            let key = Piece::EndOf { pass: file.pass }.key(id);
+            file.is_marked =
+                self.refused.write(catalog, &file.manifest.lane(), &key, Vec::new()).await?.is_some();
         }
         Ok(())
     }
@@ -234,7 +261,7 @@ impl Sender {
         let ended = own().filter(|(id, _)| !self.files.contains_key(id));
         let mut ended: Vec<_> =
             ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
-        ended.sort_by_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
+        ended.sort_by_cached_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
             let waits = |node| {
                 catalog
@@ -250,7 +277,10 @@ impl Sender {
                 }
             } else if place >= ENDED_FILES
                 && Some(id) != last
-                && !self.files.values().any(|it| manifest.supersedes(&it.manifest))
+                && !self
+                    .files
+                    .named(&manifest.kind, &manifest.name)
+                    .any(|(_, it)| it.manifest.rank() < manifest.rank())
             {
                 catalog.delete(id).await?;
                 self.closed.remove(&id);
@@ -267,22 +297,24 @@ impl Sender {
     }
 
     /// The file whose turn it is, if a chunk may be written now.
-    pub fn next_turn(&self, catalog: &Catalog) -> Option<FileId> {
+    pub fn next_turn(&mut self, catalog: &Catalog) -> Option<FileId> {
+        let first = self.last_turn.wrapping_add(1);
+        let mut heads = Vec::new();
+        for ((lane, _), ids) in &mut self.turns {
+            while let Some(&id) = ids.range(first..).next().or(ids.first()) {
+                if let Some(file) = self.files.get(&id).filter(|file| file.has_chunks()) {
+                    heads.push((id, lane.clone(), &file.manifest));
+                    break;
+                }
+                ids.remove(&id);
+            }
+        }
         let has_window =
             |kind: &str| self.unreplicated.get(kind).is_none_or(|bytes| *bytes < window_bytes(catalog));
-        let mut turns = self
-            .files
-            .range((Excluded(self.last_turn), Unbounded))
-            .chain(self.files.range(..=self.last_turn));
-        let is_ready = |(id, file): &(&FileId, &Outgoing)| {
-            !file.queue.is_empty()
-                && !file.is_cancelled
-                && (has_window(&file.manifest.lane()) || file.manifest.carry)
-                && catalog.manifests.contains_key(id)
-                && !self.refused.0.contains(&file.manifest.lane())
-                && self.has_room(catalog, &file.manifest)
-        };
-        turns.find(is_ready).map(|(id, _)| *id)
+        let ready = heads.into_iter().filter(|(_, lane, file)| {
+            (has_window(lane) || file.carry) && !self.refused.0.contains(lane) && self.has_room(catalog, file)
+        });
+        ready.map(|(id, ..)| id).min_by_key(|id| id.wrapping_sub(first))
     }
 
     /// An absent recipient is owed every chunk, which must leave the disk to other records. A file of one chunk is like those.
@@ -337,7 +369,7 @@ impl Sender {
 
     /// A file that waits because a recipient is owed too much.
     pub fn paused(&self, catalog: &Catalog) -> Option<&Manifest> {
-        let unwritten = self.files.values().filter(|file| !file.queue.is_empty() && !file.is_cancelled);
+        let unwritten = self.files.values().filter(|file| file.has_chunks());
         unwritten.map(|file| &file.manifest).find(|file| !self.has_room(catalog, file))
     }
 
@@ -381,7 +413,11 @@ impl Sender {
             });
         }
         self.unsaved += length;
-        if self.unsaved as f64 >= window_bytes(catalog) / SAVES_IN_WINDOW { self.save(shelf) } else { Ok(()) }
+        if self.unsaved as f64 >= window_bytes(catalog) / SAVES_IN_WINDOW {
+            self.save(shelf).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns once a chunk has left the window.
@@ -396,10 +432,15 @@ impl Sender {
     }
 
     /// Saves how far each pass has got. A crash only repeats the chunks since.
-    pub fn save(&mut self, shelf: &Shelf) -> Result<()> {
-        for (id, file) in self.files.iter_mut().filter(|(_, file)| file.is_unsaved) {
-            shelf.save(*id, &Saved::Outgoing(file.clone()))?;
-            file.is_unsaved = false;
+    pub async fn save(&mut self, shelf: &Shelf) -> Result<()> {
+        while let Some(&id) = self.files.unsaved.first() {
+            if self.files[&id].is_unsaved {
+                shelf.save(id, &Saved::Outgoing(self.files[&id].clone()))?;
+                self.files.get_mut(&id).expect("it has just been read").is_unsaved = false;
+                // The node may be stopping.
+                yield_now().await;
+            }
+            self.files.unsaved.remove(&id);
         }
         self.unsaved = 0;
         Ok(())

@@ -9,6 +9,7 @@ use rille_client::proto::{FilePiece, FileRequest};
 use rille_client::{Client, Event, Record, Start, Subscription, Transfer};
 use rille_types::FILE_NOTES;
 use tokio::sync::mpsc;
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
@@ -17,6 +18,7 @@ use super::receiver::Receiver;
 use super::room::RoomWait;
 use super::sender::Sender;
 use super::shelf::{Saved, Shelf, UNSYNCED_BYTES};
+use super::taken::Taken;
 use super::uploads::Uploads;
 use super::{Answer, Call};
 use crate::api::Order;
@@ -24,6 +26,8 @@ use crate::shared::Shared;
 
 /// How often progress is saved, and how long a failed step waits before it is tried again.
 const TICK: Duration = Duration::from_secs(1);
+/// A review visits every file, for what time, roles and room have changed. With more files than this, it skips ticks.
+const REVIEWED_IN_TICK: usize = 2000;
 
 pub struct Worker {
     pub shared: Arc<Shared>,
@@ -41,6 +45,8 @@ pub struct Worker {
     pub order: Order,
     /// The calls for files that are not whole yet.
     pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
+    /// The ticks since the last review.
+    unreviewed: usize,
     /// The bytes of chunks that the cursor has not passed, if there are any events.
     unacknowledged: Option<u64>,
     /// Why steps are left out until the next tick, such as a full disk.
@@ -83,6 +89,7 @@ impl Worker {
             damaged: BTreeSet::new(),
             still: BTreeMap::new(),
             order: Order::default(),
+            unreviewed: usize::MAX,
             room_waits,
             waiting,
             unacknowledged,
@@ -102,7 +109,7 @@ impl Worker {
                 call = calls.recv() => {
                     let Some(call) = call else { return Ok(()) };
                     if matches!(call, Call::List(..) | Call::Remove(..) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
-                        self.refresh(self.catalog.is_relay()).await?;
+                        self.refresh().await?;
                     }
                     self.answer(call);
                     Ok(())
@@ -127,6 +134,9 @@ impl Worker {
             };
             self.note_outcome(outcome);
             self.answer_waiting();
+            let news = std::mem::take(&mut self.catalog.news);
+            self.sender.files.unsettle(news.iter().copied());
+            self.receiver.files.unsettle(news);
             if self.failure.is_none() && !self.catalog.is_relay() {
                 let sent = self.sender.settle(&mut self.catalog, &self.shelf).await;
                 let received = self.receiver.settle(&mut self.catalog, &self.shelf).await;
@@ -143,7 +153,7 @@ impl Worker {
                     tracing::warn!("the state of files/{} is damaged", id_text(id));
                     self.damaged.insert(id);
                 }
-                Some(Saved::Outgoing(file)) => drop(self.sender.files.insert(id, file)),
+                Some(Saved::Outgoing(file)) => self.sender.resume(id, file),
                 Some(Saved::Incoming(mut file)) => {
                     match file.stage {
                         Stage::Whole if !has_bytes => {
@@ -156,6 +166,7 @@ impl Worker {
                 }
             }
         }
+        self.receiver.taken = Taken::load(&self.shelf).with_context(|| self.shelf.0.display().to_string())?;
         let (client, team) = (self.catalog.client.clone(), self.catalog.team.clone());
         let kinds = team.types.iter().filter(|def| def.files).map(|def| &def.name);
         let chunks = client.subscribe(kinds, Start::Cursor(FILE_NOTES.into())).await?;
@@ -165,21 +176,27 @@ impl Worker {
         }
         self.damaged.clone().into_iter().try_for_each(|id| self.repair(id))?;
         // Only now, since this node's note may say that it has had a file.
-        self.refresh(true).await?;
+        self.refresh().await?;
+        self.take_on_all().await?;
+        let saved = self.save_taken().await;
+        self.note_outcome(saved);
         Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
     }
 
-    /// `was_idle`: whether the node has taken on no file so far, as at its start or as a relay.
-    async fn refresh(&mut self, was_idle: bool) -> Result<()> {
-        let unwritten = self.sender.count_unwritten(&self.catalog);
-        let _ = self.shared.with_boot(|boot, _| boot.node.set_unwritten(unwritten));
+    async fn refresh(&mut self) -> Result<()> {
+        let was_relay = self.catalog.is_relay();
         self.catalog.knows_roles =
             self.shared.with_boot(|boot, _| !boot.node.may_have_old_roles()).unwrap_or(false);
-        let status = self.catalog.refresh().await?;
-        for id in self.catalog.manifests.keys().filter(|_| was_idle) {
+        self.sender.note_status(self.catalog.refresh().await?);
+        if was_relay && !self.catalog.is_relay() { self.take_on_all().await } else { Ok(()) }
+    }
+
+    /// The node has taken on no file so far, as at its start or as a relay.
+    async fn take_on_all(&mut self) -> Result<()> {
+        for id in self.catalog.manifests.keys() {
             self.receiver.note_manifest(&self.catalog, &self.shelf, *id)?;
+            consume_budget().await;
         }
-        self.sender.note_status(status);
         Ok(())
     }
 
@@ -239,25 +256,42 @@ impl Worker {
         }
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
+        let saved = self.sender.save(&self.shelf).await;
+        let files = self.catalog.manifests.len().max(self.sender.files.len() + self.receiver.files.len());
+        let is_due = self.unreviewed >= files / REVIEWED_IN_TICK;
+        self.unreviewed = if is_due { 0 } else { self.unreviewed + 1 };
         // A write fails once the node has become a relay, and nothing shows when it has ceased to be one.
-        let may_have_new_role = has_failed || self.catalog.is_relay() || self.orphans().next().is_some();
+        let may_have_new_role =
+            has_failed || self.catalog.is_relay() || is_due && self.orphans().next().is_some();
         let retired = self.shared.with_boot(|boot, _| boot.node.retired()).unwrap_or_default();
-        let is_retired = retired.contains(self.shared.identity.me);
         let has_retirement = retired.len() != self.catalog.retired.len();
-        if self.sender.is_busy() || !self.waiting.is_empty() || may_have_new_role || has_retirement {
-            self.refresh(self.catalog.is_relay()).await?;
+        let is_busy = self.sender.is_busy();
+        if is_due {
+            let unwritten = self.sender.count_unwritten(&self.catalog);
+            let _ = self.shared.with_boot(|boot, _| boot.node.set_unwritten(unwritten));
         }
-        self.seek_room();
+        if is_busy || !self.waiting.is_empty() || may_have_new_role || has_retirement {
+            self.refresh().await?;
+        }
+        if is_due || !self.room_waits.is_empty() {
+            self.seek_room();
+        }
+        let reviewed =
+            if is_due { self.review(retired.contains(self.shared.identity.me)).await } else { Ok(()) };
+        freed.and(acknowledged).and(saved).and(reviewed)
+    }
+
+    async fn review(&mut self, is_retired: bool) -> Result<()> {
+        self.sender.files.unsettle_all();
+        self.receiver.files.unsettle_all();
+        self.catalog.note_losses();
         self.shared.set_file_problems(self.problems());
-        freed
-            .and(acknowledged)
-            .and(self.sender.save(&self.shelf))
-            .and(self.sender.tidy(&mut self.catalog).await)
-            .and(if is_retired { Ok(()) } else { self.settle_orphans().await })
+        let tidied = self.sender.tidy(&mut self.catalog).await;
+        tidied.and(if is_retired { Ok(()) } else { self.settle_orphans().await })
     }
 
     async fn acknowledge(&mut self, chunks: &Subscription) -> Result<()> {
-        self.receiver.save(&self.shelf)?;
+        self.receiver.save(&self.shelf).await?;
         if self.unacknowledged.is_some() {
             self.catalog.client.acknowledge(FILE_NOTES, chunks.token()).await?;
             self.unacknowledged = None;

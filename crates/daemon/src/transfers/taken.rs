@@ -1,0 +1,102 @@
+//! For each name, the last file that a program here has had. It outlasts that file's state and notes.
+//!
+//! `files/taken` has a slot for each name, which is overwritten in place.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use anyhow::{Context, Result};
+
+use super::notes::{Manifest, NameHash};
+use super::shelf::Shelf;
+use crate::directory::create_dir;
+
+const FILE: &str = "taken";
+/// No slot lies across two sectors.
+const SLOT_BYTES: usize = 32;
+
+/// As much of a manifest as orders the files of a name.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The CRC-32 of its name.
+    origin: u32,
+    rank: (u64, u64),
+}
+
+impl Place {
+    pub fn of(file: &Manifest) -> Self {
+        Self { origin: crc32fast::hash(file.origin.as_bytes()), rank: file.rank() }
+    }
+
+    pub fn sent_ms(self) -> u64 {
+        self.rank.1
+    }
+
+    pub fn is_after(self, other: Self) -> bool {
+        if self.origin == other.origin { self.rank > other.rank } else { self.sent_ms() > other.sent_ms() }
+    }
+}
+
+#[derive(Default)]
+pub struct Taken {
+    /// Each with its slot.
+    last: BTreeMap<NameHash, (usize, Place)>,
+    slots: usize,
+}
+
+impl Taken {
+    /// It passes over a damaged slot. The notes bring that back while they last.
+    pub fn load(shelf: &Shelf) -> io::Result<Self> {
+        let bytes = match fs::read(shelf.0.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            bytes => bytes?,
+        };
+        let (slots, _) = bytes.as_chunks();
+        let sound = slots.iter().enumerate().filter_map(|(slot, bytes)| Some((slot, decode(bytes)?)));
+        Ok(Self {
+            last: sound.map(|(slot, (name, place))| (name, (slot, place))).collect(),
+            slots: slots.len(),
+        })
+    }
+
+    pub fn last(&self, name: NameHash) -> Option<Place> {
+        self.last.get(&name).map(|(_, place)| *place)
+    }
+
+    /// Durably notes that a program has had a file.
+    pub fn note(&mut self, shelf: &Shelf, file: &Manifest) -> Result<()> {
+        let (name, place) = (file.name_hash(), Place::of(file));
+        let slot = match self.last.get(&name) {
+            Some((_, last)) if !place.is_after(*last) => return Ok(()),
+            Some((slot, _)) => *slot,
+            None => self.slots,
+        };
+        create_dir(&shelf.0, 0o700)?;
+        let path = shelf.0.join(FILE);
+        let write = || {
+            let slots = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+            slots.write_all_at(&encode(name, place), (slot * SLOT_BYTES) as u64)?;
+            slots.sync_data()?;
+            if slot == 0 { File::open(&shelf.0)?.sync_all() } else { Ok(()) }
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+        self.last.insert(name, (slot, place));
+        self.slots = self.slots.max(slot + 1);
+        Ok(())
+    }
+}
+
+fn encode(name: NameHash, Place { origin, rank: (epoch, sent_ms) }: Place) -> Vec<u8> {
+    let mut bytes = [name, epoch, sent_ms].map(u64::to_le_bytes).concat();
+    bytes.extend(origin.to_le_bytes());
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+fn decode(bytes: &[u8; SLOT_BYTES]) -> Option<(NameHash, Place)> {
+    let [name, epoch, sent_ms, last] = std::array::from_fn(|it| u64::from_le_bytes(bytes.as_chunks().0[it]));
+    let place = Place { origin: last as u32, rank: (epoch, sent_ms) };
+    (encode(name, place) == bytes).then_some((name, place))
+}
