@@ -105,7 +105,7 @@ def time_waiting_files(count: int, root: Path, origin: Node, recipient: Node) ->
     costs = [queued, origin.cpu_seconds() - queued, taken + recipient.cpu_seconds()]
     assert [file.state for file in recipient.client.transfers()] == [rille.Transfer.STATE_WHOLE] * count
     queue, send, receive = (f"{1000 * cost / count:.1f} ms" for cost in costs)
-    return f"CPU a file: {queue} to queue, {send} to send, {receive} to receive; {took:.0f} s; a stop {stop:.1f} s"
+    return f"CPU each: {queue} to queue, {send} to send, {receive} to take; {took:.0f} s; stop {stop:.1f} s"
 
 
 def main() -> None:
