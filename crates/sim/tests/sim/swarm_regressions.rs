@@ -1,5 +1,6 @@
 //! The swarm's first seeds, and the cases that have found bugs.
 
+use std::cell::RefCell;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -25,18 +26,18 @@ macro_rules! in_parts {
     (@call $function:ident $part:literal ($($argument:expr),*)) => { $function($part, $($argument),*) };
 }
 
-in_parts!(the_first_hundred_seeds_keep_every_promise: assert_clean(Focus::Everything, 1..=100, false));
-in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 1..=400, true));
-in_parts!(the_first_contact_cases_give_no_wrong_answer: assert_clean(Focus::Contacts, 1..=300, true));
-in_parts!(the_first_cases_of_little_room_give_no_wrong_answer: assert_clean(Focus::Room, 1..=40, true));
-in_parts!(the_first_cases_of_many_restarts_give_no_wrong_answer: assert_clean(Focus::Restarts, 1..=200, true));
-in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::Roles, 1..=100, true));
-in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, true));
-in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, true));
-in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, true));
-in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, true));
-in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, true));
-in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, true));
+in_parts!(the_first_hundred_seeds_keep_every_promise: assert_clean(Focus::Everything, 1..=100, 0));
+in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 1..=400, 150));
+in_parts!(the_first_contact_cases_give_no_wrong_answer: assert_clean(Focus::Contacts, 1..=300, 0));
+in_parts!(the_first_cases_of_little_room_give_no_wrong_answer: assert_clean(Focus::Room, 1..=40, 10));
+in_parts!(the_first_cases_of_many_restarts_give_no_wrong_answer: assert_clean(Focus::Restarts, 1..=200, 10));
+in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::Roles, 1..=100, 20));
+in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, 20));
+in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, 5));
+in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, 50));
+in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, 10));
+in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, 10));
+in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 
@@ -83,7 +84,10 @@ fn files(folder: &str) -> Vec<PathBuf> {
 }
 
 /// A seed that has a case in `open` may show the faults that its `# Shows: ` lines name.
-fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_late: bool) {
+///
+/// On a lossy radio P6 is statistical, so the cases of one part may break it `max_late` times in all.
+fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late: u64) {
+    let (may_be_late, late) = (max_late > 0, RefCell::new(Vec::new()));
     assert_none_fails(part, seeds, |seed| {
         let open = files("open").into_iter().find(|path| path.ends_with(format!("{focus}-{seed}.toml")));
         let open = open.map(|path| std::fs::read_to_string(path).unwrap());
@@ -93,13 +97,22 @@ fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, may_be_la
         };
         let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
         {
-            Ok(outcome) => outcome.report.violations.iter().map(ToString::to_string).find(is_wrong),
+            Ok(outcome) => {
+                let count = outcome.report.violations_by_promise.get(&Promise::P6).filter(|_| may_be_late);
+                late.borrow_mut().extend(count.map(|count| (seed, *count)));
+                outcome.report.violations.iter().map(ToString::to_string).find(is_wrong)
+            }
             Err(error) => Some(error),
         };
         wrong.map_or(String::new(), |evidence| {
             format!("rille sim --swarm --focus {focus} --seed {seed}\n  {evidence}\n")
         })
     });
+    let late = late.into_inner();
+    assert!(
+        late.iter().map(|(_, count)| count).sum::<u64>() <= max_late,
+        "late in {focus}, by seed: {late:?}"
+    );
 }
 
 /// Plays one part of the cases. `play` returns what went wrong.
