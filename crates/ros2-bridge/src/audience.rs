@@ -29,6 +29,9 @@ pub struct Audience<'a> {
     pub topic: &'a str,
     /// Those that were there when the newest value was published.
     pub served: RefCell<Subscribers>,
+    /// Those that are known to get the newest value after those of the other places.
+    /// There is no such set if any subscriber may get an older one last.
+    pub in_order: RefCell<Option<Subscribers>>,
     file: StateFile,
     /// The [count of pauses](Ros::pauses) at which nobody was missing.
     back_at: Cell<Option<u64>>,
@@ -42,6 +45,7 @@ impl<'a> Audience<'a> {
             origin,
             topic,
             served: RefCell::default(),
+            in_order: Some(Subscribers::new()).into(),
             file: state.file(topic, "audience"),
             back_at: Cell::default(),
         }

@@ -98,6 +98,7 @@ impl Bridge {
         };
         let leaving = async {
             join_all(self.delivered.values().map(Delivered::store)).await;
+            join_all(outbound.iter().map(Outbound::finish)).await;
             let _ = timeout(GRACE, join_all(outbound.iter().map(Outbound::emptied))).await;
             join_all(outbound.iter().map(Outbound::spooled)).await;
             join_all(outbound.iter().map(Outbound::store_marks)).await;

@@ -4,22 +4,21 @@
 //! earlier run. A number that has been seen therefore proves no repeat. Only a message whose [`Mark`] is known does, and with it
 //! the others of the same history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
+use crate::marks::{Marks, Update};
 use crate::positions::{Life, Mark, Position, Positions, PublisherId};
 use crate::senders::Message;
 
-/// How many of a topic's last messages are known by their marks.
-pub const RECENT: usize = 1 << 14;
 /// For this many [ticks](Lives::tick) messages wait for a known one. A lost port and a heartbeat together take 9 s.
 const DOUBT_TICKS: u32 = 12;
+/// Those that look old wait until their publisher has been out of the graph for this many. It may only be frozen.
+const ABSENCE_TICKS: u32 = 600;
 
-pub struct Lives {
+pub struct Lives<'a> {
+    topic: &'a str,
     known: Positions,
-    /// The last messages, newest first, each with the first of its publisher.
-    recent: VecDeque<Life>,
-    /// How many of them [`take_new`](Self::take_new) has yet to give.
-    new: usize,
+    pub marks: Marks,
     has_history: bool,
     /// How far each history has got that is known to come again.
     replays: BTreeMap<PublisherId, i64>,
@@ -31,41 +30,33 @@ pub struct Lives {
 struct Doubt {
     messages: Vec<Message>,
     ticks: u32,
+    /// Whether the stamp of one suits the known life of its id. That is no proof, but a reason to wait for one.
+    looks_old: bool,
 }
 
-impl Lives {
-    pub fn new(known: Positions, has_history: bool) -> Self {
+impl<'a> Lives<'a> {
+    pub fn new(topic: &'a str, known: Positions, has_history: bool) -> Self {
         Self {
+            topic,
             known,
-            recent: VecDeque::new(),
-            new: 0,
+            marks: Marks::default(),
             has_history,
             replays: BTreeMap::new(),
             doubts: BTreeMap::new(),
         }
     }
 
-    /// Takes the marks that earlier runs have stored, from the oldest on.
-    pub fn recall(&mut self, marks: Vec<Life>) {
-        self.recent = marks.into_iter().rev().collect();
-    }
-
     /// Takes note of a message whose life is known.
     pub fn note(&mut self, position: Position) {
         self.known.advance(position);
-        self.recent.push_front(position.life);
-        self.recent.truncate(RECENT);
-        self.new = RECENT.min(self.new + 1);
+        if self.has_history {
+            self.marks.note(position.life);
+        }
     }
 
-    /// The marks since the last call, from the oldest on.
-    pub fn take_new(&mut self) -> Vec<Life> {
-        self.recent.range(..std::mem::take(&mut self.new)).rev().copied().collect()
-    }
-
-    /// Makes the last `count` marks that were taken new again.
-    pub fn put_back(&mut self, count: usize) {
-        self.new = self.recent.len().min(self.new + count);
+    /// What the file of marks lacks.
+    pub fn update_marks(&mut self) -> Update {
+        self.marks.update(&self.known)
     }
 
     /// Gives the messages whose publishers are now known, each with that one's [`Life`].
@@ -74,18 +65,21 @@ impl Lives {
             return vec![message];
         }
         let (publisher, mark) = (message.position.publisher, message.position.life.last);
-        let held = self.doubts.get(&publisher).and_then(|it| it.messages.last()).map(|it| it.position.number);
+        let held = self.doubts.get(&publisher).map_or(&[][..], |it| &it.messages);
+        // A history begins again for each new subscription, and after its publisher's lease.
+        let twin = held.binary_search_by_key(&mark.number, |it| it.position.number);
+        if twin.is_ok_and(|index| held[index].position.life.last == mark) {
+            return Vec::new();
+        }
+        let held = held.last().map(|it| it.position.number);
         let is_past = self.known.get(publisher).is_some_and(|it| mark.number > it.life.last.number);
         let has_ended = held.is_some_and(|held| mark.number <= held || is_past);
-        let mut messages = if has_ended { self.settle(publisher, false) } else { Vec::new() };
+        let mut messages = if has_ended { self.give_up(publisher) } else { Vec::new() };
         let is_same = self.is_same(publisher, mark, is_hand_over);
         let looks_old = self.looks_old(&message);
         let doubt = self.doubts.entry(publisher).or_default();
         doubt.messages.push(message);
-        if looks_old {
-            // A history may take any time to come.
-            doubt.ticks = 0;
-        }
+        doubt.looks_old |= looks_old;
         if let Some(is_same) = is_same {
             messages.extend(self.settle(publisher, is_same));
         }
@@ -112,14 +106,13 @@ impl Lives {
         if is_replayed || fills_gap {
             return Some(true);
         }
-        let twin = self.recent.iter().find(|it| it.last.number == mark.number && it.first == first);
-        twin.map(|twin| twin.last == mark).or((!self.has_history).then_some(false))
+        self.marks.get(first, mark.number).map(|twin| twin == mark).or((!self.has_history).then_some(false))
     }
 
-    /// Whether it was stamped during the known life of its id. That is no proof, but a reason to wait for one.
     fn looks_old(&self, message: &Message) -> bool {
-        let (known, mark) = (self.known.get(message.position.publisher), message.position.life.last);
-        known.is_some_and(|it| (it.life.first.stamp..=it.life.last.stamp).contains(&mark.stamp))
+        let Some(known) = self.known.get(message.position.publisher) else { return false };
+        let (Life { first, last }, mark) = (known.life, message.position.life.last);
+        mark.stamp <= last.stamp && (mark.stamp >= first.stamp || mark.number < first.number)
     }
 
     fn settle(&mut self, publisher: PublisherId, is_same: bool) -> Vec<Message> {
@@ -139,19 +132,39 @@ impl Lives {
         messages
     }
 
-    /// Call it once a second. Gives the messages that nothing has proved to be repeats in time.
+    /// Call it once a second. Gives the messages for which no proof is to be expected.
     pub fn tick(&mut self) -> Vec<Message> {
-        self.doubts.values_mut().for_each(|doubt| doubt.ticks += 1);
-        self.release(DOUBT_TICKS)
+        for (publisher, doubt) in &mut self.doubts {
+            // A history may take any time to come.
+            doubt.ticks =
+                if doubt.looks_old && self.known.is_listed(*publisher) { 0 } else { doubt.ticks + 1 };
+        }
+        self.release(|doubt| doubt.ticks >= if doubt.looks_old { ABSENCE_TICKS } else { DOUBT_TICKS })
     }
 
-    /// Gives all messages that are in doubt. The next run may not get them again.
+    /// The messages that are in doubt. The next run may not get them again.
+    pub fn doubted(&self) -> impl Iterator<Item = &Message> {
+        self.doubts.values().flat_map(|doubt| &doubt.messages)
+    }
+
+    /// Gives all messages that are in doubt.
     pub fn finish(&mut self) -> Vec<Message> {
-        self.release(0)
+        self.release(|_| true)
     }
 
-    fn release(&mut self, ticks: u32) -> Vec<Message> {
-        let due: Vec<_> = self.doubts.iter().filter(|(_, it)| it.ticks >= ticks).map(|(id, _)| *id).collect();
-        due.into_iter().flat_map(|publisher| self.settle(publisher, false)).collect()
+    fn release(&mut self, is_due: impl Fn(&Doubt) -> bool) -> Vec<Message> {
+        let due: Vec<_> = self.doubts.iter().filter(|(_, it)| is_due(it)).map(|(id, _)| *id).collect();
+        due.into_iter().flat_map(|publisher| self.give_up(publisher)).collect()
+    }
+
+    /// Takes the doubted messages for a new publisher's, since a repeat is better than a loss.
+    fn give_up(&mut self, publisher: PublisherId) -> Vec<Message> {
+        if let Some(Doubt { messages, looks_old: true, .. }) = self.doubts.get(&publisher) {
+            let (count, topic) = (messages.len(), self.topic);
+            tracing::warn!(
+                "{count} messages of {topic} may be saved twice, as their history has broken off for good"
+            );
+        }
+        self.settle(publisher, false)
     }
 }

@@ -1,7 +1,8 @@
-//! The marks of a transient-local topic's last messages, by which the next run [knows](crate::lives) a history from its first message.
+//! The marks of each transient-local publisher's last messages, by which the bridge [knows](crate::lives) a history from its first message.
 //!
 //! A mark stays true whether or not its message is saved. The file is not fsynced, as a power cut also ends this host's publishers.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -9,53 +10,141 @@ use std::path::Path;
 use anyhow::Result;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::lives::RECENT;
-use crate::positions::{Life, Mark};
+use crate::positions::{Life, Mark, Positions};
 
+/// How many of a publisher's last messages are known by their marks.
+const PER_PUBLISHER: usize = 1 << 14;
+/// Beyond this many on a topic, publishers that are not in the graph are forgotten.
+const PER_TOPIC: usize = 8 * PER_PUBLISHER;
 /// An entry has the number and stamp of its publisher's first message, and then its own.
 const ENTRY_BYTES: usize = 32;
 
-/// From the oldest on.
-pub fn read(path: &Path) -> Vec<Life> {
-    let bytes = fs::read(path).unwrap_or_default();
-    let mark = |[number, stamp]: [[u8; 8]; 2]| Mark {
-        number: i64::from_le_bytes(number),
-        stamp: i64::from_le_bytes(stamp),
-    };
-    let entries = bytes.as_chunks().0.as_chunks().0.as_chunks().0;
-    let recent = &entries[entries.len().saturating_sub(RECENT)..];
-    recent.iter().map(|&[first, last]| Life { first: mark(first), last: mark(last) }).collect()
+#[derive(Default)]
+pub struct Marks {
+    /// Each publisher's from the oldest on, under the mark of its first message.
+    kept: BTreeMap<Mark, VecDeque<Mark>>,
+    /// Those that the file lacks.
+    new: Vec<Life>,
+    /// How many entries the file has, unless it must be written anew.
+    stored: Option<usize>,
 }
 
-/// It blocks.
-pub fn append(path: &Path, mut marks: Vec<Life>) -> Result<()> {
-    let file = OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
-    let mut count = file.metadata()?.len() as usize / ENTRY_BYTES;
-    let is_full = count >= 2 * RECENT;
-    if is_full {
-        (marks, count) = ([read(path), marks].concat(), 0);
+/// The new end of the file.
+pub struct Update {
+    start: usize,
+    entries: Vec<Life>,
+    /// How many entries the file can come to have.
+    room: usize,
+}
+
+impl Marks {
+    /// Those that earlier runs have stored.
+    pub fn read(path: &Path) -> Self {
+        let bytes = fs::read(path).unwrap_or_default();
+        let mark = |[number, stamp]: [[u8; 8]; 2]| Mark {
+            number: i64::from_le_bytes(number),
+            stamp: i64::from_le_bytes(stamp),
+        };
+        let mut marks = Self::default();
+        for &[first, last] in bytes.as_chunks().0.as_chunks().0.as_chunks().0 {
+            marks.note(Life { first: mark(first), last: mark(last) });
+        }
+        Self { new: Vec::new(), stored: Some(marks.new.len()), ..marks }
     }
-    let words = marks.iter().flat_map(|it| [it.first.number, it.first.stamp, it.last.number, it.last.stamp]);
-    file.write_all_at(&words.flat_map(i64::to_le_bytes).collect::<Vec<_>>(), (count * ENTRY_BYTES) as u64)?;
-    if is_full {
-        file.set_len((marks.len() * ENTRY_BYTES) as u64)?;
+
+    /// Takes the mark of a publisher's last message.
+    pub fn note(&mut self, life: Life) {
+        let marks = self.kept.entry(life.first).or_default();
+        if marks.len() == PER_PUBLISHER {
+            marks.pop_front();
+        }
+        marks.push_back(life.last);
+        self.new.push(life);
     }
-    // On a full disk, the room that it has must do.
-    let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, (2 * RECENT * ENTRY_BYTES) as u64);
-    Ok(())
+
+    /// The mark of that message of the publisher which began with `first`.
+    pub fn get(&self, first: Mark, number: i64) -> Option<Mark> {
+        self.kept.get(&first)?.iter().rfind(|it| it.number == number).copied()
+    }
+
+    /// What the file lacks. Once that has twice as many entries as are kept, it starts anew with those of the `known` publishers.
+    pub fn update(&mut self, known: &Positions) -> Update {
+        let room = 2 * self.kept.values().map(VecDeque::len).sum::<usize>().clamp(PER_PUBLISHER, PER_TOPIC);
+        let new = std::mem::take(&mut self.new);
+        let (start, entries) = match self.stored.filter(|stored| stored + new.len() <= room) {
+            Some(stored) => (stored, new),
+            None => (0, self.compact(known)),
+        };
+        self.stored = Some(start + entries.len());
+        Update { start, entries, room }
+    }
+
+    /// An update has not reached the file.
+    pub fn note_failure(&mut self) {
+        self.stored = None;
+    }
+
+    fn compact(&mut self, known: &Positions) -> Vec<Life> {
+        let (mut former, mut entries) = (std::mem::take(&mut self.kept), Vec::new());
+        for position in known.iter().rev() {
+            let first = position.life.first;
+            if let Some(marks) = former.remove(&first)
+                && (entries.len() + marks.len() <= PER_TOPIC || known.is_listed(position.publisher))
+            {
+                entries.extend(marks.iter().map(|&last| Life { first, last }));
+                self.kept.insert(first, marks);
+            }
+        }
+        entries
+    }
+}
+
+impl Update {
+    /// It blocks.
+    pub fn write(self, path: &Path) -> Result<()> {
+        let file = OpenOptions::new().create(true).write(true).truncate(false).open(path)?;
+        let words = self
+            .entries
+            .iter()
+            .flat_map(|it| [it.first.number, it.first.stamp, it.last.number, it.last.stamp]);
+        let bytes: Vec<_> = words.flat_map(i64::to_le_bytes).collect();
+        file.write_all_at(&bytes, (self.start * ENTRY_BYTES) as u64)?;
+        if self.start == 0 {
+            file.set_len(bytes.len() as u64)?;
+        }
+        // On a full disk, the room that it has must do.
+        let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, (self.room * ENTRY_BYTES) as u64);
+        Ok(())
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::positions::Position;
 
     #[test]
-    fn the_file_keeps_the_last_marks_and_stays_small() {
+    fn busy_publishers_neither_crowd_out_a_quiet_one_nor_fill_the_disk() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "torn").unwrap();
-        let marks: Vec<_> = (0..5 * RECENT as i64).map(|number| Life::at(number, -number)).collect();
-        marks.chunks(5000).for_each(|some| append(file.path(), some.to_vec()).unwrap());
-        assert!(read(file.path()) == marks[4 * RECENT..]);
-        assert!(fs::read(file).unwrap().len() < 3 * RECENT * ENTRY_BYTES);
+        let (mut marks, mut known) = (Marks::read(file.path()), Positions::default());
+        known.keep(vec![[0; 16]]);
+        let mark = |id: u8, number| Mark { number, stamp: number + i64::from(id) };
+        let busy = 2 * PER_PUBLISHER as i64;
+        for id in 0..30 {
+            for number in 1..=if id == 0 { 300 } else { busy } {
+                let life = Life { first: mark(id, 1), last: mark(id, number) };
+                known.advance(Position { publisher: [id; 16], number, place: None, life });
+                marks.note(life);
+                if number % 100 == 0 || number == busy {
+                    marks.update(&known).write(file.path()).unwrap();
+                }
+            }
+        }
+        let marks = Marks::read(file.path());
+        for (id, number) in [(0, 2), (0, 300), (29, busy / 2 + 1), (29, busy)] {
+            assert_eq!(marks.get(mark(id, 1), number), Some(mark(id, number)));
+        }
+        assert!(fs::read(file).unwrap().len() <= 2 * PER_TOPIC * ENTRY_BYTES);
     }
 }

@@ -23,7 +23,7 @@ pub struct Position {
 }
 
 /// A message's number and its time stamp in nanoseconds. Only the same message has both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub number: i64,
     pub stamp: i64,
@@ -57,6 +57,10 @@ impl Positions {
         self.listed.replace(listed);
     }
 
+    pub fn is_listed(&self, publisher: PublisherId) -> bool {
+        self.listed.borrow().contains(&publisher)
+    }
+
     pub fn of(&self, publisher: PublisherId) -> Option<i64> {
         self.get(publisher).map(|known| known.number)
     }
@@ -66,7 +70,7 @@ impl Positions {
     }
 
     /// From the least recent on.
-    pub fn iter(&self) -> impl Iterator<Item = Position> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Position> {
         self.known.iter().rev().copied()
     }
 
@@ -80,8 +84,7 @@ impl Positions {
         }
         self.known.push_front(position);
         if self.known.len() > MAX_REMEMBERED
-            && let Some(gone @ 1..) =
-                self.known.iter().rposition(|it| !self.listed.borrow().contains(&it.publisher))
+            && let Some(gone @ 1..) = self.known.iter().rposition(|it| !self.is_listed(it.publisher))
         {
             self.known.remove(gone);
         }

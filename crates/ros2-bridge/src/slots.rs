@@ -44,13 +44,25 @@ pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
+/// Does what it can. The older slot goes first, so that its bytes cannot come back.
+pub fn remove(path: &Path) {
+    for (_, path) in by_age(path) {
+        let _ = fs::remove_file(path);
+    }
+}
+
+/// The slots with their generations, the older first.
+fn by_age(path: &Path) -> [(Option<u64>, PathBuf); 2] {
+    let mut slots = paths(path).map(|path| (read_slot(&path).ok().flatten().map(|it| it.0), path));
+    slots.sort();
+    slots
+}
+
 /// Returns once the bytes are fsynced. The first time, it makes both slots.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let directory = path.parent().context("it is in no directory")?;
     make_directory(directory)?;
-    let mut slots = paths(path).map(|path| (read_slot(&path).ok().flatten().map(|it| it.0), path));
-    slots.sort();
-    let [(older, target), (newer, other)] = slots;
+    let [(older, target), (newer, other)] = by_age(path);
     let body = postcard::to_stdvec(&(newer.map_or(0, |it| it + 1), bytes))?;
     let frame = postcard::to_stdvec(&(crc32fast::hash(&body), body))?;
     write_slot(&target, &frame)?;

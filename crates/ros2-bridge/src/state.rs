@@ -98,6 +98,15 @@ impl StateFile {
             .unwrap_or_default()
     }
 
+    pub fn remove(&self) {
+        slots::remove(&self.path);
+    }
+
+    /// Whether the last [`store`](Self::store) has failed.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.get()
+    }
+
     pub async fn store(&self, value: &impl Serialize) {
         let store = async {
             let (path, bytes) = (self.path.clone(), postcard::to_stdvec(value)?);

@@ -1,4 +1,4 @@
-# DDS acknowledges a message before the spool has it (open)
+# DDS acknowledges a message before the spool has it (assumed)
 
 **Found by** a review of the known issues.
 
@@ -9,4 +9,10 @@
 **Two histories.** In one, a publisher sends a message, gets its acknowledgement and ends, and the bridge is killed before its disk has taken a byte. In the other nothing is sent.
 The next run finds the same disk and the same graph. A plain subscriber that is killed before its callback loses the message alike.
 
-**Test.** `bridge-acknowledges-before-fsync`, expected to fail.
+**Checked again.** A slower acknowledgement (`heartbeatResponseDelay`), or a reader's history of one, would not help. A volatile publisher gives the next run's new reader nothing old, acknowledged or not.
+A fixed GID for the bridge could make a living publisher send again, but not one that has ended.
+
+**The honest answer.** A message is saved from the fsync on. A volatile topic now starts from its ledger's positions too, so the log names the numbers that are missing when the publisher goes on, each skip in a line of its own.
+It also names those before a publisher's first message. A best-effort topic's skips are frequent, and still get a line a minute. Nothing can be told of a publisher that has ended, or on Cyclone DDS, which gives no numbers.
+
+**Test.** `tests/bugs/assumed/bridge-acknowledges-before-fsync.py` demands all that was spooled or came later, and that the log names just the rest. Without the change, the log names none.

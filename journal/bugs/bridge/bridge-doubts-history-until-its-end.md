@@ -14,3 +14,5 @@ and is saved twice if it breaks off or the bridge stops.
 
 **Test.** `bridge-repeats-slow-history --frozen`, which fails without the fix. It held in ten runs of ten on Jazzy, and in one on Kilted.
 `a_stop_during_a_history_neither_loses_nor_repeats_it` uses the new marks, so it was not run on the old code.
+
+[Marks for each publisher](bridge-crowded-history-saved-twice.md) have replaced those for a topic, and the rule for a stop.

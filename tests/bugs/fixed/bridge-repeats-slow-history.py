@@ -5,15 +5,17 @@ A transient-local publisher keeps its last 300 of 310 scans of 100 kB, which the
 history takes over 15 s. The bridge restarts once. Expected: the node has each scan once.
 --brief: the link has 100 Mbps, and the bridge restarts again 2 s later. --control: it has 100 Mbps, and the bridge restarts once.
 --frozen: the publisher is frozen for 20 s while its history is on the way.
---crowded: another publisher has since sent 17,000 messages, which is more than the bridge keeps marks of.
+--crowded: another publisher has since sent 17,000 messages, which is more than the bridge keeps marks of for each.
+--unmarked: the marks are lost, which is as if the history were longer than that.
 """
-# Variants: --brief, --frozen
-# Open variants: --frozen --crowded
+# Variants: --brief, --frozen, --frozen --crowded, --frozen --unmarked, --brief --unmarked
 
+import os
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from clients_lab import CONTROL, robots
 from connectors_lab import need, spans, verdict
@@ -40,12 +42,16 @@ if "--crowded" in sys.argv:
             "they are saved",
         )
     other.program.quit()
-rate = "100mbit" if BRIEF or CONTROL else "16mbit"
+UNMARKED = "--unmarked" in sys.argv
+rate = "100mbit" if BRIEF and not UNMARKED or CONTROL else "16mbit"
 subprocess.run(f"tc qdisc add dev lo root tbf rate {rate} burst 200k limit 64m".split(), check=True)
-rover.stop_bridge(), rover.start_bridge()
+rover.stop_bridge()
+if UNMARKED:
+    next(Path(os.environ["XDG_STATE_HOME"]).rglob("scans.marks")).unlink()
+rover.start_bridge()
 if BRIEF:
     need(lambda: rover.log.read_text().count("bridging") == 2, "the bridge starts")
-    time.sleep(2)
+    time.sleep(6 if UNMARKED else 2)
     rover.stop_bridge(), rover.start_bridge()
 if "--frozen" in sys.argv and not CONTROL:
     need(lambda: rover.log.read_text().count("bridging") == 2, "the bridge starts")

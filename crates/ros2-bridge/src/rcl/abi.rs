@@ -130,7 +130,7 @@ macro_rules! functions {
         #[derive(Clone)]
         pub struct Rcl {
             $(pub(super) $name: unsafe extern "C" fn($($argument),*) -> $result,)*
-            pub(super) is_iron_or_later: bool,
+            pub is_iron_or_later: bool,
             pub is_kilted_or_later: bool,
         }
 
@@ -195,6 +195,19 @@ impl Rcl {
     /// Whether the search path has a ROS that can be loaded.
     pub fn is_at_hand() -> bool {
         open("librcl.so").is_ok()
+    }
+
+    /// Such as `rmw_fastrtps_cpp`. It is empty if ROS cannot load one.
+    pub fn middleware(&self) -> String {
+        // SAFETY: ROS ends the text with a zero.
+        unsafe {
+            let name = (self.rmw_get_implementation_identifier)();
+            if name.is_null() { String::new() } else { text(name) }
+        }
+    }
+
+    pub fn is_fast_dds(&self) -> bool {
+        self.middleware().contains("fastrtps")
     }
 
     /// Turns the return code of this thread's last call into a result.

@@ -1,11 +1,13 @@
 //! A ROS node, and its view of the graph.
 
 use std::ffi::{CStr, CString};
+use std::mem::replace;
 use std::ptr::null;
 use std::slice;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::task::spawn_blocking;
 
 use super::abi::{
     Allocator, EndpointInfo, EndpointList, Gid, Handle, INCOMPATIBLE, Profile, Rcl, TIMEOUT, text,
@@ -52,11 +54,6 @@ impl Node {
             ))?;
             Ok(Self { rcl, allocator, context, handle })
         }
-    }
-
-    /// Such as `rmw_fastrtps_cpp`.
-    pub fn middleware(&self) -> String {
-        unsafe { text((self.rcl.rmw_get_implementation_identifier)()) }
     }
 
     /// Blocks until `report` returns false. That is told whether the graph has changed, at least once in each `period`.
@@ -132,6 +129,22 @@ unsafe fn read<const HASH_BYTES: usize, const MORE_GID_BYTES: usize>(list: &Endp
 }
 
 impl Drop for Node {
+    /// Fast DDS now and then spins for ever as it destroys a participant, so that must not hold up this thread.
+    fn drop(&mut self) {
+        let [context, handle] = [&mut self.context, &mut self.handle].map(|it| replace(it, Handle::new()));
+        let leaving = Leaving { rcl: self.rcl.clone(), context, handle };
+        spawn_blocking(move || drop(leaving));
+    }
+}
+
+/// Takes a node out of the graph when it is dropped, which a runtime that is shutting down does at once.
+struct Leaving {
+    rcl: Rcl,
+    context: Handle,
+    handle: Handle,
+}
+
+impl Drop for Leaving {
     fn drop(&mut self) {
         unsafe {
             (self.rcl.rcl_node_fini)(self.handle.at());

@@ -3,11 +3,9 @@
 
 Two programs subscribe to a bulk `all` topic. One crashes, and its subscriber is loaded into the other program, as into a component
 container. Expected: the successor gets all from the message that the crashed one missed, and the healthy subscriber gets only that
-one twice. With --control the new one has a process of its own. With --once the healthy one must get none twice.
+one twice, which the log tells. With --control the new one has a process of its own.
 """
-# Open variants: --once
 
-import sys
 import time
 
 from connectors_lab import CONTROL, DDS, need, robots, verdict
@@ -28,7 +26,9 @@ for number in range(4, 7):
 need(lambda: "6" in successor.texts, "the last message arrives", 50)
 time.sleep(1)
 verdict(
-    healthy.texts == list("0123456" if "--once" in sys.argv else "01233456")
-    and successor.texts == list("3456"),
-    f"{DDS}: the healthy subscriber got {' '.join(healthy.texts)}, and the successor {' '.join(successor.texts)}",
+    healthy.texts == list("01233456")
+    and successor.texts == list("3456")
+    and lander.warnings().count("/n1/notes repeats 1 messages") == 1,
+    f"{DDS}: the healthy subscriber got {' '.join(healthy.texts)}, and the successor {' '.join(successor.texts)}; "
+    f"log: {lander.warnings()!r}",
 )
