@@ -660,3 +660,10 @@ and sets the stamp to the last time that strace saw synced. Its demand is unchan
 
 **Needs a second reader.** `test_a_file_reaches_everybody_and_then_takes_no_room` demanded an empty `files/` at a recipient. It now allows just `taken`, with 32 bytes.
 `cancel-after-upgrade-leaves-name-empty` has moved to the assumptions, and its file in `bugs/files` has the two histories.
+
+## Clones and renewals
+
+**Needs a second reader.**
+
+- `another_device_is_a_copy_unless_the_kernel_has_booted_again` and `sleeps_need_no_evidence_and_lost_disks_only_one_piece` demanded the same fencing number after a reboot without a witness. They now demand the exact [renewed](endings-and-renewals.md) number there, and the same one elsewhere. The claims' oracle allows a higher number only after such a boot, and then demands it.
+- `what_changes_on_one_machine_is_no_difference` let one shared card excuse another that differs, which is [the clone with the modem](bugs/claims/shared-modem-address-hides-clone.md). `two_of_a_board_a_disk_and_a_built_in_card_outweigh_a_swapped_radio` replaces that case.

@@ -42,7 +42,7 @@ pub enum DiskState {
 /// What an application asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
-    /// Take a task. Claiming a task that this node holds grants it again, with the same fencing number.
+    /// Take a task. Claiming a task that this node holds grants it again, with the same fencing number, unless that has been renewed.
     Claim(String),
     /// Give a task back.
     Release(String),
@@ -99,6 +99,8 @@ pub enum Outcome {
     },
     /// The release, completion, retirement or change has a majority, or the task to be taken away is free.
     Done,
+    /// The release or completion is on this node's disk, which repeats it until a majority has answered.
+    Saved,
     /// The grant has ended. Its node believes otherwise until it hears of that.
     Revoked {
         /// The node that held or had completed the task.
@@ -168,6 +170,8 @@ pub struct Pending {
     pub reason: String,
     /// The nodes whose answer could help.
     pub waiting_for: NodeSet,
+    /// Whether it outlasts a restart of the node. Only a release or a completion can.
+    pub is_saved: bool,
 }
 
 /// Why this node can be granted nothing, or cannot vote.

@@ -71,6 +71,7 @@ impl Calls {
 
 impl Claims {
     pub(crate) fn open_call(&mut self, call: u64, request: Request) {
+        request.task().inspect(|task| self.endings.stir(task));
         let calls = &mut self.calls;
         match request {
             Request::Claim(task) => calls.push(task, Job::new(Goal::Claim, Some(call))),
@@ -144,6 +145,7 @@ impl Claims {
                 proposal: self.succession.proposal.as_ref(),
                 votes,
                 may_hold: self.barriers.has_passed(self.fingerprint_barrier),
+                shared_fence: self.shared_fences.of(task),
                 retired: self.retired,
                 leaving: self.retirements.leaving(&self.roster),
                 peers: &self.peers,
@@ -156,9 +158,8 @@ impl Claims {
                     return;
                 }
                 Step::Say(fact) => {
-                    if job.goal == Goal::Claim {
-                        self.note_own_claim(task);
-                    }
+                    let is_claim = job.goal == Goal::Claim;
+                    self.note_own_step(task, &fact, is_claim);
                     self.learn(task, &fact);
                     self.tasks.announce(task, fact);
                 }
@@ -180,6 +181,8 @@ impl Claims {
     /// Records that a job has just seen the fresh value of `task`.
     fn confirm(&mut self, task: &str, goal: Goal) {
         self.note_view(task);
+        self.endings.stir(task);
+        self.shared_fences.forget(task);
         let value = self.tasks.get(task).chosen_value();
         if value.owner == Owner::Holder(self.config.me) {
             self.calls.confirmed.insert(task.into(), value.fence);
@@ -242,10 +245,17 @@ impl Claims {
             .into_iter()
             .partition(|(_, node)| *node == self.config.me && self.retired.contains(*node));
         // A grant to a retired node counts for nothing.
-        let may_count =
-            |job: &Job| job.has_proposed && (job.goal, outcome) != (Goal::Claim, &Outcome::Retired);
+        let may_count = |job: &Job, is_saved: bool| {
+            let is_ending = is_saved && matches!(job.goal, Goal::Release | Goal::Complete);
+            job.has_proposed && (job.goal, outcome) != (Goal::Claim, &Outcome::Retired)
+                || is_ending && *outcome != Outcome::Retired
+        };
+        let jobs = jobs.into_iter().flat_map(|(task, jobs)| {
+            let is_saved = self.endings.has(&task);
+            jobs.into_iter().filter_map(move |job| Some((job.call?, may_count(&job, is_saved))))
+        });
         let begun = self.retirements.proposed();
-        let calls = (jobs.into_values().flatten().filter_map(|job| Some((job.call?, may_count(&job)))))
+        let calls = jobs
             .chain(inventories.into_iter().map(|inventory| (inventory.call, false)))
             .chain(changes.into_iter().map(|change| (change.call, change.is_due)))
             .chain(roll_calls.into_values().flat_map(|roll_call| roll_call.calls).map(|call| (call, false)))
@@ -254,5 +264,10 @@ impl Claims {
         for (call, may_take_effect) in calls {
             self.calls.answer(call, if may_take_effect { Outcome::Unknown } else { outcome.clone() });
         }
+        #[cfg(test)]
+        if self.mistake == Some(crate::tests::Mistake::RelayDropsEndings) {
+            return self.endings.stir_all();
+        }
+        self.resume_endings();
     }
 }

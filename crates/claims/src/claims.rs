@@ -8,11 +8,13 @@ use crate::barrier::Barriers;
 use crate::calls::Calls;
 use crate::capacity::Capacities;
 use crate::copies::Generations;
+use crate::endings::Endings;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
 use crate::own_grants::OwnGrants;
 use crate::peers::Peers;
 use crate::recovery::Past;
+use crate::renewals::SharedFences;
 use crate::retirements::Retirements;
 use crate::roll_call::Witness;
 use crate::roster::Roster;
@@ -48,6 +50,7 @@ pub struct Claims {
     pub(crate) fingerprint_barrier: u32,
     /// Present if a copy of this node may have been granted tasks.
     pub(crate) own_grants: Option<OwnGrants>,
+    pub(crate) shared_fences: SharedFences,
     pub(crate) capacities: Capacities,
     /// The newcomers whose addition this node has confirmed while nobody could say that they have never run.
     pub(crate) unwitnessed: NodeSet,
@@ -66,6 +69,7 @@ pub struct Claims {
     pub(crate) retirements: Retirements,
     pub(crate) witness: Witness,
     pub(crate) calls: Calls,
+    pub(crate) endings: Endings,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
     /// The same as the disk had it.
@@ -97,6 +101,7 @@ impl Claims {
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.examine_disk();
         claims.watch_grants();
+        claims.resume_endings();
         claims.peers.learn_boot(claims.config.me, claims.config.boot);
         claims
     }
@@ -113,6 +118,7 @@ impl Claims {
             generations: Generations::default(),
             fingerprint_barrier: 0,
             own_grants: None,
+            shared_fences: SharedFences::default(),
             capacities: Capacities::default(),
             unwitnessed: NodeSet::EMPTY,
             excused: Vec::new(),
@@ -128,6 +134,7 @@ impl Claims {
             retirements: Retirements::default(),
             witness: Witness::default(),
             calls: Calls::default(),
+            endings: Endings::default(),
             sent: None,
             sent_before: None,
             snapshot_wanted: false,
@@ -221,6 +228,11 @@ impl Claims {
             self.tick(self.now);
         }
         self.outputs.pop_front()
+    }
+
+    /// Whether this machine's next boot could not be told from a copy's, and so would renew its grants.
+    pub fn is_anonymous(&self) -> bool {
+        self.config.fingerprint.is_anonymous()
     }
 
     /// Whether enough voters have answered this boot.
@@ -329,7 +341,12 @@ impl Claims {
             (true, false) => self.views_before.keys().collect(),
         };
         for task in tasks {
-            if self.view(task).state == TaskState::Unconfirmed && !self.calls.jobs.contains_key(task) {
+            // A claim that a crash has cut off may have been granted, which `held` must then show.
+            let is_cut_off =
+                || self.tasks.get(task).open_ballot().is_some_and(|it| it.node == self.config.me);
+            let may_be_mine =
+                self.view(task).state == TaskState::Unconfirmed || just_recovered && is_cut_off();
+            if may_be_mine && !self.calls.jobs.contains_key(task) {
                 self.calls.push(task.clone(), Job::new(Goal::Confirm, None));
             }
         }

@@ -108,6 +108,7 @@ impl Claims {
     pub(crate) fn learn(&mut self, task: &str, fact: &Fact) {
         if let Fact::Chosen(..) = fact {
             self.note_view(task);
+            self.endings.stir(task);
         }
         let (me, known) = (self.config.me, self.tasks.get(task).chosen_value());
         self.tasks.merge(me, task, fact);
@@ -199,6 +200,9 @@ impl Claims {
             self.outputs.push_back(Key::Sent.save(&(position, self.until_snapshot)));
         }
         self.tasks.save(&mut self.outputs);
+        // A disk that has a boot or a generation has also drawn the consequences for its grants.
+        self.save_endings();
+        self.shared_fences.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
         self.capacities.save(&mut self.outputs);
         self.generations.save(&mut self.outputs);

@@ -83,7 +83,7 @@ impl Fingerprint {
     }
 
     /// Whether the kernel's next boot on this machine could not show that it is no copy.
-    pub fn is_anonymous(&self) -> bool {
+    pub(crate) fn is_anonymous(&self) -> bool {
         self.has(Self::KERNEL_BOOT) && !self.shows_same_hardware(self)
     }
 

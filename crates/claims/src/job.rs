@@ -5,6 +5,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use crate::barrier::Barriers;
+use crate::endings::Ending;
 use crate::peers::{Peers, Votes};
 use crate::register::{Ballot, Proposal, Register};
 use crate::roster::Roster;
@@ -20,6 +21,8 @@ pub enum Goal {
     Claim,
     Release,
     Complete,
+    /// Carry out a saved release or completion, whose call has ended.
+    End(Ending),
     /// Find out for certain whether the task is this node's.
     Confirm,
     Revoke(Revocation),
@@ -38,6 +41,8 @@ pub struct Context<'a> {
     pub votes: bool,
     /// Whether a copy of this node would hear of this boot's fingerprint.
     pub may_hold: bool,
+    /// The highest fencing number with which a copy of this node may hold the task, or 0.
+    pub shared_fence: u64,
     pub retired: NodeSet,
     /// Retired, or about to be.
     pub leaving: NodeSet,
@@ -80,6 +85,8 @@ pub struct Job {
     pub goal: Goal,
     /// `None` if no application asked.
     pub call: Option<u64>,
+    /// Its caller is not content to hear that it is saved.
+    pub needs_majority: bool,
     barrier: Option<u32>,
     /// A chosen value can answer the call if its ballot reaches this. It is then recent enough, and no proposal of
     /// this node, from this boot or a dead one, can still replace it. Unknown until a majority has been heard.
@@ -100,6 +107,7 @@ impl Job {
         Self {
             goal,
             call,
+            needs_majority: true,
             barrier: None,
             least_ballot: None,
             round: None,
@@ -119,6 +127,7 @@ impl Job {
     /// Forgets its round and its barriers, but not what its proposals may have done.
     pub fn start_over(&mut self) {
         *self = Self {
+            needs_majority: self.needs_majority,
             held: self.held,
             has_proposed: self.has_proposed,
             taken: self.taken,
@@ -162,7 +171,8 @@ impl Job {
 
     /// Whether it has proposed to let go of the task, which may have taken effect unseen.
     pub fn may_have_given_up(&self) -> bool {
-        self.held.is_some() && matches!(self.goal, Goal::Release | Goal::Complete | Goal::Revoke(_))
+        self.held.is_some()
+            && matches!(self.goal, Goal::Release | Goal::Complete | Goal::End(_) | Goal::Revoke(_))
     }
 
     pub fn step(&mut self, register: &Register, context: &mut Context) -> Step {
@@ -203,7 +213,10 @@ impl Job {
         let ballot = Ballot { round, node: context.config.me, boot: context.config.boot };
         let base = register.accepted_value();
         // An intent names its value by the fencing number alone.
-        let intent = (self.goal == Goal::Claim && base == Value::free(base.fence)).then_some(base.fence);
+        let intent = (self.goal == Goal::Claim
+            && base == Value::free(base.fence)
+            && base.fence >= context.shared_fence)
+            .then_some(base.fence);
         let (promises, acceptances) = Default::default();
         self.round = Some(Round { ballot, intent, value: None, promises, acceptances });
         self.least_ballot = self.least_ballot.and(Some(Some(ballot)));
@@ -275,9 +288,12 @@ impl Job {
     fn change(&self, value: &Value, context: &Context) -> Value {
         let me = context.config.me;
         let owned_by = |owner| value.owned_by(owner);
-        match (self.goal, &value.owner) {
+        let next = match (self.goal, &value.owner) {
             (Goal::Claim, Owner::Nobody) => value.granted_to(me),
             (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => value.granted_to(me),
+            (Goal::End(ending), _) if ending.ends(me, value) => {
+                owned_by(if ending.completes { Owner::Finisher(me) } else { Owner::Nobody })
+            }
             (Goal::Release, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Nobody),
             (Goal::Complete, Owner::Holder(holder)) if *holder == me => owned_by(Owner::Finisher(me)),
             (Goal::Revoke(_), Owner::Holder(holder)) if context.retired.contains(*holder) => {
@@ -294,19 +310,21 @@ impl Job {
                 _ => value.clone(),
             },
             _ => value.clone(),
-        }
+        };
+        if next.grant_of(me).is_some() { next.renewed_above(context.shared_fence) } else { next }
     }
 
     fn may_take(&self, terms: Revocation, value: &Value) -> bool {
         terms.fence.is_none_or(|fence| value.fence == fence)
-            && self.taken.is_none_or(|(_, fence)| value.fence <= fence)
+            && self.taken.is_none_or(|(_, fence)| value.first_fence() <= fence)
     }
 
     /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open, or this node may hold nothing yet.
     fn outcome(&self, value: &Value, context: &Context) -> Option<Outcome> {
         let me = context.config.me;
-        // A grant that has been completed in the meantime has not been taken away.
-        let taken = self.taken.filter(|&(_, fence)| value.owner == Owner::Nobody || value.fence > fence);
+        // A grant that has been completed or renewed in the meantime has not been taken away.
+        let taken =
+            self.taken.filter(|&(_, fence)| value.owner == Owner::Nobody || value.first_fence() > fence);
         if let Some((from, fence)) = taken {
             return Some(match value.ender(fence) {
                 Ender::Revoker(node) if node == me => Outcome::Revoked { from, fence },

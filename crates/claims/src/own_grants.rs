@@ -47,11 +47,18 @@ impl OwnGrants {
 impl Claims {
     /// Starts to watch for foreign grants, unless this boot can show that the last one has ended, and that one had taken over.
     pub(crate) fn watch_grants(&mut self) {
-        if self.own_grants.is_none() && self.last_run_may_go_on() {
-            // A round that is open may have been this disk's.
-            let open = self.tasks.iter().filter(|(_, register)| register.open_ballot().is_some());
-            let next = open.map(|(task, it)| (task.clone(), it.accepted_value().fence.saturating_add(1)));
-            self.expect_only(next.collect());
+        let may_be_copy = self.last_run_may_go_on();
+        // A round that is open may have been this disk's.
+        let mut possible = BTreeMap::new();
+        for (task, register) in self.tasks.iter().filter(|_| may_be_copy) {
+            let value = register.accepted_value();
+            let next = || value.fence.max(self.shared_fences.of(task)).saturating_add(1);
+            let fence = register.open_ballot().map(|_| next()).or(value.grant_of(self.config.me));
+            possible.extend(fence.map(|fence| (task.clone(), fence)));
+        }
+        possible.iter().for_each(|(task, fence)| self.shared_fences.raise(task, *fence));
+        if self.own_grants.is_none() && may_be_copy {
+            self.expect_only(possible);
         }
         let Some(OwnGrants { asked, .. }) = &mut self.own_grants else { return };
         for (task, register) in self.tasks.iter() {
@@ -91,11 +98,15 @@ impl Claims {
         self.own_grants.as_ref().is_some_and(|it| it.takeover != Takeover::Done)
     }
 
-    /// Notes a step of a claim of this boot.
-    pub(crate) fn note_own_claim(&mut self, task: &str) {
-        if let Some(OwnGrants { asked, .. }) = &mut self.own_grants {
+    /// Notes a step of this boot, if that is of a claim or proposes a renewal.
+    pub(crate) fn note_own_step(&mut self, task: &str, fact: &Fact, is_claim: bool) {
+        let Some(OwnGrants { asked, .. }) = &mut self.own_grants else { return };
+        let base = self.tasks.get(task).accepted_value();
+        let proposed =
+            fact.proposal().filter(|it| it.value != base).and_then(|it| it.value.grant_of(self.config.me));
+        if let Some(fence) = proposed.max(is_claim.then(|| base.fence.saturating_add(1))) {
             let most = asked.entry(task.into()).or_default();
-            *most = self.tasks.get(task).accepted_value().fence.saturating_add(1).max(*most);
+            *most = fence.max(*most);
         }
     }
 

@@ -96,6 +96,7 @@ impl Claims {
     /// Notes that a boot of this node has been heard of which did not run on this disk.
     pub(crate) fn note_foreign_boot(&mut self) {
         self.lacks_boots = true;
+        self.drop_inherited_endings();
         if self.past == Past::First {
             self.set_past(Past::SecondFirst);
         }
@@ -136,6 +137,7 @@ impl Claims {
         if was_waiting {
             (self.has_ruled_out_copy, self.woken, self.own_grants) = (true, true, None);
             self.outputs.push_back(Key::Asked.remove());
+            self.shared_fences.clear();
             self.calls.stir_all();
         }
         was_waiting

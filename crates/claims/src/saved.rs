@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::own_grants::OwnGrants;
 use crate::peers::Head;
 use crate::register::Register;
+use crate::renewals::SharedFences;
 use crate::roster::Roster;
 use crate::wire::{decode, encode};
 use crate::{Claims, Output, SNAPSHOT_SPACING};
@@ -37,6 +38,10 @@ pub enum Key {
     Unwitnessed,
     /// The grants that may still come of this disk's claims. It is there until the disk has taken over.
     Asked,
+    /// The release or completion of a task that has yet to reach a majority.
+    Ending(String),
+    /// The fencing numbers that a copy may have, of the tasks that have yet to be renewed.
+    SharedFences,
 }
 
 impl Key {
@@ -52,12 +57,20 @@ impl Key {
 impl Claims {
     /// Whether the host must keep an entry through damage to its disk. It records a doubt, and stands by itself.
     pub fn outlasts_damage(key: &[u8]) -> bool {
-        matches!(decode(key), Some(Key::Past | Key::Generation(_) | Key::Unwitnessed | Key::Asked))
+        matches!(
+            decode(key),
+            Some(Key::Past | Key::Generation(_) | Key::Unwitnessed | Key::Asked | Key::SharedFences)
+        )
     }
 
     /// The node whose retirement an entry is about, if it is.
     pub fn retiree(key: &[u8]) -> Option<NodeId> {
         if let Key::Retirement(node) = decode(key)? { Some(node) } else { None }
+    }
+
+    /// The task whose release or completion an entry is, if it is one. The host should make that durable at once.
+    pub fn ended_task(key: &[u8]) -> Option<String> {
+        if let Key::Ending(task) = decode(key)? { Some(task) } else { None }
     }
 
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
@@ -94,6 +107,8 @@ impl Claims {
             Key::Capacity(node) => self.capacities.restore(node, decode(value)?),
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
+            Key::Ending(task) => self.endings.restore(task, decode(value)?),
+            Key::SharedFences => self.shared_fences = SharedFences::restore(decode(value)?),
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }

@@ -1,5 +1,6 @@
 //! What applications and operators are shown.
 
+use std::iter::repeat;
 use std::mem::take;
 
 use rille_types::{NodeId, NodeSet, Role};
@@ -27,17 +28,20 @@ impl Claims {
 
     /// The requests without an answer.
     pub fn pending(&self) -> Vec<Pending> {
-        let mut waits = Vec::new();
+        let (mut waits, mut saved) = (Vec::new(), Vec::new());
         for (task, queue) in &self.calls.jobs {
-            for job in queue {
+            for (job, is_saved) in queue.iter().zip(self.are_saved(task)) {
                 let request = match job.goal {
                     Goal::Claim => Request::Claim(task.clone()),
                     Goal::Release => Request::Release(task.clone()),
                     Goal::Complete => Request::Complete(task.clone()),
+                    Goal::End(ending) if ending.completes => Request::Complete(task.clone()),
+                    Goal::End(_) => Request::Release(task.clone()),
                     Goal::Revoke(terms) => Request::Revoke(task.clone(), terms),
                     Goal::Confirm | Goal::NextRoster => continue,
                 };
                 waits.push((request, self.explain_job(&queue[0])));
+                saved.push(is_saved);
             }
         }
         for inventory in &self.calls.inventories {
@@ -66,11 +70,11 @@ impl Claims {
             waits.push((Request::Retire(node), wait));
         }
         let held_up = self.explain_closure();
-        let pending = |(request, wait)| {
+        let pending = |((request, wait), is_saved)| {
             let (reason, waiting_for) = held_up.clone().unwrap_or(wait);
-            Pending { request, reason, waiting_for }
+            Pending { request, reason, waiting_for, is_saved }
         };
-        waits.into_iter().map(pending).collect()
+        waits.into_iter().zip(saved.into_iter().chain(repeat(false))).map(pending).collect()
     }
 
     /// Whether its [obstacle](Self::obstacle) is a lost majority, which it can be only before the node has recovered.

@@ -22,8 +22,10 @@ pub enum Owner {
 #[serde(from = "(EncodedOwner, u64)", into = "(EncodedOwner, u64)")]
 pub struct Value {
     pub owner: Owner,
-    /// The number of grants so far.
+    /// It rises with each grant, and with each renewal.
     pub fence: u64,
+    /// How far renewals have raised that during the present grant, or the completed one.
+    raised_by: u64,
     /// The last grants that have been taken away, oldest first, each with the node that has done it.
     revocations: Vec<(u64, NodeId)>,
 }
@@ -44,11 +46,23 @@ impl Value {
     }
 
     pub fn owned_by(&self, owner: Owner) -> Self {
-        Self { owner, fence: self.fence, revocations: self.revocations.clone() }
+        let raised_by = if matches!(owner, Owner::Finisher(_)) { self.raised_by } else { 0 };
+        Self { owner, fence: self.fence, raised_by, revocations: self.revocations.clone() }
     }
 
     pub fn granted_to(&self, node: NodeId) -> Self {
         Self { fence: self.fence.saturating_add(1), ..self.owned_by(Owner::Holder(node)) }
+    }
+
+    /// The same grant, with a fencing number above `fence`.
+    pub fn renewed_above(&self, fence: u64) -> Self {
+        let fence = self.fence.max(fence.saturating_add(1));
+        Self { fence, raised_by: fence - self.first_fence(), ..self.clone() }
+    }
+
+    /// The fencing number before any renewal.
+    pub fn first_fence(&self) -> u64 {
+        self.fence.saturating_sub(self.raised_by)
     }
 
     pub fn revoked_by(&self, node: NodeId) -> Self {
@@ -97,11 +111,13 @@ enum EncodedOwner {
     Finisher(NodeId),
     Roster(Box<Roster>),
     AfterRevocations(Vec<(u64, NodeId)>, Owner),
+    Renewed(u64, Vec<(u64, NodeId)>, Owner),
 }
 
 impl From<Value> for (EncodedOwner, u64) {
-    fn from(Value { owner, fence, revocations }: Value) -> Self {
+    fn from(Value { owner, fence, raised_by, revocations }: Value) -> Self {
         let encoded = match owner {
+            owner if raised_by > 0 => EncodedOwner::Renewed(raised_by, revocations, owner),
             owner if !revocations.is_empty() => EncodedOwner::AfterRevocations(revocations, owner),
             Owner::Nobody => EncodedOwner::Nobody,
             Owner::Holder(node) => EncodedOwner::Holder(node),
@@ -115,7 +131,12 @@ impl From<Value> for (EncodedOwner, u64) {
 impl From<(EncodedOwner, u64)> for Value {
     fn from((encoded, fence): (EncodedOwner, u64)) -> Self {
         let owner = match encoded {
-            EncodedOwner::AfterRevocations(revocations, owner) => return Self { owner, fence, revocations },
+            EncodedOwner::AfterRevocations(revocations, owner) => {
+                return Self { owner, revocations, ..Self::free(fence) };
+            }
+            EncodedOwner::Renewed(raised_by, revocations, owner) => {
+                return Self { owner, fence, raised_by, revocations };
+            }
             EncodedOwner::Nobody => Owner::Nobody,
             EncodedOwner::Holder(node) => Owner::Holder(node),
             EncodedOwner::Finisher(node) => Owner::Finisher(node),

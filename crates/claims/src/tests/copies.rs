@@ -137,9 +137,9 @@ fn no_order_of_meetings_gives_a_copy_an_answer() {
 fn another_device_is_a_copy_unless_the_kernel_has_booted_again() {
     let on = |kernel, device| [(0, 10), (Fingerprint::KERNEL_BOOT, kernel), (Fingerprint::DEVICE, device)];
     let (mut world, _) = team_with_holder();
-    for place in [on(1, 1), on(2, 2)] {
+    for (place, fence) in [(on(1, 1), 1), (on(2, 2), 2)] {
         start(&mut world, None, &place);
-        assert_eq!(call(&mut world, D, claim()), GRANTED);
+        assert_eq!(call(&mut world, D, claim()), Outcome::Granted { fence });
     }
     start(&mut world, None, &on(2, 3));
     assert_eq!(call_within(&mut world, NodeSet::all(4), D, claim()), None);
@@ -179,16 +179,24 @@ fn hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original() {
 #[test]
 fn sleeps_need_no_evidence_and_lost_disks_only_one_piece() {
     let world = &mut World::settled(4, 1, None);
-    let steps =
-        [(1, None, false), (2, None, false), (2, None, true), (3, Some(30), false), (4, Some(30), true)];
-    for (kernel_boot, serial, is_wiped) in steps {
+    // The number rises whenever nothing shows that the last boot has ended.
+    let steps = [
+        (1, None, false, 1),
+        (2, None, false, 2),
+        (2, None, false, 2),
+        (2, None, true, 2),
+        (3, Some(30), false, 3),
+        (4, Some(30), false, 3),
+        (5, Some(30), true, 3),
+    ];
+    for (kernel_boot, serial, is_wiped, fence) in steps {
         start(world, is_wiped.then(blank), &machine(kernel_boot, serial));
-        assert_eq!(call(world, D, claim()), GRANTED);
+        assert_eq!(call(world, D, claim()), Outcome::Granted { fence });
     }
 }
 
 /// A virtual machine, all of whose clones have its address.
-fn guest(kernel_boot: u32) -> Vec<(u8, u32)> {
+pub fn guest(kernel_boot: u32) -> Vec<(u8, u32)> {
     [machine(kernel_boot, Some(30)), vec![(Fingerprint::VIRTUAL, 0)]].concat()
 }
 
@@ -239,6 +247,15 @@ fn a_restart_does_not_end_a_clones_watch_before_the_team_knows_of_it() {
 
 #[test]
 fn a_clone_and_its_original_never_share_a_later_grant() {
+    play_clones(false);
+}
+
+#[test]
+fn a_clone_of_a_holder_never_has_its_originals_fencing_number() {
+    play_clones(true);
+}
+
+fn play_clones(is_holder: bool) {
     let mut granted_to_each = 0;
     // In the last, the only voter that their majorities share is their own node.
     for seed in
@@ -250,9 +267,13 @@ fn a_clone_and_its_original_never_share_a_later_grant() {
         let world = &mut World::with_roles(&roles, 1, None);
         start(world, None, &guest(1));
         world.settle(world.team());
-        let mut other = world.clone_machine(D);
         // The first of each pair is about the machine that acts as the node.
         let (mut kernels, mut grants) = ([1, 2], [BTreeSet::new(), BTreeSet::new()]);
+        if is_holder {
+            assert_eq!(call(world, D, claim()), GRANTED);
+            grants[0].extend(world.answers[D.index()].take().map(|_| 1));
+        }
+        let mut other = world.clone_machine(D);
         let heard = if random.random() { world.team() } else { world.team() - group([D]) };
         let hear = |world: &mut World, node, origins| {
             world.deliver_each(node, if node == D { origins & heard } else { origins }, 9)

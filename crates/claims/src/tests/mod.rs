@@ -2,6 +2,7 @@
 
 mod copies;
 mod disk_faults;
+mod endings;
 mod latency;
 mod model;
 mod oracle;

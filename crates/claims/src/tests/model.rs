@@ -288,7 +288,7 @@ fn forgotten_promotion(depth: usize) -> Model {
 }
 
 /// `RILLE_DEEPER=1` deepens the largest searches. Each move multiplies their states by about ten.
-fn further_moves() -> usize {
+pub fn further_moves() -> usize {
     std::env::var("RILLE_DEEPER").map_or(0, |moves| moves.parse().expect("RILLE_DEEPER is a number"))
 }
 

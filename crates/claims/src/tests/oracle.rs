@@ -31,6 +31,10 @@ struct Task {
     /// Those whose completion an operator may have undone.
     reopened: NodeSet,
     completed: bool,
+    /// The nodes that must be told a higher number than they have been, since they may be copies now.
+    must_renew: NodeSet,
+    /// Those that may be.
+    may_renew: NodeSet,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -107,6 +111,21 @@ impl Oracle {
         self.calls.insert(number, call);
         if is_first {
             self.give_turn(number);
+        }
+    }
+
+    /// The node has booted where nothing shows that its last run has ended.
+    pub fn may_be_copy(&mut self, node: NodeId) {
+        for task in self.tasks.values_mut() {
+            task.must_renew.insert(node);
+            task.may_renew.insert(node);
+        }
+    }
+
+    /// The node has had a disk fault, or an operator's word that no copy runs.
+    pub fn excuse_renewals(&mut self, node: NodeId) {
+        for task in self.tasks.values_mut() {
+            task.must_renew.remove(node);
         }
     }
 
@@ -275,13 +294,16 @@ impl Task {
         // The answer to a node whose task has been taken away may come after that to its successor.
         let is_late = is_exposed && Some(fence) < newest;
         let is_free = self.certain.is_none_or(|holder| holder == node || leaving.contains(holder));
+        let is_new = !self.grants.contains_key(&fence);
         let is_shared = *self.grants.entry(fence).or_insert(node) != node;
         require((is_free || is_late) && !is_shared, "double grant")?;
         require(self.possible.contains(node), "a grant that nobody waited for")?;
         require(!self.completed || is_late, "a grant of a completed task")?;
         let (granted, revoked) = call.fences_at_start.get(name).copied().unwrap_or_default();
         require(fence >= granted && fence > revoked, "a grant that had ended")?;
-        let is_next = Some(fence) > newest && self.certain != Some(node);
+        let is_next = Some(fence) > newest && (self.certain != Some(node) || self.may_renew.contains(node));
+        require(is_new || !self.must_renew.contains(node), "a copy may have that number")?;
+        self.must_renew.remove(node);
         require(Some(fence) == newest || is_next || is_late, "a wrong fencing number")?;
         self.told.insert(node, fence);
         if !is_exposed {

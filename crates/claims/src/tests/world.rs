@@ -6,6 +6,8 @@ use std::rc::Rc;
 use rille_types::{BootId, NodeId, NodeSet, Role, Roles, Time};
 
 use super::oracle::{Oracle, Verdict};
+use crate::saved::Key;
+use crate::wire::encode;
 use crate::{Claims, Config, DiskState, Fingerprint, Outcome, Output, Request, Roster};
 
 /// Ways to get recovery or a change of the team wrong, which the checks must catch.
@@ -23,6 +25,15 @@ pub enum Mistake {
     TrustMembersDisk,
     /// It counts its own vote.
     MemberVotes,
+    /// A saved ending names no grant.
+    EndAnyGrant,
+    /// It names its grant by the exact fencing number.
+    EndNoRenewal,
+    /// It is carried out by a disk that has missed a boot.
+    KeepInheritedEndings,
+    RelayDropsEndings,
+    /// A restart ends the duty to renew.
+    ForgetSharedFences,
 }
 
 pub const MISTAKES: [Mistake; 6] = [
@@ -57,6 +68,8 @@ pub struct Machine {
     pub disk: Disk,
     pub claims: Option<Claims>,
     fingerprint: Fingerprint,
+    /// That of its last boot that has recovered.
+    last_fingerprint: Fingerprint,
     clock: Time,
     boots: u32,
     calls: u64,
@@ -159,6 +172,9 @@ impl World {
     /// An operator's word to a running node.
     pub fn tell<T>(&mut self, node: NodeId, word: fn(&mut Claims) -> T) -> T {
         let answer = word(self.machine_mut(node).claims.as_mut().expect("the node is up"));
+        if self.claims(node).has_ruled_out_copy() {
+            self.oracle.excuse_renewals(node);
+        }
         self.run(node);
         answer
     }
@@ -197,11 +213,18 @@ impl World {
             disk,
             fingerprint: machine.fingerprint.clone(),
         };
+        let may_be_copy = machine.fingerprint.may_be_elsewhere(&machine.last_fingerprint);
+        if mistake == Some(Mistake::ForgetSharedFences) {
+            machine.disk.saved.remove(&encode(&Key::SharedFences));
+        }
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
-        claims.mistake = mistake;
+        claims.plant_mistake(mistake);
         claims.peers.skip_boot_check = mistake == Some(Mistake::NoBootCheck);
         machine.claims = Some(claims);
+        if may_be_copy {
+            self.oracle.may_be_copy(node);
+        }
         self.run_until_crash(node, limit);
     }
 
@@ -244,6 +267,7 @@ impl World {
     pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
         self.crash(node);
         self.machine_mut(node).disk = disk;
+        self.oracle.excuse_renewals(node);
         self.faulted |= NodeSet::of(node) - self.voteless;
         self.recovering_from_fault |= NodeSet::of(node) - self.voteless;
     }
@@ -371,6 +395,9 @@ impl World {
         let Some(claims) = &mut machine.claims else { return };
         claims.tick(machine.clock);
         let outputs: Vec<Output> = std::iter::from_fn(|| claims.poll()).collect();
+        if claims.recovered() {
+            machine.last_fingerprint.clone_from(&claims.config.fingerprint);
+        }
         let has_left = claims.roster().retired.contains(node);
         let (recovered, crashes) = (claims.recovered_while_open || has_left, outputs.len() > limit);
         self.least_faults = self.least_faults.min(claims.disk_faults());

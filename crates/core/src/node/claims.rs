@@ -1,6 +1,7 @@
 //! Hosts the claims state machine (P7). Its messages are the records of a hidden `all` type, so they are saved,
 //! relayed and carried like any others.
 
+mod endings;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -39,6 +40,8 @@ pub struct ClaimsHost {
     is_outgrown: bool,
     /// The tasks that watchers take for this node's.
     held: BTreeMap<String, TaskView>,
+    /// The tasks whose saved endings may not be durable yet, each with the number of its commit.
+    unsynced: BTreeMap<String, u64>,
     /// The newest roster that was known when the log's stamp was made.
     stamped: u32,
     /// The disk faults that the claims survived at the last step.
@@ -92,6 +95,7 @@ impl ClaimsHost {
             open: BTreeMap::new(),
             is_outgrown: false,
             held: BTreeMap::new(),
+            unsynced: BTreeMap::new(),
         }
     }
 
@@ -256,6 +260,9 @@ impl Node {
                     if Claims::outlasts_damage(&key) {
                         self.store.repeat(Section::Claims, &key);
                     }
+                    if let Some(task) = Claims::ended_task(&key) {
+                        self.sync_ending(now, task);
+                    }
                 }
                 Output::Broadcast(message) => {
                     let no = self.store.own_run(self.schema.claims);
@@ -388,6 +395,11 @@ impl Node {
         self.claims.machine.may_be_copy()
     }
 
+    /// Whether this machine's next boot could not be told from a copy's, and so would get its tasks back under higher fencing numbers.
+    pub fn is_anonymous(&self) -> bool {
+        self.claims.machine.is_anonymous()
+    }
+
     /// Whether claims wait for that because most voters have lost their disks, and may have forgotten added nodes.
     pub fn has_lost_majority(&self) -> bool {
         self.claims.machine.awaits_lost_majority()
@@ -444,12 +456,16 @@ impl Node {
 
     pub(super) fn pending_claims(&self) -> Vec<Pending> {
         let mut pending = self.claims.machine.pending();
-        pending.iter_mut().for_each(|call| call.waiting_for &= self.schema.team.everyone());
+        for call in &mut pending {
+            call.waiting_for &= self.schema.team.everyone();
+            call.is_saved &= call.request.task().is_some_and(|task| self.is_ending_synced(task));
+        }
         let withheld = self.claims.open.values().filter(|(_, is_withheld)| *is_withheld);
         pending.extend(withheld.map(|(request, _)| Pending {
             request: request.clone(),
             reason: "the answer names a newcomer, which this node has yet to take up".into(),
             waiting_for: NodeSet::EMPTY,
+            is_saved: false,
         }));
         pending
     }

@@ -84,6 +84,10 @@ impl Commits {
         self.in_time_for(now, Class::Claims);
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
     /// The writes in the running commit.
     pub fn writes(&self) -> impl Iterator<Item = &Accepted> {
         self.running.iter().flat_map(|running| &running.writes)

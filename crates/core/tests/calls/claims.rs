@@ -300,3 +300,27 @@ fn a_mule_that_has_pruned_a_long_history_still_brings_a_grant_in_one_tour() {
     assert!(team.notices[4].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })));
     assert!(team.nodes[4].counters().bulk_useful * 2 < team.nodes[3].counters().bulk_useful);
 }
+
+#[test]
+fn a_completion_is_called_saved_only_once_a_power_cut_cannot_take_it() {
+    let (mut team, task) = (Script::new(3, None), || String::from("site-7"));
+    team.run(3);
+    assert_eq!(answer(&mut team, 0, Request::Claim(task())), Some(Outcome::Granted { fence: 1 }));
+    team.group(&[1, 2]);
+    let are_saved = |team: &Script| {
+        Vec::from_iter(team.nodes[0].status(team.now).pending_claims.iter().map(|it| it.is_saved))
+    };
+    team.nodes[0].claim_until_saved(team.now, Request::Complete(task())).unwrap();
+    assert_eq!((are_saved(&team), team.nodes[0].poll_notice().is_none()), (vec![false], true));
+    team.restart(0);
+    assert_eq!(team.nodes[0].held().unwrap().len(), 1);
+
+    let call = team.nodes[0].claim_until_saved(team.now, Request::Complete(task())).unwrap();
+    team.run(1);
+    assert!(team.notices[0].contains(&Notice::Claim(call, Outcome::Saved)) && are_saved(&team) == [true]);
+    team.restart(0);
+    assert_eq!((team.nodes[0].held().unwrap(), are_saved(&team)), (vec![], vec![true]));
+    team.group(&[0, 1, 2]);
+    team.run(5);
+    assert_eq!(team.nodes[1].tasks()[0].state, TaskState::Completed(NodeId(0)));
+}

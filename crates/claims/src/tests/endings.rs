@@ -1,0 +1,266 @@
+//! Saved endings and renewals, under every order of calls, restarts, reboots, backups and restores of one rover.
+//!
+//! From each state the team is healed, a rival claims the task, and the rover lists its own.
+
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use rille_types::{NodeId, NodeSet, Role};
+
+use self::Move::*;
+use super::copies::guest;
+use super::oracle::Verdict;
+use super::scripts::{A, B, C, call, claim, release};
+use super::world::{Disk, Mistake, World};
+use crate::{Change, Claims, DiskState, Outcome, Request, Revocation, TaskState};
+
+const ROVER: NodeId = A;
+const RIVAL: NodeId = C;
+
+fn complete() -> Request {
+    Request::Complete("task-17".into())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Move {
+    Claim,
+    Release,
+    Complete,
+    RivalClaims,
+    /// A teammate takes the first grant away.
+    Revoke,
+    /// A teammate gives the rover this role.
+    Becomes(Role),
+    Restart,
+    /// A new boot of the kernel, on hardware that a copy would have too.
+    Reboot,
+    Backup,
+    Wipe,
+    /// Back to the backup, unnoticed.
+    Restore,
+    /// The nodes in this bit mask make one trip, or talk until they fall silent.
+    Trip(u8),
+    Settle(u8),
+}
+
+#[derive(Clone)]
+struct Model {
+    size: usize,
+    opening: Vec<Move>,
+    moves: Vec<Move>,
+    depth: usize,
+    mistake: Option<Mistake>,
+}
+
+#[derive(Clone, Hash)]
+struct State {
+    world: World,
+    backup: Disk,
+    /// The request that the rover has called saved, unless a later move may have undone it.
+    saved: Option<Request>,
+    has_lost_disk: bool,
+    is_revoked: bool,
+    calls: u8,
+    boots: u32,
+}
+
+impl State {
+    fn after(&self, step: Move) -> Option<Self> {
+        let mut next = self.clone();
+        let Self { world, backup, saved, has_lost_disk, is_revoked, calls, boots } = &mut next;
+        let mut ask = |node, request: Request| {
+            *calls += 1;
+            (*calls <= 7 && world.oracle.may_ask(node, &request, 2)).then(|| world.ask(node, request))
+        };
+        match step {
+            Claim => ask(ROVER, claim())?,
+            Release => ask(ROVER, release())?,
+            Complete => ask(ROVER, complete())?,
+            RivalClaims => ask(RIVAL, claim())?,
+            Revoke => {
+                ask(B, Request::Revoke("task-17".into(), Revocation { fence: Some(1), reopen: false }))?
+            }
+            Becomes(role) => {
+                ask(B, Request::Change(Change { roles: vec![(ROVER, role)], ..Change::default() }))?
+            }
+            Backup => *backup = world.machine(ROVER).disk.clone(),
+            Trip(group) => world.trip(NodeSet::from_bits(group.into())).then_some(())?,
+            Settle(group) => world.settle(NodeSet::from_bits(group.into())),
+            Restart | Reboot | Wipe | Restore if *boots == 3 => return None,
+            Restart | Reboot => {
+                *boots += 1;
+                if step == Reboot {
+                    world.move_to(ROVER, &guest(*boots));
+                }
+                world.boot(ROVER);
+            }
+            Wipe | Restore => {
+                (*boots, *has_lost_disk) = (*boots + 1, true);
+                let blank = || Disk::default().showing(DiskState::Behind);
+                world.swap_disk(ROVER, if step == Wipe { blank() } else { backup.clone() });
+                world.boot(ROVER);
+                world.lose_past(ROVER, world.team());
+            }
+        }
+        *is_revoked |= step == Revoke;
+        let pending = world.claims(ROVER).pending();
+        let is_claiming = pending.iter().any(|it| it.request == claim());
+        let stands = pending.into_iter().find(|it| it.is_saved).map(|it| it.request);
+        *saved = saved.take().or(stands).filter(|_| !(is_claiming || *has_lost_disk || *is_revoked));
+        Some(next)
+    }
+
+    fn judge(&self) -> Verdict {
+        let world = &mut self.world.clone();
+        let is_listed = world.claims(ROVER).held().map(|held| !held.is_empty());
+        let holds = |node| !world.oracle.held_by(node).is_empty();
+        let is_ending = world.oracle.open_calls().any(|(node, request)| node == ROVER && *request != claim());
+        match is_listed.filter(|_| !self.has_lost_disk && !self.is_revoked) {
+            Some(true) if holds(RIVAL) || self.saved.is_some() => return Err("listed wrongly".into()),
+            Some(false) if holds(ROVER) && !is_ending => return Err("not listed".into()),
+            _ => {}
+        }
+        world.settle(world.team());
+        if self.has_lost_disk {
+            world.tell(ROVER, Claims::rule_out_copy);
+        }
+        world.settle_all(false);
+        world.ask(RIVAL, claim());
+        world.settle_all(false);
+        let listed = world.claims(ROVER).held();
+        world.ask(ROVER, Request::Mine);
+        world.settle_all(false);
+        world.verdict.clone()?;
+        // A relay keeps its ending for later.
+        let Some(Outcome::Mine(held)) = &world.answers[ROVER.index()] else { return Ok(()) };
+        let is_completed = world.answers[RIVAL.index()] == Some(Outcome::AlreadyCompleted { by: ROVER });
+        if self.saved.as_ref().is_some_and(|it| !held.is_empty() || *it == complete() && !is_completed) {
+            return Err("a saved request is lost".into());
+        }
+        let listed = listed.map(|tasks| Vec::from_iter(tasks.into_iter().map(|it| (it.task, it.fence))));
+        if listed.as_ref() == Some(held) { Ok(()) } else { Err("a healed team's list is wrong".into()) }
+    }
+}
+
+impl Model {
+    /// The number of states, or a broken promise with the moves that lead to it.
+    fn search(&self) -> Result<usize, (String, Vec<Move>)> {
+        let mut world = World::new(self.size, 1, self.mistake);
+        world.move_to(ROVER, &guest(0));
+        world.boot(ROVER);
+        world.settle(world.team());
+        let backup = world.machine(ROVER).disk.clone();
+        let start =
+            State { world, backup, saved: None, has_lost_disk: false, is_revoked: false, calls: 0, boots: 0 };
+        let replay = |state: &State, path: &[Move]| {
+            path.iter().fold(state.clone(), |it, step| it.after(*step).unwrap())
+        };
+        let start = replay(&start, &self.opening);
+        let (mut seen, mut frontier) = (HashSet::new(), vec![Vec::new()]);
+        for _ in 0..self.depth {
+            for path in std::mem::take(&mut frontier) {
+                let state = replay(&start, &path);
+                for (step, next) in self.moves.iter().filter_map(|step| Some((*step, state.after(*step)?))) {
+                    let mut hasher = DefaultHasher::new();
+                    next.hash(&mut hasher);
+                    if seen.insert(hasher.finish()) {
+                        let path = [&path[..], &[step]].concat();
+                        next.judge().map_err(|complaint| (complaint, path.clone()))?;
+                        frontier.push(path);
+                    }
+                }
+            }
+        }
+        Ok(seen.len())
+    }
+}
+
+fn model(opening: &[Move], moves: &[Move], depth: usize) -> Model {
+    let talk = [Trip(0b011), Trip(0b111), Settle(0b011), Settle(0b110), Settle(0b111)];
+    let opening = [&[Claim, Settle(0b111)], opening].concat();
+    Model { size: 3, opening, moves: [moves, &talk].concat(), depth, mistake: None }
+}
+
+fn endings(opening: &[Move], depth: usize) -> Model {
+    model(opening, &[Claim, Release, Complete, RivalClaims, Restart, Reboot, Backup, Wipe, Restore], depth)
+}
+
+/// The rover has rebooted, has taken over, and is about to propose its renewal.
+fn renewal(depth: usize) -> Model {
+    let opening = [Reboot, Trip(0b111), Trip(0b111), Trip(0b111), Trip(0b111)];
+    model(&opening, &[Claim, Release, Complete, RivalClaims, Revoke, Restart, Reboot], depth)
+}
+
+/// Of four nodes, the rover has become a relay unawares, and has asked for a release.
+fn change_of_role(depth: usize) -> Model {
+    let opening = vec![Claim, Settle(0b1111), Becomes(Role::Relay), Settle(0b1110), Release, Backup];
+    let moves = vec![Claim, Becomes(Role::Member), Restart, Restore, Settle(0b1111), Settle(0b1110)];
+    Model { size: 4, opening, moves, depth, mistake: None }
+}
+
+fn assert_safe(models: [Model; 4]) {
+    for model in models {
+        let states = model.search().unwrap_or_else(|found| panic!("after {:?}: {found:?}", model.opening));
+        println!("after {:?}: {states} states within {} moves", model.opening, model.depth);
+    }
+}
+
+#[test]
+fn endings_and_renewals_are_safe_and_are_not_lost() {
+    assert_safe([endings(&[], 3), endings(&[Backup, Release], 3), renewal(3), change_of_role(5)]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_endings_and_renewals() {
+    let depth = 5 + super::model::further_moves();
+    assert_safe([
+        endings(&[], depth),
+        endings(&[Backup, Release], depth),
+        renewal(depth),
+        change_of_role(depth + 2),
+    ]);
+}
+
+#[test]
+fn the_search_finds_each_mistake_in_endings_and_renewals() {
+    let cases = [
+        (Mistake::EndAnyGrant, endings(&[Release, Backup], 4), "double grant"),
+        (Mistake::KeepInheritedEndings, endings(&[Release, Backup, Wipe], 4), "double grant"),
+        (Mistake::RelayDropsEndings, change_of_role(6), "a saved request is lost"),
+        (Mistake::EndNoRenewal, renewal(5), "a saved request is lost"),
+        (Mistake::ForgetSharedFences, renewal(3), "a copy may have that number"),
+    ];
+    for (mistake, model, expected) in cases {
+        let (complaint, moves) = Model { mistake: Some(mistake), ..model }.search().expect_err(expected);
+        println!("{mistake:?}: {complaint} after {moves:?}");
+        assert!(complaint.starts_with(expected), "{mistake:?}: {complaint}");
+    }
+}
+
+#[test]
+fn a_node_alone_lists_its_tasks_and_saves_only_their_endings() {
+    let world = &mut World::settled(3, 1, None);
+    assert_eq!(call(world, ROVER, claim()), Outcome::Granted { fence: 1 });
+    let held = |world: &World| Vec::from_iter(world.claims(ROVER).held().unwrap().iter().map(|it| it.state));
+    let are_saved =
+        |world: &World| Vec::from_iter(world.claims(ROVER).pending().iter().map(|it| it.is_saved));
+    assert_eq!(held(world), [TaskState::Held(ROVER)]);
+    world.boot(ROVER);
+    assert_eq!(held(world), [TaskState::Unconfirmed]);
+    for request in
+        [complete(), complete(), release(), claim(), complete(), Request::Release("unknown".into())]
+    {
+        world.ask(ROVER, request);
+    }
+    assert_eq!((held(world), are_saved(world)), (vec![], vec![true, true, false, false, false, false]));
+    world.boot(ROVER);
+    assert_eq!((held(world), are_saved(world)), (vec![], vec![true]));
+    assert_eq!(call(world, RIVAL, Request::Mine), Outcome::Mine(Vec::new()));
+    assert_eq!(call(world, RIVAL, claim()), Outcome::AlreadyCompleted { by: ROVER });
+    assert_eq!(are_saved(world), []);
+
+    world.swap_disk(ROVER, Disk::default().showing(DiskState::Behind));
+    world.boot(ROVER);
+    assert_eq!(world.claims(ROVER).held(), None);
+}
