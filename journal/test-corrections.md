@@ -667,3 +667,15 @@ and sets the stamp to the last time that strace saw synced. Its demand is unchan
 
 - `another_device_is_a_copy_unless_the_kernel_has_booted_again` and `sleeps_need_no_evidence_and_lost_disks_only_one_piece` demanded the same fencing number after a reboot without a witness. They now demand the exact [renewed](endings-and-renewals.md) number there, and the same one elsewhere. The claims' oracle allows a higher number only after such a boot, and then demands it.
 - `what_changes_on_one_machine_is_no_difference` let one shared card excuse another that differs, which is [the clone with the modem](bugs/claims/shared-modem-address-hides-clone.md). `two_of_a_board_a_disk_and_a_built_in_card_outweigh_a_swapped_radio` replaces that case.
+
+## The bridge's last five known issues
+
+These need a second reader.
+
+| test | change |
+| --- | --- |
+| `bridge-repeats-to-neighbour-in-process` | `--once` asked for what [ROS cannot do](bugs/bridge/bridge-repeats-to-neighbour-in-process.md), and is gone. The script also demands the log's line now. |
+| `bridge-acknowledges-before-fsync` | It asked for [the impossible](bugs/bridge/bridge-acknowledges-before-fsync.md). It now demands all other messages, and that the log names just the lost ones. |
+| `a_stop_during_a_history_neither_loses_nor_repeats_it` | It demanded that a stop saves doubted messages, which repeated histories. `bridge-keeps-doubted-messages`, `bridge-repeats-slow-history --brief` and two tests in `outbox.rs` replace it. |
+| `the_file_keeps_the_last_marks_and_stays_small` | Its successor has 30 publishers, and allows the file its new 8 MiB. |
+| `bridge-stays-deaf-on-localhost-range`, `bridge-restart-ends-busy-subscriber-on-older-latch` | Stricter: both directions, a silent radio and no loss to another program; all four messages, with at most two repeats. |

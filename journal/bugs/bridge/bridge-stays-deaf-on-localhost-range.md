@@ -20,3 +20,4 @@ Two hazards went with it:
 A robot with its own `FASTDDS_ENVIRONMENT_FILE` no longer gets the turn, and neither does one with its own profile and that range, or Humble with `ROS_LOCALHOST_ONLY`. The log has an error then.
 
 **Test.** `bridge-stays-deaf-on-localhost-range`, which fails without the fix, also with `--mixed`. It counts the packets that reach the radio.
+By hand, a preloaded `set_listener` that blocks at its first call stood in for the spin. The bridge went on saving, and ended 3 s after SIGTERM. The real spin was not reproduced.
