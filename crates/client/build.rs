@@ -9,6 +9,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute("PendingClaim", "#[derive(serde::Serialize)]")
         .type_attribute("Roster", "#[derive(serde::Serialize)]")
         .type_attribute("Teammate", "#[derive(serde::Serialize)]")
+        .type_attribute("Debt", "#[derive(serde::Serialize)]")
+        .type_attribute("TeamLink", "#[derive(serde::Serialize)]")
         .type_attribute("Hearing", "#[derive(serde::Serialize)]")
         .type_attribute("Backlog", "#[derive(serde::Serialize)]")
         .compile_fds(descriptors)?;

@@ -4,10 +4,10 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use rille_client::Client;
-use rille_client::proto::TeamStatus;
+use rille_client::proto::{TeamStatus, Teammate, teammate};
 use rille_types::DurationText;
 
-use super::client::{Output, Target};
+use super::client::{Output, Target, team::is_cut_off};
 
 /// A node's word that is no older than this needs no wait, and how often to look for newer ones.
 const FRESH: Duration = Duration::from_secs(5);
@@ -16,7 +16,7 @@ const POLL: Duration = Duration::from_millis(200);
 /// Show a node's links, what it owes each peer, and what is wrong
 #[derive(clap::Args)]
 pub struct Args {
-    /// Show every node's links and backlogs instead, however far away it is
+    /// Show every node's state, links and backlogs instead, however far away it is
     #[arg(long)]
     team: bool,
     /// How long to wait for news of all nodes
@@ -43,7 +43,10 @@ async fn team_status(client: &Client, wait: Duration) -> rille_client::Result<Te
     loop {
         let (team, waited) = (client.team_status().await?, started.elapsed());
         let is_fresh = |age| Duration::from_millis(age) <= waited + FRESH;
-        if waited >= wait || team.nodes.iter().all(|node| node.age_ms.is_some_and(is_fresh)) {
+        let is_settled = |node: &Teammate| {
+            is_cut_off(node) || node.state() == teammate::State::Up && node.age_ms.is_some_and(is_fresh)
+        };
+        if waited >= wait || team.nodes.iter().all(is_settled) {
             return Ok(team);
         }
         tokio::time::sleep(POLL).await;

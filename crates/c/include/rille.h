@@ -119,6 +119,18 @@ typedef enum {
   RILLE_TASK_COMPLETED = 4,
 } rille_task_state;
 
+// Whether records can get to a node.
+typedef enum {
+  // The word that would tell has yet to come.
+  RILLE_REACH_UNKNOWN = 0,
+  // A chain of links leads to it.
+  RILLE_REACH_UP = 1,
+  // A node in reach hears it, but it has no link that works both ways.
+  RILLE_REACH_ONE_WAY = 2,
+  // Nobody in reach hears it.
+  RILLE_REACH_NONE = 3,
+} rille_reach;
+
 // How a wait for a teammate ended.
 typedef enum {
   // The teammate has fsynced the record.
@@ -363,21 +375,26 @@ typedef struct {
   uint64_t bytes;
 } rille_backlog;
 
-// A node's last word on itself.
+// A node's state, and its last word on itself.
 typedef struct {
   const char *node;
-  // It said so at most this long ago. With UINT64_MAX no word has come, and all that follows is empty.
+  // It said so at most this long ago. With UINT64_MAX no word has come, and what it says is empty.
   uint64_t age_ms;
   // Its release.
   const char *version;
-  // The 24 nodes that it hears best.
+  // The 64 nodes that it hears best.
   const rille_hearing *hears;
   size_t hears_count;
   // Its six largest backlogs.
   const rille_backlog *waiting;
   size_t waiting_count;
-  // The time in reach that the slowest node needs for those.
+  // The time that the slowest node needs, of those to which they flow.
   uint64_t drain_ms;
+  // What keeps some of them from flowing, in a few words. Empty if nothing does.
+  const char *blocked;
+  rille_reach reach;
+  // The age of the newest sign that it runs, or UINT64_MAX.
+  uint64_t seen_ms;
 } rille_teammate;
 
 // Every node that is not retired, this one too.
@@ -648,8 +665,10 @@ int rille_watch_fd(const rille_watch *watch);
 // Frees a watch. It does nothing with NULL. Any thread, once no other is in a call on this watch.
 void rille_watch_close(rille_watch *watch);
 
-// Gives each node's last word at once, and has the team send news for a minute. Free it with `rille_free`. Any thread.
-rille_code rille_team_status(const rille_client *client, int32_t timeout_ms, const rille_teammates **team);
+// Gives each node's state and last word at once, and has the team send news for a minute. Free it with `rille_free`. Any thread.
+rille_code rille_team_status(const rille_client *client,
+                             int32_t timeout_ms,
+                             const rille_teammates **team);
 
 // Has the team send some values first, until the want is freed with `rille_want_close`. The `keys` come in their order.
 // Those that start with any of `prefixes` follow, the newest value first. The type must be `latest`, and not

@@ -1,8 +1,9 @@
-//! What every node of the team has last said of itself.
+//! The state of every node of the team, and what it has last said of itself.
 
 use std::ffi::c_char;
 
 use rille_client::proto;
+use rille_client::proto::teammate::State;
 
 use crate::arguments::required;
 use crate::client::Client;
@@ -25,33 +26,72 @@ pub struct Backlog {
     pub bytes: u64,
 }
 
-/// A node's last word on itself.
+/// Whether records can get to a node.
+#[repr(C)]
+pub enum Reach {
+    /// The word that would tell has yet to come.
+    RilleReachUnknown = 0,
+    /// A chain of links leads to it.
+    RilleReachUp = 1,
+    /// A node in reach hears it, but it has no link that works both ways.
+    RilleReachOneWay = 2,
+    /// Nobody in reach hears it.
+    RilleReachNone = 3,
+}
+
+/// A node's state, and its last word on itself.
 #[repr(C)]
 pub struct Teammate {
     pub node: *const c_char,
-    /// It said so at most this long ago. With UINT64_MAX no word has come, and all that follows is empty.
+    /// It said so at most this long ago. With UINT64_MAX no word has come, and what it says is empty.
     pub age_ms: u64,
     /// Its release.
     pub version: *const c_char,
-    /// The 24 nodes that it hears best.
+    /// The 64 nodes that it hears best.
     pub hears: *const Hearing,
     pub hears_count: usize,
     /// Its six largest backlogs.
     pub waiting: *const Backlog,
     pub waiting_count: usize,
-    /// The time in reach that the slowest node needs for those.
+    /// The time that the slowest node needs, of those to which they flow.
     pub drain_ms: u64,
+    /// What keeps some of them from flowing, in a few words. Empty if nothing does.
+    pub blocked: *const c_char,
+    pub reach: Reach,
+    /// The age of the newest sign that it runs, or UINT64_MAX.
+    pub seen_ms: u64,
 }
 
 impl Teammate {
     fn new(it: proto::Teammate, storage: &mut Storage) -> Self {
+        let reach = match it.state() {
+            State::Unknown => Reach::RilleReachUnknown,
+            State::Up => Reach::RilleReachUp,
+            State::OneWay => Reach::RilleReachOneWay,
+            State::OutOfReach => Reach::RilleReachNone,
+        };
+        let blocked = it.blocked.iter().map(|debt| format!("{}: {}", debt.node, debt.reason));
+        let (blocked, seen_ms) =
+            (storage.text(Vec::from_iter(blocked).join("; ")), it.seen_ms.unwrap_or(u64::MAX));
         let (hears, hears_count) = storage
             .array(it.hears, |link, storage| Hearing { node: storage.text(link.node), loss: link.loss });
         let (waiting, waiting_count) = storage
             .array(it.waiting, |of, storage| Backlog { kind: storage.text(of.r#type), bytes: of.bytes });
         let (node, version) = (storage.text(it.node), storage.text(it.version));
         let (age_ms, drain_ms) = (it.age_ms.unwrap_or(u64::MAX), it.drain_ms);
-        Self { node, age_ms, version, hears, hears_count, waiting, waiting_count, drain_ms }
+        Self {
+            node,
+            age_ms,
+            version,
+            hears,
+            hears_count,
+            waiting,
+            waiting_count,
+            drain_ms,
+            blocked,
+            reach,
+            seen_ms,
+        }
     }
 }
 
@@ -62,7 +102,7 @@ pub struct Teammates {
     pub count: usize,
 }
 
-/// Gives each node's last word at once, and has the team send news for a minute. Free it with `rille_free`. Any thread.
+/// Gives each node's state and last word at once, and has the team send news for a minute. Free it with `rille_free`. Any thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_team_status(
     client: Option<&Client>,

@@ -57,6 +57,7 @@ static void records() {
     EXPECT(status->peers[0].radio_count == 1 && status->peers[0].radios[0].radio == "radio"s);
     const auto team = lander.team_status();
     EXPECT(team.size() == 3 && team.begin()->version == std::string(rille_version()) && team.begin()->hears_count > 0);
+    EXPECT(team.begin()->reach == RILLE_REACH_UP && team.begin()->blocked == ""s);
 
     const auto binary = "\0\xff tile"s;
     const auto receipt = lander.write("map.coarse", "3/é", binary);

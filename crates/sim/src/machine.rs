@@ -130,6 +130,10 @@ impl Machine {
         self.process.as_ref().map(|process| process.node.status(self.clock.monotonic(now)))
     }
 
+    pub fn bulletins(&mut self, now: Time) -> Option<rille_core::Bulletins> {
+        self.process.as_mut().map(|process| process.node.bulletins(self.clock.monotonic(now)))
+    }
+
     /// The bytes of bulk that this boot has received and needed.
     pub fn useful_bytes(&self) -> u64 {
         self.process.as_ref().map_or(0, |process| process.node.counters().bulk_useful)

@@ -104,6 +104,13 @@ impl Simulation {
         self.crew.look(node).status(self.now)
     }
 
+    /// Asks a node for the whole team's status, as an operator would. `None` while it is not running.
+    pub fn bulletins(&mut self, node: NodeId) -> Option<rille_core::Bulletins> {
+        let mut bulletins = None;
+        self.crew.with(node, |machine| bulletins = machine.bulletins(self.now));
+        bulletins
+    }
+
     /// Gives a node another team file from its next start on. That may lack the last of the scenario's types.
     pub fn set_team(&mut self, node: NodeId, team: Team) {
         self.crew.with(node, |machine| machine.team = Arc::new(team));

@@ -8,7 +8,7 @@ pub mod saving;
 pub mod status;
 pub mod stdout;
 pub mod tasks;
-mod team;
+pub mod team;
 pub mod text;
 
 use std::io::{self, Write};

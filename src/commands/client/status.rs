@@ -82,13 +82,17 @@ pub fn voters(Roster { voters, majority, disk_faults, .. }: &Roster) -> String {
     format!("{majority} of {} decide, with disk_faults = {disk_faults}: {}", voters.len(), list(voters))
 }
 
-/// Who wants what. Of many keys it gives the first few.
-fn want_line(Wanted { node, kind, keys, prefixes }: &Wanted) -> String {
+fn want_line(wanted: &Wanted) -> String {
+    safe(format_args!("wanted   by {}, of {}: {}", wanted.node, wanted.kind, wanted_keys(wanted)))
+}
+
+/// What a node wants of a type. Of many keys it gives the first few.
+pub fn wanted_keys(Wanted { keys, prefixes, .. }: &Wanted) -> String {
     const KEYS_SHOWN: usize = 8;
     let more = (keys.len() > KEYS_SHOWN).then(|| format!("{} more keys", keys.len() - KEYS_SHOWN));
     let prefixes = prefixes.iter().map(|prefix| format!("{prefix}*"));
     let parts: Vec<_> = keys.iter().take(KEYS_SHOWN).cloned().chain(more).chain(prefixes).collect();
-    safe(format_args!("wanted   by {node}, of {kind}: {}", parts.join(", ")))
+    safe(parts.join(", "))
 }
 
 /// Why a request has no answer.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
+use rille_client::proto::TeamStatus;
 use rille_client::{Client, Status, Task};
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ const REFRESH: Duration = Duration::from_millis(500);
 /// A frozen node accepts calls and never answers. The keys must still work.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
-/// Watch a node's links, debts, airtime and claims
+/// Watch the team's reach, and a node's links, debts, airtime and claims
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -30,8 +31,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
         ensure!(io::stdout().is_terminal(), "`rille top` needs a terminal; try `rille status`");
-        let (status, tasks) = look(&client).await?;
-        let model = Model::new(Instant::now(), status, tasks);
+        let (status, team, tasks) = look(&client).await?;
+        let model = Model::new(Instant::now(), status, team, tasks);
         let interruption = rille_program::interruption()?;
         let mut terminal = ratatui::try_init()?;
         let result = tokio::select! {
@@ -43,8 +44,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-async fn look(client: &Client) -> rille_client::Result<(Status, Vec<Task>)> {
-    Ok((client.status().await?, client.claims().await?))
+async fn look(client: &Client) -> rille_client::Result<(Status, TeamStatus, Vec<Task>)> {
+    Ok((client.status().await?, client.team_status().await?, client.claims().await?))
 }
 
 async fn watch(client: &Client, mut model: Model, terminal: &mut DefaultTerminal) -> Result<()> {
@@ -61,7 +62,7 @@ async fn watch(client: &Client, mut model: Model, terminal: &mut DefaultTerminal
             }
         }
         match timeout(ANSWER_WITHIN, look(client)).await {
-            Ok(Ok((status, tasks))) => model.update(Instant::now(), status, tasks),
+            Ok(Ok((status, team, tasks))) => model.update(Instant::now(), status, team, tasks),
             _ => model.is_stale = true,
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use rille_client::proto::Counters;
 use rille_client::proto::task::State;
+use rille_client::proto::{Counters, TeamStatus};
 use rille_client::{Status, Task};
 
 /// Rates are averaged over this long, because a node sends in bursts.
@@ -16,6 +16,7 @@ pub const PACKET_HEADER_BYTES: u64 = 28;
 
 pub struct Model {
     pub status: Status,
+    pub team: TeamStatus,
     /// Those that are held come first.
     pub tasks: Vec<Task>,
     /// Whether the node has stopped answering since it gave `status`.
@@ -25,21 +26,26 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(now: Instant, status: Status, tasks: Vec<Task>) -> Self {
-        let mut model =
-            Self { status: Status::default(), tasks: Vec::new(), is_stale: false, samples: VecDeque::new() };
-        model.update(now, status, tasks);
+    pub fn new(now: Instant, status: Status, team: TeamStatus, tasks: Vec<Task>) -> Self {
+        let mut model = Self {
+            status: Status::default(),
+            team: TeamStatus::default(),
+            tasks: Vec::new(),
+            is_stale: false,
+            samples: VecDeque::new(),
+        };
+        model.update(now, status, team, tasks);
         model
     }
 
-    pub fn update(&mut self, now: Instant, status: Status, mut tasks: Vec<Task>) {
+    pub fn update(&mut self, now: Instant, status: Status, team: TeamStatus, mut tasks: Vec<Task>) {
         if status.boot != self.status.boot {
             self.samples.clear();
         }
         self.samples.push_front((now, status.counters.unwrap_or_default()));
         self.samples.truncate(HISTORY);
         tasks.sort_by_key(|task| (task.state() == State::Completed, task.state() == State::Free));
-        (self.status, self.tasks, self.is_stale) = (status, tasks, false);
+        (self.status, self.team, self.tasks, self.is_stale) = (status, team, tasks, false);
     }
 
     /// How fast a total has lately grown, a second.
@@ -84,13 +90,23 @@ mod tests {
     #[test]
     fn rates_cover_the_window_and_start_again_with_a_boot() {
         let start = Instant::now();
-        let mut model = Model::new(start, status(1, 0), Vec::new());
+        let mut model = Model::new(start, status(1, 0), TeamStatus::default(), Vec::new());
         for second in 1..=10 {
             let sent = 1_000_000 + 5000 * second;
-            model.update(start + Duration::from_secs(second), status(1, sent), Vec::new());
+            model.update(
+                start + Duration::from_secs(second),
+                status(1, sent),
+                TeamStatus::default(),
+                Vec::new(),
+            );
         }
         assert_eq!(model.share(model.rate(bytes_sent)), 0.5);
-        model.update(start + Duration::from_secs(11), status(2, 9_000_000), Vec::new());
+        model.update(
+            start + Duration::from_secs(11),
+            status(2, 9_000_000),
+            TeamStatus::default(),
+            Vec::new(),
+        );
         assert_eq!((model.rate(bytes_sent), model.share_history().count()), (0.0, 0));
     }
 }

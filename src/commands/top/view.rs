@@ -5,25 +5,26 @@ use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, LineGauge, Paragraph, RenderDirection, Row, Sparkline, Table, Wrap};
-use rille_client::proto::peer::Link;
 use rille_client::proto::task::State;
+use rille_client::proto::teammate;
 use unicode_width::UnicodeWidthStr;
 
 use super::model::{Model, PACKET_HEADER_BYTES, bytes_sent};
 use crate::commands::client::text::{percent, size};
-use crate::commands::client::{status, tasks};
+use crate::commands::client::{status, tasks, team};
 
 /// The lines that a box's border and a table's headings take.
 const TABLE_FRAME: u16 = 3;
 /// The columns of peers that a narrow screen leaves out, in this order: for this node, owed urgent, and drain.
 const DISPENSABLE_COLUMNS: [usize; 3] = [10, 4, 7];
+const LINK_COLUMN: usize = 1;
 
 pub fn draw(frame: &mut Frame, model: &Model) {
     let summary = summary(model);
     let width = usize::from(frame.area().width.max(1));
     let summary_height: usize = summary.iter().map(|line| line.width().div_ceil(width)).sum();
     let [top, peers, rest] = Layout::vertical([
-        Constraint::Max(summary_height.min(10) as u16),
+        Constraint::Max(summary_height.min(12) as u16),
         Constraint::Length(model.status.peers.len() as u16 + TABLE_FRAME),
         Constraint::Fill(1),
     ])
@@ -41,23 +42,31 @@ fn summary(model: &Model) -> Vec<Line<'static>> {
         Line::from(status::headline(&model.status)).bold(),
         Line::from(format!("disk     {}", status::disk(&model.status))),
         Line::from(format!("channel  {}", status::channel(&model.status))),
+        Line::from(format!("team     {}", team::census(&model.team))),
     ];
     if model.is_stale {
         lines.insert(0, Line::from("The node does not answer. This is its last status.").red().reversed());
     }
+    lines.extend(team::alarms(&model.team).into_iter().map(|alarm| Line::from(alarm).red()));
     lines.extend(status::concerns(&model.status).map(|concern| Line::from(concern).yellow()));
     lines
 }
 
 fn draw_peers(frame: &mut Frame, area: Rect, model: &Model) {
     let rows = model.status.peers.iter().map(|peer| {
-        let colour = match peer.link() {
-            Link::Up => Color::Green,
-            Link::OneWay => Color::Yellow,
-            Link::Down => Color::Red,
-            Link::Retired | Link::Unspecified => Color::DarkGray,
+        let (mut cells, judged) =
+            (status::peer_row(peer), model.team.nodes.iter().find(|it| it.node == peer.node));
+        // A teammate beyond the neighbours is not down.
+        if let Some(far) = judged.filter(|node| node.hops > Some(1)) {
+            cells[LINK_COLUMN] = team::reach(far);
+        }
+        let colour = match judged.map(|node| node.state()) {
+            Some(teammate::State::Up) => Color::Green,
+            Some(teammate::State::OneWay) => Color::Yellow,
+            Some(teammate::State::OutOfReach) => Color::Red,
+            Some(teammate::State::Unknown) | None => Color::DarkGray,
         };
-        (status::peer_row(peer), colour)
+        (cells, colour)
     });
     let (rows, block): (Vec<_>, _) = (rows.collect(), Block::bordered().title(" Peers "));
     let mut widths = column_widths(status::PEER_HEADINGS, &rows);
@@ -155,7 +164,7 @@ mod tests {
 
     use ratatui::Terminal;
     use ratatui::backend::TestBackend;
-    use rille_client::proto::{Peer, Waiting};
+    use rille_client::proto::{Peer, TeamStatus, Teammate, Waiting, peer::Link};
     use rille_client::{Status, Task};
 
     use super::*;
@@ -171,7 +180,10 @@ mod tests {
         let task = Task { name: "pit\x1b[2J".into(), state: State::Held.into(), node: "me".into(), fence: 7 };
         let status =
             Status { peers: vec![peer], problems: vec!["the MTU is too high".into()], ..Default::default() };
-        let model = Model::new(Instant::now(), status, vec![task]);
+        let away =
+            Teammate { node: "mule".into(), state: teammate::State::OutOfReach.into(), ..Default::default() };
+        let team = TeamStatus { nodes: vec![away], links: Vec::new() };
+        let model = Model::new(Instant::now(), status, team, vec![task]);
         let mut terminal = Terminal::new(TestBackend::new(width, height)).unwrap();
         terminal.draw(|frame| draw(frame, &model)).unwrap();
         terminal.backend().to_string()
@@ -186,6 +198,7 @@ mod tests {
             "7.5 MB",
             "42.0 s ago",
             "the MTU is too high",
+            "Out of reach: mule.",
             r"pit\u{1b}[2J",
             "1 of 1 held",
             "out bulk",

@@ -1,88 +1,60 @@
-// Who hears whom: the links that are up and that have gone, and a picture of them.
+// A picture of who hears whom.
 
-import { named, size, span, svg } from "./parts.js";
+import { svg } from "./parts.js";
 
-const [WIDTH, HEIGHT, MARGIN] = [600, 340, 40];
-const POOR_LOSS = 0.25;
-// A link that has gone is shown for this long, or for as long as an end of it is out of reach.
-const GONE_MS = 120e3;
-// The rounds of the layout. It has settled by then with 128 nodes.
-const ROUNDS = 200;
+// A larger team gets smaller dots, and the page's whole width.
+export const CROWD = 16;
+const [MARGIN, LABEL_HEIGHT] = [26, 14];
+// The rounds of the layout's two steps. Both have settled by then with 128 nodes.
+const ROUNDS = 100;
+const LONGEST_LABEL = 24;
 
-const links = new Map();
-let layout = { of: "", places: new Map() };
+let layout = { of: "", points: [] };
+const ruler = new OffscreenCanvas(1, 1).getContext("2d");
+ruler.font = "bold 12px system-ui, sans-serif";
 
-// A node's word counts as old after this long.
-const OLD_MS = 30e3;
-export const isFresh = (node) => node.age_ms !== null && node.age_ms < OLD_MS;
+const sum = (values) => values.reduce((total, value) => total + value, 0);
+const spread = (values) => Math.max(...values) - Math.min(...values);
 
-// What the latest words of a link's two ends say of it, or null if they say nothing.
-function judge(link, ends, now) {
-  const words = ends.map((node, end) => {
-    const heard = node.hears.find((it) => it.node === ends[1 - end].node);
-    return { heard, denies: !heard && node.age_ms !== null && !node.hears_more, at: now - node.age_ms, isFresh: isFresh(node) };
-  });
-  words.forEach(({ heard, denies, at }, end) => {
-    if (heard) [link.heardAt[end], link.lostAt[end]] = [at, null];
-    else if (denies && link.heardAt[end]) link.lostAt[end] ??= at;
-  });
-  // Only a word from after one end has lost the other shows that it still works one way.
-  const claims = words.filter(({ heard, at }) => heard && at >= Math.max(...link.lostAt));
-  if (!claims.length) return link.lostAt.some(Boolean) ? { state: "gone" } : null;
-  const isDenied = words.some((word) => word.denies && word.isFresh);
-  if (!claims.some((word) => word.isFresh)) return { state: "unknown", mayBeUp: !isDenied };
-  return { state: isDenied || claims.some(({ heard }) => heard.loss >= POOR_LOSS) ? "poor" : "up", mayBeUp: true };
+// The hops between all nodes. Those without a way between them are put just beyond the furthest.
+function distances(count, pairs) {
+  const hops = Array.from({ length: count }, (_, from) => Array.from({ length: count }, (_, to) => from === to ? 0 : Infinity));
+  for (const [a, b] of pairs) hops[a][b] = hops[b][a] = 1;
+  hops.forEach((onward, via) => hops.forEach((row) => onward.forEach((rest, to) => { row[to] = Math.min(row[to], row[via] + rest); })));
+  const apart = 1 + Math.max(...hops.flat().filter(Number.isFinite)) / 2;
+  return hops.map((row) => row.map((it) => Number.isFinite(it) ? it : apart));
 }
 
-// Follows the nodes' latest word. Marks each node that `me` is known to have no way to, and returns the links.
-export function follow(nodes, me, now) {
-  const byName = new Map(nodes.map((node) => [node.node, node]));
-  for (const node of nodes) {
-    for (const { node: other } of node.hears) {
-      const ends = [node.node, other].sort();
-      const key = JSON.stringify(ends);
-      if (!links.has(key)) links.set(key, { ends, heardAt: [0, 0], lostAt: [null, null] });
+// Classical scaling, by power iteration: the two directions in which the nodes lie furthest apart. It never twists a grid.
+function principalAxes(hops) {
+  const squares = hops.map((row) => row.map((it) => it * it));
+  const centred = (vector, mean = sum(vector) / vector.length) => vector.map((it) => it - mean);
+  const dot = (a, b) => sum(a.map((it, at) => it * b[at]));
+  const axes = [];
+  for (const start of [Math.cos, Math.sin]) {
+    let [axis, length] = [centred(hops.map((_, at) => start(at * 2.4))), 1];
+    for (let round = 0; round < ROUNDS; round++) {
+      // The added part keeps the direction from flipping where the hops fit no plane.
+      let next = centred(squares.map((row, at) => -dot(row, axis) / 2 + axis[at] * hops.length / 4));
+      for (const [first] of axes) next = ((share) => next.map((it, at) => it - share * first[at]))(dot(next, first));
+      length = Math.hypot(...next) || 1;
+      axis = next.map((it) => it / length);
     }
+    axes.push([axis, Math.sqrt(length)]);
   }
-  const judged = [...links.values()].flatMap((link) => {
-    const ends = link.ends.map((name) => byName.get(name));
-    const verdict = ends.every(Boolean) && judge(link, ends, now);
-    return verdict ? { ends: link.ends, upAt: Math.max(...link.heardAt), ...verdict } : [];
-  });
-  const reached = hops(me, judged.filter((link) => link.mayBeUp));
-  // Anybody may be behind a node that has yet to speak.
-  const isKnown = nodes.every((node) => node.age_ms !== null || !reached.has(node.node));
-  nodes.forEach((node) => { node.isAway = isKnown && !reached.has(node.node); });
-  return judged.flatMap((link) => {
-    const ends = link.ends.filter((name) => !byName.get(name).isAway).length;
-    if (link.state === "gone" && ends === 2 && now - link.upAt > GONE_MS) return [];
-    return { ...link, isBorder: ends === 1, state: ends === 0 && link.state !== "gone" ? "unknown" : link.state };
-  });
-}
-
-function hops(start, among) {
-  const found = new Map([[start, 0]]);
-  for (const [name, count] of found) {
-    for (const { ends } of among) {
-      if (ends.includes(name)) ends.filter((end) => !found.has(end)).forEach((end) => found.set(end, count + 1));
-    }
-  }
-  return found;
+  return hops.map((_, at) => axes.map(([axis, length]) => axis[at] * length));
 }
 
 // Stress majorisation: moves each node to where its distances best match its hops.
-function arrange(names, shown) {
-  const distances = names.map((name) => hops(name, shown));
-  const apart = 1 + Math.max(...distances.flatMap((row) => [...row.values()])) / 2;
-  const far = [...distances[0].keys()].at(-1);
-  const points = names.map((_, index) => [(distances[index].get(far) ?? apart) + Math.cos(index * 2.4), Math.sin(index * 2.4)]);
-  for (let round = 0; round < ROUNDS && names.length > 1; round++) {
+function arrange(count, pairs) {
+  const hops = distances(count, pairs);
+  const points = principalAxes(hops).map(([x, y], at) => [x + Math.cos(at * 2.4) / 20, y + Math.sin(at * 2.4) / 20]);
+  for (let round = 0; round < ROUNDS && count > 1; round++) {
     points.forEach((point, index) => {
       let [x, y, weights] = [0, 0, 0];
       points.forEach((other, at) => {
         if (at === index) return;
-        // A little under the hops, so that a long line curls up to fit.
-        const wanted = (distances[index].get(names[at]) ?? apart) ** 0.75;
+        const wanted = hops[index][at];
         const [weight, stretch] = [wanted ** -2, wanted / (Math.hypot(point[0] - other[0], point[1] - other[1]) || 1)];
         x += weight * (other[0] + (point[0] - other[0]) * stretch);
         y += weight * (other[1] + (point[1] - other[1]) * stretch);
@@ -91,33 +63,61 @@ function arrange(names, shown) {
       points[index] = [x / weights, y / weights];
     });
   }
-  const fit = (axis, room) => {
-    const values = points.map((point) => point[axis]);
-    const [least, most] = [Math.min(...values), Math.max(...values)];
-    return values.map((value) => room / 2 + (value - (least + most) / 2) * (room - 2 * MARGIN) / Math.max(most - least, 1));
-  };
-  const [xs, ys] = [fit(0, WIDTH), fit(1, HEIGHT)];
-  return new Map(names.map((name, index) => [name, [xs[index], ys[index]]]));
+  return points;
 }
 
-// Long names tend to differ at their ends.
-const shortened = ([...letters]) => (letters.length > 13 ? [...letters.slice(0, 5), "\u2026", ...letters.slice(-7)] : letters).join("");
-const caption = (node) => node.age_ms === null ? "no word yet" : !isFresh(node) ? `${span(node.age_ms)} ago` : node.bytes ? size(node.bytes) : "";
-
-export function draw(nodes, shown, me) {
-  const names = nodes.map((node) => node.node);
-  const of = JSON.stringify([names, shown.map((link) => link.ends)]);
-  if (layout.of !== of) layout = { of, places: arrange(names, shown) };
-  const isCrowded = nodes.length > 16;
-  const lines = shown.map(({ ends, state }) => {
-    const [[x1, y1], [x2, y2]] = ends.map((name) => layout.places.get(name));
-    return svg("line", { class: state, x1, y1, x2, y2 }, svg("title", {}, `${ends.map(named).join(" and ")}: ${state}`));
+// The places in pixels, and the picture's height. On a phone its long side runs down the screen.
+function fit(points, width) {
+  const isUpright = width < 500;
+  const axes = (isUpright ? [1, 0] : [0, 1]).map((axis) => points.map((point) => point[axis]));
+  const [wide, high] = axes.map((values) => Math.max(spread(values), 1));
+  const height = Math.min(Math.max(width * high / wide, 160, 60 * Math.sqrt(points.length)), isUpright ? 700 : points.length > CROWD ? 520 : 340);
+  const [xs, ys] = axes.map((values, axis) => {
+    const [room, extent, margin] = axis ? [height, high, MARGIN] : [width, wide, MARGIN * 1.6];
+    const middle = Math.min(...values) + spread(values) / 2;
+    // The first node lies to the left, or at the top.
+    const sign = values[0] > middle ? -1 : 1;
+    return values.map((value) => Math.round(room / 2 + sign * (value - middle) * (room - 2 * margin) / extent));
   });
-  const dots = nodes.toSorted((a, b) => (b.role === "relay") - (a.role === "relay")).map((node) => svg("g",
-    { class: node.node === me ? "me" : isFresh(node) && !node.isAway ? "" : "old", transform: `translate(${layout.places.get(node.node)})` },
-    svg("circle", { r: (isCrowded ? 5 : 9) - (node.role === "relay" ? 1 : 0) }, svg("title", {}, named(node.node))),
-    // The names of dozens of relays would hide the robots'.
-    isCrowded && node.role === "relay" ? [] : svg("text", { y: isCrowded ? -8 : -14 }, named(shortened(node.node))),
-    isCrowded ? [] : svg("text", { y: 24 }, caption(node))));
-  return svg("svg", { class: isCrowded ? "mesh crowded" : "mesh", viewBox: `0 0 ${WIDTH} ${HEIGHT}` }, lines, dots);
+  return [xs.map((x, at) => [x, ys[at]]), height];
+}
+
+// Puts each name above or below its dot, or leaves it to the tooltip if both places are taken.
+function labels(nodes, places, me, width, radius) {
+  const rank = (node) => node.state === "out-of-reach" || node.state === "one-way" ? Number(!node.witnesses.length) : node.node === me ? 0 : 2 + (node.role === "relay");
+  const taken = [];
+  return nodes.toSorted((a, b) => rank(a) - rank(b)).flatMap((node) => {
+    const letters = [...node.label];
+    const text = letters.length > LONGEST_LABEL ? [...letters.slice(0, 11), "\u2026", ...letters.slice(-12)].join("") : node.label;
+    const [[centre, middle], half] = [places.get(node.node), ruler.measureText(text).width / 2 + 2];
+    const x = Math.min(Math.max(centre, half), width - half);
+    const isFree = (y) => taken.every((other) => Math.abs(other.x - x) >= other.half + half || Math.abs(other.y - y) >= LABEL_HEIGHT);
+    const y = [middle - radius - 4, middle + radius + 12].find(isFree);
+    if (y === undefined) return [];
+    taken.push({ x, y, half });
+    return svg("text", { class: node.node === me ? "me" : node.state, x, y }, text);
+  });
+}
+
+function line({ ends, state, evidence }, places) {
+  const [[x1, y1], [x2, y2]] = ends.map((name) => places.get(name));
+  const [x, y, angle] = [(x1 + 2 * x2) / 3, (y1 + 2 * y2) / 3, Math.atan2(y2 - y1, x2 - x1)];
+  const barb = (turn) => `M${x},${y}l${-9 * Math.cos(angle + turn)},${-9 * Math.sin(angle + turn)}`;
+  const arrow = state === "one-way" ? barb(0.5) + barb(-0.5) : "";
+  return svg("path", { class: `link ${state}`, d: `M${x1},${y1}L${x2},${y2}${arrow}` }, svg("title", {}, evidence));
+}
+
+export function draw(nodes, links, me, width) {
+  const names = nodes.map((node) => node.node);
+  const pairs = links.map(({ ends }) => ends.map((name) => names.indexOf(name)).sort());
+  const of = JSON.stringify([names, pairs]);
+  if (layout.of !== of) layout = { of, points: arrange(names.length, pairs) };
+  const [points, height] = fit(layout.points, width);
+  const places = new Map(names.map((name, at) => [name, points[at]]));
+  const radius = nodes.length > CROWD ? 6 : 9;
+  const dots = nodes.map(({ state, role, evidence }, at) =>
+    svg("circle", { class: state, cx: points[at][0], cy: points[at][1], r: radius - (role === "relay" ? 1.5 : 0) }, svg("title", {}, evidence)));
+  const lines = links.toSorted((a, b) => (b.state === "up") - (a.state === "up")).map((link) => line(link, places));
+  return svg("svg", { class: links.length > 60 ? "mesh dense" : "mesh", viewBox: `0 0 ${width} ${height}` },
+    svg("g", {}, lines), svg("g", {}, dots), svg("g", {}, labels(nodes, places, me, width, radius)));
 }

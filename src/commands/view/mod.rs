@@ -1,7 +1,10 @@
 //! `rille view`
 
+mod content;
+
 use std::net::{IpAddr, SocketAddr};
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,9 +16,10 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use rille_client::Client;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::client::{Printable, Target};
+use self::content::{TaskOrder, content};
+use super::client::Target;
 
 /// A frozen node accepts calls and never answers.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -26,6 +30,14 @@ const FILES: [(&str, &str, &str); 5] = [
     ("/mesh.js", "text/javascript", include_str!("mesh.js")),
     ("/parts.js", "text/javascript", include_str!("parts.js")),
 ];
+
+#[derive(Clone)]
+struct Server {
+    client: Client,
+    order: Arc<Mutex<TaskOrder>>,
+    /// Whether it listens only on the loopback address.
+    is_private: bool,
+}
 
 /// Serve a live page of the whole team: its mesh, backlogs, air, claims, wants and files
 #[derive(clap::Args)]
@@ -50,36 +62,51 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 get(([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, "default-src 'self'")], text)),
             )
         });
-        let routes =
-            routes.route("/team.json", get(answer)).with_state((client, args.listen.ip().is_loopback()));
+        let server = Server { client, order: Arc::default(), is_private: args.listen.ip().is_loopback() };
+        let routes = routes.route("/team.json", get(answer)).with_state(server.clone());
         tokio::select! {
             ended = axum::serve(listener, routes).into_future() => ended?,
+            () = server.follow_tasks() => {}
             () = stop => {}
         }
         Ok(ExitCode::SUCCESS)
     })
 }
 
-async fn answer(State((client, is_private)): State<(Client, bool)>, headers: HeaderMap) -> Response {
+async fn answer(State(server): State<Server>, headers: HeaderMap) -> Response {
     // Otherwise any web page could read it, by pointing its own name at the loopback address.
     let is_local =
         |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     let authority = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    if is_private && !authority.is_some_and(|authority| is_local(authority.host())) {
+    if server.is_private && !authority.is_some_and(|authority| is_local(authority.host())) {
         return (StatusCode::FORBIDDEN, "open this page as localhost, or by its address").into_response();
     }
-    match tokio::time::timeout(ANSWER_WITHIN, snapshot(&client)).await {
+    match tokio::time::timeout(ANSWER_WITHIN, server.snapshot()).await {
         Ok(Ok(snapshot)) => ([(CONTENT_TYPE, "application/json")], snapshot.to_string()).into_response(),
         Ok(Err(cause)) => (StatusCode::SERVICE_UNAVAILABLE, cause.to_string()).into_response(),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "the node does not answer").into_response(),
     }
 }
 
-async fn snapshot(client: &Client) -> rille_client::Result<Value> {
-    let (status, team, claims) = tokio::try_join!(client.status(), client.team_status(), client.claims())?;
-    // Files can be held up while all else works.
-    let transfers =
-        client.transfers().await.ok().map(|files| files.iter().map(Printable::json).collect::<Value>());
-    let claims: Value = claims.iter().map(Printable::json).collect();
-    Ok(json!({"status": status.json(), "nodes": team.nodes, "claims": claims, "transfers": transfers}))
+impl Server {
+    async fn snapshot(&self) -> rille_client::Result<Value> {
+        let client = &self.client;
+        let (status, team, claims) =
+            tokio::try_join!(client.status(), client.team_status(), client.claims())?;
+        // Files can be held up while all else works.
+        let transfers = client.transfers().await.ok();
+        Ok(content(&status, &team, claims, &self.order.lock().expect("no holder panics"), transfers))
+    }
+
+    /// Never ends. The page itself says when the node is away.
+    async fn follow_tasks(&self) {
+        loop {
+            if let Ok(mut watch) = self.client.watch_claims().await {
+                while let Ok(task) = watch.next().await {
+                    self.order.lock().expect("no holder panics").note(task);
+                }
+            }
+            tokio::time::sleep(ANSWER_WITHIN).await;
+        }
+    }
 }

@@ -1,101 +1,91 @@
-// Asks for the team's state once a second, and fills the page with it.
+// Asks for the team's state once a second, and draws it. `content.rs` has judged and worded all of it.
 
 import * as mesh from "./mesh.js";
-import { chart, html, named, percent, size, span, table } from "./parts.js";
+import { chart, html, percent, show, size, span, table } from "./parts.js";
 
 const [REFRESH_MS, ANSWER_MS, HISTORY_MS] = [1e3, 5e3, 600e3];
 const CLASSES = { header_bytes: "headers", control_bytes: "control", urgent_bytes: "time-sensitive", bulk_bytes: "bulk" };
+const HEADINGS = {
+  nodes: ["Node", "Role", "State", "As of", "Version", "Waiting", "Drain", "Links, with loss"],
+  claims: ["Task", "State", "Node", "Fence"],
+  wants: ["Node", "Type", "Keys"],
+  transfers: ["Type", "File", "ID", "Size", "From", "To", "Done", "State"],
+};
+// A table starts with so many rows, and each click shows more.
+const ROWS = 50;
 
-const history = { backlogs: [], air: [] };
-// For each node, its last two words that were some seconds apart.
-const words = new Map();
-let answeredAt = null;
+// The charts' samples, each node's last two words that were some seconds apart, and the tables' lengths. They outlast a reload.
+let kept = JSON.parse(sessionStorage.getItem("kept"));
+addEventListener("pagehide", () => sessionStorage.setItem("kept", JSON.stringify(kept)));
+let [last, answeredAt] = [null, null];
 
-// What has not changed stays, and so does a selection in it.
-function show(id, ...children) {
-  const [before, after] = [document.getElementById(id), html("div", {}, children)];
-  if (before.innerHTML !== after.innerHTML) before.replaceChildren(...after.childNodes);
-}
-
-const alert = (lines) => show("alerts", ...lines.map((line) => html("p", {}, line)));
-const some = (names) => names.length > 6 ? `${names.slice(0, 5).join(", ")} and ${names.length - 5} more` : names.join(", ");
-const backlog = (node) => node.waiting.map(({ type, bytes }) => `${size(bytes)} of ${named(type)}`).join(", ");
+const alert = (lines) => show("alerts", lines.map((line) => html("p", {}, line)));
+const widthOf = (id) => document.getElementById(id).clientWidth;
 
 function record(samples, time, values) {
-  samples.push({ time, values: new Map(values) });
+  samples.push({ time, values });
   while (samples[0].time < time - HISTORY_MS) samples.shift();
-  return samples;
 }
 
 function airShares(nodes, now, rate) {
   const pairs = nodes.flatMap((node) => {
-    const word = { ...node, time: now - node.age_ms };
-    const [, last] = words.get(node.node) ?? [];
-    if (!last || word.time - last.time > 3 * REFRESH_MS) words.set(node.node, [last, word]);
-    return words.get(node.node)[0] ? [words.get(node.node)] : [];
+    const word = { counts: Object.keys(CLASSES).map((key) => node[key]), time: now - node.age_ms };
+    const key = `of ${node.node}`;
+    const [, before] = kept.words[key] ?? [];
+    if (!before || word.time - before.time > 3 * REFRESH_MS) kept.words[key] = [before, word];
+    return kept.words[key][0] ? [kept.words[key]] : [];
   });
   // A restart sets a node's counts back.
-  const share = (key, [first, last]) => Math.max(0, last[key] - first[key]) * 8e3 / (last.time - first.time) / rate;
-  return Object.entries(CLASSES).map(([key, name]) => [name, pairs.reduce((sum, pair) => sum + share(key, pair), 0)]);
+  const share = (at, [first, second]) => Math.max(0, second.counts[at] - first.counts[at]) * 8e3 / (second.time - first.time) / rate;
+  return pairs.length ? Object.values(CLASSES).map((name, at) => [name, pairs.reduce((sum, pair) => sum + share(at, pair), 0)]) : [];
 }
 
-function troubles(status, nodes, links, now) {
-  const away = nodes.filter((node) => node.isAway);
-  const isAway = (name) => away.some((node) => node.node === name);
-  const gone = links.filter((link) => link.state === "gone" && link.isBorder);
-  const owed = status.peers.filter((peer) => isAway(peer.node)).map((peer) => ({ ...peer, bytes: peer.owed_bytes.mission_critical + peer.owed_bytes.key }));
-  const owing = nodes.filter((node) => !node.isAway && node.node !== status.node && isAway(node.slowest));
-  const largest = (among) => among.filter((node) => node.bytes).sort((a, b) => b.bytes - a.bytes).slice(0, 2);
-  const sentences = [
-    `Out of reach: ${some(away.map((node) => named(node.node)))}.`,
-    gone.length ? `Gone: ${some(gone.map(({ ends, upAt }) => `the link of ${ends.map(named).join(" and ")}, for ${span(now - upAt)}`))}.` : [],
-    largest(owed).map((peer) => `${named(status.node)} holds ${size(peer.bytes)} for ${named(peer.node)}.`),
-    largest(owing).map((node) => `${named(node.node)} holds ${backlog(node)}, and needs longest for ${named(node.slowest)}.`),
-    largest(away).map((node) => `${named(node.node)} held ${backlog(node)}, ${span(node.age_ms)} ago.`),
-  ];
-  return away.length ? [sentences.flat().join(" ")] : [];
+function sample({ team, node, nodes, rate_bps }, now) {
+  const of = JSON.stringify([team, node]);
+  if (kept?.of !== of) kept = { of, backlogs: [], air: [], words: {}, lengths: {} };
+  const current = nodes.filter((it) => it.state === "up" && it.age_ms !== null);
+  const backlogs = current.map((it) => [it.label, it.waiting.reduce((sum, { bytes }) => sum + bytes, 0)]);
+  record(kept.backlogs, now, backlogs);
+  record(kept.air, now, airShares(current, now, rate_bps));
 }
 
-function silences(nodes) {
-  const silent = nodes.filter((node) => !node.isAway && !mesh.isFresh(node)).sort((a, b) => b.age_ms - a.age_ms);
-  const since = (node) => `${named(node.node)} ${node.age_ms === null ? "yet" : `for ${span(node.age_ms)}`}`;
-  return silent.length ? [`No word from ${some(silent.map(since))}.`] : [];
+function render({ team, node, nodes, links, alarms, problems, census, rows }) {
+  document.title = `Team ${team}`;
+  show("title", html("span", {}, `Team ${team}, as ${nodes.find((it) => it.node === node)?.label ?? "a retired node"} sees it`));
+  alert([...alarms, ...problems]);
+  show("census", census);
+  document.getElementById("picture").classList.toggle("wide", nodes.length > mesh.CROWD);
+  show("mesh", mesh.draw(nodes, links, node, widthOf("mesh")));
+  show("backlogs", chart(kept.backlogs, size, 1e3, widthOf("backlogs")));
+  show("air", chart(kept.air, percent, 0.1, widthOf("air")));
+  for (const [id, headings] of Object.entries(HEADINGS)) {
+    show(id, rows[id] ? table(headings, rows[id], kept.lengths[id] ?? ROWS) : "Files are held up.");
+  }
 }
 
-function render({ status, nodes, claims, transfers }, now) {
-  const roles = new Map([status, ...status.peers].map(({ node, role }) => [node, role]));
-  nodes.forEach((node) => Object.assign(node, { role: roles.get(node.node), bytes: node.waiting.reduce((sum, it) => sum + it.bytes, 0) }));
-  const links = mesh.follow(nodes, status.node, now);
-  const current = nodes.filter((node) => !node.isAway && mesh.isFresh(node));
+addEventListener("click", ({ target }) => {
+  const id = target.closest("button")?.closest("[id]").id;
+  if (!id) return;
+  kept.lengths[id] = (kept.lengths[id] ?? ROWS) * 4;
+  if (!document.body.className) render(last);
+});
 
-  document.title = `Team ${status.team}`;
-  show("title", `Team ${named(status.team)}, as ${named(status.node)} sees it`);
-  alert([...troubles(status, nodes, links, now), ...silences(nodes), ...status.problems]);
-  show("mesh", mesh.draw(nodes, links, status.node));
-  show("backlogs", chart(record(history.backlogs, now, current.map((node) => [node.node, node.bytes])), size, 1e3));
-  show("air", chart(record(history.air, now, airShares(nodes.filter((node) => !node.isAway && node.age_ms !== null), now, status.rate_bps)), percent, 0.1));
-  show("nodes", table(["Node", "Role", "As of", "Version", "Waiting", "Drain", "Hears, with loss"], nodes.map((node) => [
-    named(node.node), node.role, node.age_ms === null ? "never" : `${span(node.age_ms)} ago`, node.version, backlog(node),
-    node.slowest && `${span(node.drain_ms)} for ${named(node.slowest)}`,
-    [...node.hears.map((it) => `${named(it.node)} ${percent(it.loss)}`), node.hears_more ? `${node.hears_more} more` : []].flat().join(", "),
-  ]), (row) => current.includes(nodes[row]) ? "" : "old"));
-  const open = claims.toSorted((a, b) => (b.state === "held") - (a.state === "held"));
-  show("claims", table(["Task", "State", "Node", "Fence"], open.map((it) => [named(it.task), it.state, named(it.node), it.fence])));
-  show("wants", table(["Node", "Type", "Keys"], (status.wants ?? []).map((it) =>
-    [named(it.node), named(it.type), some([...it.keys, ...it.prefixes.map((prefix) => `${prefix}*`)].map(named))])));
-  show("transfers", transfers === null ? "Files are held up." : table(["File", "From", "State", "Here"],
-    transfers.map((it) => [named(it.name), named(it.origin), it.state, `${size(it.bytes)} of ${size(it.size)}`])));
+async function ask() {
+  const answer = await fetch("team.json", { signal: AbortSignal.timeout(ANSWER_MS) }).catch(() => null);
+  if (!answer) throw new Error("rille view does not answer. It may have been stopped.");
+  if (!answer.ok) throw new Error(await answer.text());
+  return answer.json();
 }
 
 async function refresh() {
   try {
-    const answer = await fetch("team.json", { signal: AbortSignal.timeout(ANSWER_MS) });
-    if (!answer.ok) throw new Error(await answer.text());
-    render(await answer.json(), answeredAt = Date.now());
+    last = await ask();
+    sample(last, answeredAt = Date.now());
+    render(last);
     document.body.className = "";
   } catch (cause) {
     alert([`${answeredAt ? `This page is ${span(Date.now() - answeredAt)} old` : "There is no data"}: ${cause.message}`]);
-    document.querySelectorAll("#nodes td:nth-child(3)").forEach((age) => age.replaceChildren("unknown"));
+    document.querySelectorAll("#nodes td:is([data-heading=State], [data-heading='As of'])").forEach((cell) => cell.replaceChildren("unknown"));
     document.body.className = "stale";
   }
   setTimeout(refresh, REFRESH_MS);

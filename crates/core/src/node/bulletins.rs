@@ -1,172 +1,337 @@
-//! Spreads each node's links and backlogs through the team, while an operator asks for them.
+//! Floods each node's links and backlogs through the team, while an operator asks for them. `rille-view` judges them.
+//!
+//! A change of links is *news*. It goes first, and is told again until the listener is heard to pass it on. Both parts are also
+//! renewed, as often as the air allows.
 //!
 //! Invariants:
 //! - No bulletin is sent unless one was asked for within [`ASKED_FOR`], on any node.
 //! - They ride in frames that leave anyway, and take at most [`SHARE`] of the air after a first burst.
 //! - An age is an upper bound, so no copy looks newer than its bulletin.
 
-use std::cmp::Reverse;
+mod own;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rille_link::Links;
 use rille_types::{NodeId, NodeSet, Time};
-use rille_wire::{BulletinItem, Draft, Envelope, Item};
+use rille_wire::intervals::USUAL_TEAM;
+use rille_wire::{BulletinItem, BulletinPart, Draft, Envelope, Figures, Item, LinkState};
 
-use super::Node;
-use crate::{Bulletin, Link};
+use super::{Node, TICK};
+use crate::{Bulletin, Bulletins};
 
 /// How long one question keeps the team telling. A slow line of twenty hops needs most of it.
 const ASKED_FOR: Duration = Duration::from_secs(60);
+/// A node that has told nothing for this long renews its links, since they carry the question on.
+const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 /// The share of the air for the bulletins of all nodes within two hops. The goal is under 0.5%.
-const SHARE: f64 = 0.004;
-/// A node may use the share of this much time at once, so that a first question is answered quickly.
+const SHARE: f64 = 0.0035;
+/// A node may use the share of this much time at once, and borrow as much again for news.
 const BURST: Duration = Duration::from_secs(8);
-/// The least gap between a node's bulletins to one listener, and the gap at which an unchanged one is told again.
-const NEWS_GAP: Duration = Duration::from_secs(1);
-const REPEAT_GAP: Duration = Duration::from_secs(10);
-/// So many links and types fit beside the feedback of a short frame.
-const MOST_LINKS: usize = 24;
-const MOST_TYPES: usize = 6;
+/// How often a listener is told news, and any other edition that it is to pass on.
+const NEWS_TELLINGS: u8 = 4;
+const TELLINGS: u8 = 2;
+/// The count for a listener that has been heard to have it.
+const ACKNOWLEDGED: u8 = u8::MAX;
+/// Renewals are planned for this part of the share, and no oftener than this.
+const PLANNED_LOAD: f64 = 0.75;
+const LEAST_PERIOD: Duration = Duration::from_secs(2);
+/// About what an item takes beside its body.
+const ITEM_BYTES: usize = 8;
+/// A bulletin stays current for a question and this many periods, which allows for a few lost editions.
+const CURRENT_PERIODS: u32 = 5;
+/// The ages of copies that have come by different ways can be this far out of order. Editions then decide.
+const AGE_SLACK: Duration = Duration::from_secs(5);
+/// A node that has started or has been paused needs this long, and this many beacons, to meet its neighbours.
+const MEETING_TIME: Duration = Duration::from_secs(4);
+const MEETING_BEACONS: u32 = 2;
 
 #[derive(Default)]
-pub struct Bulletins {
+pub struct BulletinFlood {
+    /// The stretch in which somebody has kept asking.
+    asked_since: Time,
     asked_until: Time,
+    /// Since when the node has run without a pause, and its last tick.
+    running_since: Time,
+    ticked_at: Time,
     /// For each radio, when it has air for the next.
     paid_at: BTreeMap<usize, Time>,
-    held: BTreeMap<NodeId, HeldBulletin>,
+    told_at: Time,
+    /// The time between this node's editions.
+    period: Duration,
+    /// This node's links, as its last edition has them.
+    own_links: LinkState,
+    held: BTreeMap<(NodeId, BulletinPart), Held>,
 }
 
 #[derive(Default)]
-struct HeldBulletin {
+struct Held {
     body: Vec<u8>,
+    edition: u8,
+    news: u8,
     /// The earliest that it can have been made, in microseconds of our clock, which may have started later.
     made_at: i64,
-    arrived_at: Time,
-    told_at: BTreeMap<NodeId, Time>,
+    /// Whether the question has lapsed since it came, so that changes may have gone untold.
+    has_lapsed: bool,
+    told: BTreeMap<NodeId, Told>,
 }
 
-impl HeldBulletin {
+/// How often one listener has been told the edition and its news, by this node or by another, and when it last was.
+#[derive(Clone, Copy, Default)]
+struct Told {
+    edition: u8,
+    news: u8,
+    at: Time,
+    /// When it last had all the tellings of an edition. Whichever has waited longest since then is next.
+    turn_at: Time,
+}
+
+impl Held {
     fn age(&self, now: Time) -> Duration {
         Duration::from_micros((now.0 as i64 - self.made_at).max(0) as u64)
     }
 
-    fn due_at(&self, listener: NodeId) -> Time {
-        let gap = |told: &Time| *told + if *told < self.arrived_at { NEWS_GAP } else { REPEAT_GAP };
-        self.told_at.get(&listener).map_or(Time::ZERO, gap)
+    fn replace(&mut self, edition: u8, news: u8, made_at: i64, body: Vec<u8>) {
+        for told in self.told.values_mut() {
+            (told.edition, told.news) = (0, if news == self.news { told.news } else { 0 });
+        }
+        (self.edition, self.news, self.made_at, self.body, self.has_lapsed) =
+            (edition, news, made_at, body, false);
+    }
+
+    /// What is left of the tellings to a neighbour. They may have gone into an outage, or to another boot.
+    fn told(&self, links: &Links, listener: NodeId) -> Told {
+        let (told, session) =
+            (self.told.get(&listener).copied().unwrap_or_default(), links.session(listener));
+        let left = |count| {
+            let since = if count == ACKNOWLEDGED { session.opened_at } else { session.since };
+            if told.at < since { 0 } else { count }
+        };
+        Told { edition: left(told.edition), news: left(told.news), ..told }
+    }
+
+    fn note_telling(&mut self, now: Time, links: &Links, listeners: NodeSet) {
+        let more = |count: u8| count.max(NEWS_TELLINGS.min(count.saturating_add(1)));
+        for listener in listeners.iter() {
+            let Told { edition, news, turn_at, .. } = self.told(links, listener);
+            let turn_at = if edition.saturating_add(1) >= tellings(links, listener) { now } else { turn_at };
+            self.told.insert(listener, Told { edition: more(edition), news: more(news), at: now, turn_at });
+        }
+    }
+
+    /// If a neighbour is due it, its place in the queue: news first, by tellings, and then the rest in turn.
+    /// `patience`: how long the listener may take to pass on what is no news.
+    fn rank(
+        &self,
+        now: Time,
+        part: BulletinPart,
+        links: &Links,
+        listener: NodeId,
+        patience: Duration,
+    ) -> Option<(u8, Time)> {
+        let told = self.told(links, listener);
+        if part == BulletinPart::Links && told.news < NEWS_TELLINGS {
+            // It passes news on in its next beacon, unless it has much.
+            let is_due = now >= told.at + links.intervals.idle_beacon * 3 / 4 * told.news.into();
+            return is_due.then_some((told.news, told.at));
+        }
+        let is_due =
+            told.edition == 0 || told.edition < tellings(links, listener) && now >= told.at + patience;
+        is_due.then_some((NEWS_TELLINGS, told.turn_at))
     }
 }
 
-impl Bulletins {
-    fn hold(&mut self, now: Time, node: NodeId, made_at: i64, body: &[u8]) {
-        let held = self.held.entry(node).or_insert(HeldBulletin { made_at: i64::MIN, ..Default::default() });
-        if held.made_at < made_at {
-            (held.body, held.made_at, held.arrived_at) = (body.into(), made_at, now);
+/// How often a neighbour is told an edition without news. If it has nobody to pass it on to, a loss costs only itself a period.
+fn tellings(links: &Links, listener: NodeId) -> u8 {
+    if (links.heard | NodeSet::of(links.me)).covers(links.session(listener).hears) { 1 } else { TELLINGS }
+}
+
+impl BulletinFlood {
+    fn ask(&mut self, now: Time, until: Time) {
+        if now >= self.asked_until && now < until {
+            self.asked_since = now;
+            self.held.values_mut().for_each(|held| held.has_lapsed = true);
         }
+        self.asked_until = self.asked_until.max(until);
+    }
+
+    /// The other nodes' copies of one part.
+    fn read<T>(
+        &self,
+        now: Time,
+        lifetime: Duration,
+        part: BulletinPart,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> BTreeMap<NodeId, Bulletin<T>> {
+        let read = |(&(node, _), held): (&(NodeId, _), &Held)| {
+            let (age, said) = (held.age(now), decode(&held.body)?);
+            Some((node, Bulletin { age, is_current: !held.has_lapsed && age < lifetime, said }))
+        };
+        self.held.iter().filter(|((_, of), _)| *of == part).filter_map(read).collect()
     }
 }
 
 impl Node {
-    /// Each node's last bulletin and its age, this one's too. It also has the team send new ones for a minute.
-    pub fn bulletins(&mut self, now: Time) -> Vec<(NodeId, Duration, Bulletin)> {
-        self.bulletins.asked_until = now + ASKED_FOR;
-        self.renew_bulletin(now);
-        let read = |(node, held): (&NodeId, &HeldBulletin)| {
-            Some((*node, held.age(now), postcard::from_bytes(&held.body).ok()?))
-        };
-        self.bulletins.held.iter().filter_map(read).collect()
+    /// What each node has last said of itself, this one too. It also has the team send news for a minute.
+    pub fn bulletins(&mut self, now: Time) -> Bulletins {
+        self.bulletins.ask(now, now + ASKED_FOR);
+        self.renew_bulletins(now);
+        let (me, flood) = (self.store.me, &self.bulletins);
+        let lifetime = ASKED_FOR + flood.period * CURRENT_PERIODS;
+        let mut links = flood.read(now, lifetime, BulletinPart::Links, LinkState::decode);
+        let mut figures = flood.read(now, lifetime, BulletinPart::Figures, Figures::decode);
+        let (nodes, owed) = (self.schema.team.everyone() - self.store.retired, self.bulk.owed(&self.store));
+        let own = self.with_debts(self.link_state(now, usize::MAX));
+        links.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: own });
+        figures.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: self.figures(now) });
+        let meeting = MEETING_TIME + self.links.intervals.idle_beacon * MEETING_BEACONS;
+        Bulletins {
+            me,
+            nodes,
+            links,
+            figures,
+            owed: nodes.iter().map(|node| (node, owed[node].iter().sum())).collect(),
+            unrouted: self.links.out_of_reach(now, nodes - NodeSet::of(me)),
+            is_meeting: now < flood.running_since + meeting,
+            has_waited: now >= flood.asked_since + lifetime,
+        }
     }
 
-    pub(super) fn renew_bulletin(&mut self, now: Time) {
-        if now >= self.bulletins.asked_until {
+    /// Each tick, and at each question: makes the editions of this node's own that are due.
+    pub(super) fn renew_bulletins(&mut self, now: Time) {
+        let (me, flood) = (self.store.me, &mut self.bulletins);
+        if now > std::mem::replace(&mut flood.ticked_at, now) + TICK * 4 {
+            flood.running_since = now;
+        }
+        if now >= flood.asked_until {
             return;
         }
-        let peers = self.peers(now);
-        let heard = peers.iter().filter(|peer| matches!(peer.link, Link::Up | Link::OneWay));
-        let mut hears: Vec<_> = heard.map(|peer| (peer.node, (peer.loss * 100.0).round() as u8)).collect();
-        hears.sort_by_key(|(_, loss)| *loss);
-        let unlisted = hears.drain(MOST_LINKS.min(hears.len())..).len() as u8;
-
-        let (team, mut owed, mut most) = (&self.schema.team, BTreeMap::new(), BTreeMap::new());
-        for (kind, node, bytes) in self.bulk.debts(&self.store) {
-            if let Some(def) = team.types.get(kind.index()) {
-                *owed.entry((team.declared_name(def), node)).or_insert(0_u64) += bytes;
-            }
+        let (period, links) = (self.bulletin_period(), self.link_state(now, own::MOST_LOST));
+        self.bulletins.period = period;
+        let flood = &self.bulletins;
+        let age =
+            |part| flood.held.get(&(me, part)).filter(|held| !held.has_lapsed).map(|held| held.age(now));
+        let (links_age, figures_age) = (age(BulletinPart::Links), age(BulletinPart::Figures));
+        let sets = |links: &LinkState| (links.neighbours, links.one_way);
+        let is_news = links_age.is_none() || sets(&links) != sets(&flood.own_links);
+        let links_period =
+            if now >= flood.told_at + LONGEST_SILENCE { period.min(LONGEST_SILENCE) } else { period };
+        let is_local_news = links.overdue != flood.own_links.overdue;
+        if is_news || is_local_news || links_age >= Some(links_period) {
+            self.bulletins.own_links = self.with_debts(links);
+            let held = self.publish(now, BulletinPart::Links, is_news, self.bulletins.own_links.encode());
+            // Chance makes many a link overdue in a large team, so only neighbours are told that at once.
+            held.told.values_mut().filter(|_| is_local_news).for_each(|told| told.news = 0);
         }
-        for ((name, _), bytes) in owed {
-            most.entry(name).and_modify(|most: &mut u64| *most = bytes.max(*most)).or_insert(bytes);
+        if figures_age.is_none_or(|age| age >= period) {
+            self.publish(now, BulletinPart::Figures, false, self.figures(now).encode());
         }
-        let mut waiting: Vec<_> = team
-            .types_without_lanes()
-            .filter_map(|def| Some((Bulletin::type_mark(&def.name), *most.get(def.name.as_str())?)))
-            .collect();
-        waiting.retain(|(_, bytes)| *bytes > 0);
-        waiting.sort_by_key(|(_, bytes)| Reverse(*bytes));
-        waiting.truncate(MOST_TYPES);
+    }
 
-        let owed_peers = peers.iter().filter(|peer| peer.owed_mission_critical + peer.owed_key > 0);
-        let slowest =
-            owed_peers.max_by_key(|peer| peer.drain).map(|peer| (peer.node, peer.drain.as_millis() as u64));
-        let sent = self.counters.sent;
-        let sent = [sent.header, sent.control, sent.urgent, sent.bulk];
-        let bulletin = Bulletin {
-            version: env!("CARGO_PKG_VERSION").into(),
-            hears,
-            unlisted,
-            waiting,
-            slowest,
-            sent,
-            keys: self.key_ids(),
-        };
-        let body = postcard::to_stdvec(&bulletin).expect("plain data always encodes");
-        self.bulletins.hold(now, self.store.me, now.0 as i64, &body);
+    fn publish(&mut self, now: Time, part: BulletinPart, is_news: bool, body: Vec<u8>) -> &mut Held {
+        // A boot seldom starts with the numbers at which the last one has ended.
+        let [edition, news, ..] = self.store.boot.to_u64().to_le_bytes();
+        let held = self.bulletins.held.entry((self.store.me, part));
+        let held = held.or_insert(Held { edition, news, ..Default::default() });
+        held.replace(
+            held.edition.wrapping_add(1),
+            held.news.wrapping_add(is_news.into()),
+            now.0 as i64,
+            body,
+        );
+        held
+    }
+
+    /// The time between this node's editions, at which a relay in a usual crowd can pass on everybody's.
+    fn bulletin_period(&self) -> Duration {
+        let me = self.store.me;
+        let own = self.bulletins.held.range((me, BulletinPart::Links)..=(me, BulletinPart::Figures));
+        let bytes: usize = own.map(|(_, held)| held.body.len() + ITEM_BYTES).sum();
+        let in_use = self.links.own().filter(|links| !links.neighbours.is_empty());
+        let rate =
+            in_use.map(|links| links.intervals.base_rate).max().unwrap_or(self.links.intervals.base_rate);
+        let (crowd, size) = (self.crowd_size(), self.store.teammates().len() + 1);
+        let is_clique = crowd == self.links.neighbours.len() + 1;
+        let (origins, crowd) =
+            if is_clique { (1, crowd) } else { (size, crowd.max(size.min(USUAL_TEAM as usize))) };
+        rate.bytes_time(bytes * origins * crowd).div_f64(SHARE * PLANNED_LOAD).max(LEAST_PERIOD)
+    }
+
+    /// How many nodes share this one's air.
+    fn crowd_size(&self) -> usize {
+        (self.in_range() | NodeSet::of(self.store.me)).len()
     }
 
     pub(super) fn take_bulletin(&mut self, now: Time, radio: usize, envelope: Envelope, item: BulletinItem) {
-        let BulletinItem { node, asked_for, age, body } = item;
-        let asked_until = now + Duration::from_secs(asked_for.into());
-        self.bulletins.asked_until = self.bulletins.asked_until.max(asked_until);
-        if node != self.store.me && self.schema.team.everyone().contains(node) {
-            let anchor = &self.links[radio].session(envelope.sender).anchor;
-            let made_at = anchor.earliest(envelope.stamp.0 as i64 - age.as_micros() as i64);
-            self.bulletins.hold(now, node, made_at.min(now.0 as i64), body);
+        let BulletinItem { node, part, edition, news, asked_for, age, body } = item;
+        self.bulletins.ask(now, now + Duration::from_secs(asked_for.into()));
+        if !self.schema.team.everyone().contains(node) {
+            return;
         }
+        let (links, from) = (&self.links[radio], envelope.sender);
+        let made_at = links.session(from).anchor.earliest(envelope.stamp.0 as i64 - age.as_micros() as i64);
+        let made_at = made_at.min(now.0 as i64);
+        let none = Held { made_at: i64::MIN, has_lapsed: true, ..Default::default() };
+        let held = self.bulletins.held.entry((node, part)).or_insert(none);
+        let is_copy = (held.edition, &held.body[..]) == (edition, body);
+        let is_newer = match made_at.abs_diff(held.made_at) < AGE_SLACK.as_micros() as u64 {
+            true => edition.wrapping_sub(held.edition).cast_signed() > 0,
+            false => made_at > held.made_at,
+        };
+        match () {
+            () if is_copy && node == self.store.me => {}
+            () if is_copy => (held.made_at, held.has_lapsed) = (held.made_at.max(made_at), false),
+            () if is_newer && node != self.store.me => held.replace(edition, news, made_at, body.into()),
+            () => return,
+        }
+        held.note_telling(now, links, links.earshot(from));
+        held.told.insert(from, Told { edition: ACKNOWLEDGED, news: ACKNOWLEDGED, at: now, turn_at: now });
     }
 
-    /// Adds the bulletins that have been due longest, while there is room and air for them.
+    /// Adds the bulletins that are first in the queue, while there is room and air for them.
     pub(super) fn fill_bulletins(&mut self, now: Time, radio: usize, audience: NodeSet, draft: &mut Draft) {
         if now >= self.bulletins.asked_until {
             return;
         }
         let (me, links) = (self.store.me, &self.links[radio]);
-        let crowd = (self.in_range() | NodeSet::of(me)).len() as f64;
+        let crowd = self.crowd_size() as f64;
         // A whole second less, so that no delay on the way can keep the question alive.
         let asked_for = (self.bulletins.asked_until - now).as_secs().saturating_sub(1) as u8;
+        let audience = audience & links.neighbours;
         let listeners = |node: NodeId| {
-            let is_apart =
-                move |listener: &NodeId| node == me || !links.session(*listener).hears.contains(node);
-            ((audience & links.neighbours) - NodeSet::of(node)).iter().filter(is_apart)
+            let is_apart = move |listener: &NodeId| node == me || !links.well_heard(*listener).contains(node);
+            ((audience & links.talkers()) - NodeSet::of(node)).iter().filter(is_apart)
         };
-        let paid_at = self.bulletins.paid_at.entry(radio).or_default();
-        while *paid_at <= now {
-            let held = self.bulletins.held.iter_mut();
-            let due = held.filter_map(|(node, held)| {
-                Some((listeners(*node).map(|to| held.due_at(to)).min()?, *node, held))
-            });
-            let Some((_, node, held)) = due.filter(|(at, ..)| *at <= now).min_by_key(|(at, ..)| *at) else {
+        let flood = &mut self.bulletins;
+        let patience = flood.period / 4;
+        let paid_at = flood.paid_at.entry(radio).or_default();
+        while *paid_at <= now + BURST {
+            let due = flood.held.iter_mut().filter(|(_, held)| !held.has_lapsed).filter_map(
+                |(&(node, part), held)| {
+                    Some((
+                        listeners(node).filter_map(|to| held.rank(now, part, links, to, patience)).min()?,
+                        node,
+                        part,
+                        held,
+                    ))
+                },
+            );
+            let first = due.min_by_key(|(rank, ..)| *rank);
+            let Some((_, node, part, held)) =
+                first.filter(|((tellings, _), ..)| *tellings < NEWS_TELLINGS || *paid_at <= now)
+            else {
                 return;
             };
-            let before = draft.bytes.total();
-            if !draft.push(&Item::Bulletin(BulletinItem {
-                node,
-                asked_for,
-                age: held.age(now),
-                body: &held.body,
-            })) {
+            let (before, edition, news, body) = (draft.bytes.total(), held.edition, held.news, &held.body);
+            let item = BulletinItem { node, part, edition, news, asked_for, age: held.age(now), body };
+            if !draft.push(&Item::Bulletin(item)) {
                 return;
             }
-            held.told_at.extend(listeners(node).map(|listener| (listener, now)));
+            held.note_telling(now, links, audience);
             let airtime = links.intervals.base_rate.bytes_time((draft.bytes.total() - before) as usize);
             *paid_at = (*paid_at).max(now - BURST) + airtime.mul_f64(crowd / SHARE);
+            flood.told_at = now;
         }
     }
 }

@@ -117,10 +117,10 @@ impl Node {
     /// Whether this node has an old key, and each unretired node has said lately that it has the new one. It asks them.
     pub fn is_old_key_needless(&mut self, now: Time) -> bool {
         let [new, old] = self.key_ids()[..] else { return false };
-        let said = self.bulletins(now).into_iter();
+        let said = self.bulletins(now).figures.into_iter();
         let have: NodeSet = said
-            .filter(|(_, age, it)| *age < LATELY && it.keys.first() == Some(&new))
-            .map(|(node, ..)| node)
+            .filter(|(_, it)| it.age < LATELY && it.said.keys.first() == Some(&new))
+            .map(|(node, _)| node)
             .collect();
         new != old && (self.schema.team.everyone() - self.store.retired - have).is_empty()
     }

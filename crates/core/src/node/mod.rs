@@ -110,7 +110,7 @@ pub struct Node {
     bulk: Bulk,
     claims: ClaimsHost,
     introductions: introductions::Introductions,
-    bulletins: bulletins::Bulletins,
+    bulletins: bulletins::BulletinFlood,
     admission: Admission,
     room_waits: RoomWaits,
     writer: Writer,
@@ -359,6 +359,7 @@ impl Node {
         self.count_unsent_claims();
         self.commands.courier.sweep(now);
         self.follow_crowd(now);
+        self.renew_bulletins(now);
         self.store.sweep_leads(TICK);
         self.urgent.sweep(now, &mut self.store);
         let readers = self.store.teammates() & self.store.roles().readers();
@@ -368,7 +369,6 @@ impl Node {
             // A neighbour's records are about to come, so their lengths are seldom worth a commit.
             let coming = if self.ticks % SLOW_TICKS == 1 { NodeSet::EMPTY } else { self.links.neighbours };
             self.store.save_known_ends(self.store.teammates() - coming);
-            self.renew_bulletin(now);
             self.urgent.reports.set_waiting(now, &owed);
             self.bulk.measure_progress(now, &self.store, &self.links, |node| owed[node] != [0; 2]);
         }

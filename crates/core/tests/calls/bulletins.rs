@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use rille_core::Bulletin;
+use rille_core::{Bulletin, Bulletins, Obstacle, TypeMark};
 use rille_types::NodeId;
+use rille_wire::{Figures, LostLink};
 
 use crate::team::*;
 
@@ -17,33 +18,39 @@ pub fn line(size: usize, has_broadcast: bool) -> Script {
     team
 }
 
-fn ask(team: &mut Script, seconds: u64) -> Vec<(NodeId, Duration, Bulletin)> {
+fn ask(team: &mut Script, seconds: u64) -> Bulletins {
     team.nodes[0].bulletins(team.now);
     team.run(seconds);
     team.nodes[0].bulletins(team.now)
 }
 
-fn heard(bulletin: &Bulletin) -> Vec<u8> {
-    let mut nodes: Vec<_> = bulletin.hears.iter().map(|(node, _)| node.0).collect();
-    nodes.sort_unstable();
-    nodes
+fn heard(bulletin: &Bulletin<Figures>) -> Vec<u8> {
+    bulletin.said.hears.iter().map(|(node, _)| node.0).collect()
 }
 
 #[test]
 fn the_end_of_a_line_learns_which_link_has_gone_and_what_waits_there() {
     for has_broadcast in [true, false] {
         let mut team = line(5, has_broadcast);
-        let links: Vec<_> = ask(&mut team, 15).iter().map(|(.., bulletin)| heard(bulletin)).collect();
+        let links: Vec<_> = ask(&mut team, 15).figures.values().map(heard).collect();
         assert_eq!(links, [&[1][..], &[0, 2], &[1, 3], &[2, 4], &[3]]);
 
         team.in_range[3] = false;
         team.write(2, ALL, "", &[7; 50_000]);
         let bulletins = ask(&mut team, 30);
-        let [near, far] = [2, 4].map(|node| &bulletins[node]);
-        assert!(near.1 < Duration::from_secs(10) && far.1 >= Duration::from_secs(30), "{bulletins:?}");
-        assert_eq!((heard(&near.2), heard(&far.2)), (vec![1], vec![3]));
-        assert!(matches!(near.2.waiting[..], [(mark, 50_000..50_100)] if mark == Bulletin::type_mark("all")));
-        assert!(matches!(near.2.slowest, Some((NodeId(3 | 4), 400..))), "{near:?}");
+        let [near, far] = [2, 4].map(|node| &bulletins.figures[&NodeId(node)]);
+        assert!(near.age < Duration::from_secs(10) && far.age >= Duration::from_secs(30), "{bulletins:?}");
+        assert_eq!((heard(near), heard(far)), (vec![1], vec![3]));
+        assert!(
+            matches!(near.said.waiting[..], [(mark, 50_000..50_100)] if mark == TypeMark::of_name("all"))
+        );
+        let (debt, obstacle) = near.said.blocked.unwrap();
+        assert!(
+            matches!((debt.node.0, debt.bytes, obstacle), (3 | 4, 50_000.., Obstacle::OutOfReach)),
+            "{near:?}"
+        );
+        let lost = &bulletins.links[&NodeId(2)].said.lost;
+        assert!(matches!(lost[..], [LostLink { node: NodeId(3), owed: 50_000.., .. }]), "{lost:?}");
     }
 }
 

@@ -459,7 +459,8 @@ impl node_server::Node for Calls {
     }
 
     async fn get_team_status(&self, _: Request<Empty>) -> Reply<proto::TeamStatus> {
-        Ok(self.shared.give_input(|boot, now| team_status(self.team(), &mut boot.node, now))?.into())
+        let bulletins = self.shared.give_input(|boot, now| boot.node.bulletins(now))?;
+        Ok(team_status(self.team(), &bulletins).into())
     }
 
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {

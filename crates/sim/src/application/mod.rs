@@ -288,7 +288,7 @@ impl Application {
                 Quirk::ForeignToken => self.stranger.present_token(&self.memory, &mut self.rng, cx),
                 Quirk::AbsurdFloor => self.stranger.present_floors(&self.memory, &mut self.rng, cx),
                 Quirk::TeamStatus => {
-                    cx.recorder.add(Path::BulletinRead, cx.node.bulletins(cx.local).len() as u64 - 1)
+                    cx.recorder.add(Path::BulletinRead, cx.node.bulletins(cx.local).figures.len() as u64 - 1)
                 }
                 Quirk::Delete => self.delete_new_key(cx),
                 Quirk::DeleteAgain => {

@@ -455,7 +455,7 @@ impl<'a> Item<'a> {
                 behind: flags[0],
                 kinds: input.sized()?,
             },
-            ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(input)?),
+            ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(flags[0], input)?),
             ItemKind::Handshake => Self::Handshake(Box::new(super::HandshakeItem::decode(input, flags)?)),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),

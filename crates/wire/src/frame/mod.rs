@@ -25,7 +25,7 @@ mod values;
 mod wants;
 
 pub use boots::Boots;
-pub use bulletin::BulletinItem;
+pub use bulletin::*;
 pub use given_up::GivenUp;
 pub use handshake::{CommandRange, Handshake, HandshakeItem, RobotsPast};
 pub use introduction::Introduction;

@@ -114,7 +114,7 @@ kinds! {
     // Skippable
     Type = 0xd0, flags: 2;
     Introduction = 0xd4, flags: 1;
-    Bulletin = 0xe0, flags: 0;
+    Bulletin = 0xe0, flags: 1;
 }
 
 /// The kind of each tag. Kinds that overlap do not compile.

@@ -24,6 +24,8 @@ struct Arrival {
     /// The bytes that the teammate is known to have, and when that last changed.
     has: u64,
     moved_at: Option<Time>,
+    /// Whether nothing has arrived since the teammate was out of reach. A route may then be one that counts up to the horizon.
+    was_away: bool,
 }
 
 impl Bulk {
@@ -49,17 +51,21 @@ impl Bulk {
         routes: impl Iterator<Item = &'a DrainRoute>,
     ) {
         let mut sums = BTreeMap::new();
-        for route in routes.filter(|route| route.reach != RouteReach::Down) {
+        for route in routes {
             for (kind, has) in self.owed_types(store, node, route) {
-                *sums.entry(TypeMark::of(&store.schema.team, kind)).or_default() += has;
+                let (sum, is_away) = sums.entry(TypeMark::of(&store.schema.team, kind)).or_insert((0, false));
+                (*sum, *is_away) = (*sum + has, route.reach == RouteReach::Down);
             }
         }
         let Arrivals(arrivals) = self.arrivals.entry(node).or_default();
         arrivals.retain(|mark, _| sums.contains_key(mark));
-        for (mark, has) in sums {
-            let arrival = arrivals.entry(mark).or_insert(Arrival { owed_since: now, has, moved_at: None });
-            if arrival.has != has {
-                (arrival.has, arrival.moved_at) = (has, Some(now));
+        for (mark, (has, was_away)) in sums {
+            let new = Arrival { owed_since: now, has, moved_at: None, was_away };
+            let arrival = arrivals.entry(mark).or_insert(new);
+            if was_away {
+                *arrival = new;
+            } else if arrival.has != has {
+                (arrival.has, arrival.moved_at, arrival.was_away) = (has, Some(now), false);
             }
         }
     }
@@ -86,6 +92,7 @@ impl Bulk {
             Some(relays) if !relays.is_empty() => relays,
             _ => links.neighbours & NodeSet::of(node),
         };
+        let is_far = !links.neighbours.contains(node);
         let obstacle = |kind: TypeId| {
             let mark = TypeMark::of(&store.schema.team, kind);
             let arrival = arrivals.and_then(|arrivals| arrivals.get(&mark));
@@ -99,7 +106,10 @@ impl Bulk {
                 _ if route.reach == RouteReach::Down => Some(Obstacle::OutOfReach),
                 _ if arrival.is_some_and(is_moving) => None,
                 Some(hop) if next_hops.iter().all(lacks_type) => Some(Obstacle::Unshared(hop, mark)),
-                _ if is_full && links.neighbours.contains(node) => Some(Obstacle::Full),
+                _ if is_full && !is_far => Some(Obstacle::Full),
+                _ if is_far && arrival.is_some_and(|it| it.was_away && !is_old(it)) => {
+                    Some(Obstacle::OutOfReach)
+                }
                 _ if has_backlog || !arrival.is_some_and(is_old) => None,
                 _ if route.reach == RouteReach::Uncertain => Some(Obstacle::OutOfReach),
                 _ => Some(Obstacle::Stalled(mark)),
