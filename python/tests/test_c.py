@@ -9,7 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, LONG, REPOSITORY, Node
+from conftest import BINARY, LONG, REPOSITORY, Node, eventually
 
 import rille
 
@@ -48,6 +48,26 @@ def test_calls_in_a_team(built: Path, team: list[Node], case: str) -> None:
 @pytest.mark.parametrize("case", ["places", "expiry", "threads", "mistakes"])
 def test_calls_of_a_lone_node(built: Path, alone: Node, case: str) -> None:
     run(built / "calls", case, alone.directory)
+
+
+def test_reads_give_the_writes_that_have_missed_a_fault(built: Path, team: list[Node]) -> None:
+    struck, aware, sleeper = team
+    sleeper.kill()
+    struck.kill()
+    run(BINARY, "restored", struck.directory)
+    struck.start()
+    for key in "gone", "tile":
+        struck.client.wait_replicated(struck.client.write("map.coarse", key, b"earlier"))
+    struck.kill()
+    aware.kill()
+    sleeper.start()
+    sleeper.client.delete("map.coarse", "gone")
+    receipt = sleeper.client.write("map.coarse", "tile", b"later")
+    aware.start()
+    sleeper.client.wait_replicated(receipt)
+    eventually(lambda: aware.client.get("map.coarse", "tile").conflict)
+    assert isinstance(aware.client.get("map.coarse", "gone").conflict, rille.Deletion)
+    run(built / "calls", "conflict", aware.directory)
 
 
 def test_calls_across_restarts_and_a_restore(built: Path, alone: Node) -> None:

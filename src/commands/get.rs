@@ -3,9 +3,9 @@
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use rille_client::Client;
+use rille_client::{Change, Client, Event};
 
-use super::client::records::{Current, note_if_out_of_step};
+use super::client::records::{Current, note_conflicts, note_if_out_of_step};
 use super::client::{NO, Output, PENDING, Target, Timeout, text};
 
 /// Read the current value of a key
@@ -26,6 +26,9 @@ pub struct Args {
     /// If the node has no value, have the team send one first, and wait for it
     #[arg(long, conflicts_with = "each_origin")]
     fetch: bool,
+    /// Print the later write that has lost to the winner after a disk fault, if there is one
+    #[arg(long, conflicts_with_all = ["each_origin", "fetch"])]
+    conflict: bool,
     /// With --fetch, wait for a version above this one
     #[arg(long, value_name = "VERSION", requires = "fetch")]
     newer_than: Option<u64>,
@@ -47,6 +50,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         } else {
             client.get(&args.kind, &args.key).await?.into()
         };
+        if args.conflict {
+            return print_conflict(values.conflicts.into_iter().next(), &args);
+        }
+        note_conflicts(&values);
         // JSON tells of it in each value.
         if !args.output.json || values.records.is_empty() {
             note_if_out_of_step(&values);
@@ -67,6 +74,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Ok(ExitCode::SUCCESS)
     })
+}
+
+fn print_conflict(conflict: Option<Change>, args: &Args) -> anyhow::Result<ExitCode> {
+    let lack = match conflict {
+        Some(Change::Value(record)) if args.raw => {
+            return Ok(write_raw(&record.payload).map(|()| ExitCode::SUCCESS)?);
+        }
+        Some(Change::Deletion(_)) if args.raw => "a deletion as its conflict, which has no payload",
+        Some(write) => {
+            args.output.print(&Event::from(write))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        None => "no conflict",
+    };
+    rille_program::note(text::safe(format_args!("{} {} has {lack}", args.kind, args.key)));
+    Ok(NO.into())
 }
 
 async fn fetch(client: &Client, args: &Args) -> anyhow::Result<ExitCode> {

@@ -68,6 +68,17 @@ typedef enum {
   RILLE_FILE_LOST = 9,
 } rille_file_state;
 
+// What an event says.
+typedef enum {
+  // The next record.
+  RILLE_RECORD = 1,
+  // The record's `key` has no value below its `version`, from any origin. It has no payload.
+  RILLE_DELETION = 2,
+  // Records of an `all` or `none` stream, up to the record's `id`, expired, were pruned or were lost with a disk. It has
+  // no key and no payload.
+  RILLE_GAP = 3,
+} rille_event_kind;
+
 // The state of the link to a teammate.
 typedef enum {
   // Each hears the other.
@@ -79,17 +90,6 @@ typedef enum {
   // The team has retired the teammate.
   RILLE_LINK_RETIRED = 4,
 } rille_link;
-
-// What an event says.
-typedef enum {
-  // The next record.
-  RILLE_RECORD = 1,
-  // The record's `key` has no value below its `version`, from any origin. It has no payload.
-  RILLE_DELETION = 2,
-  // Records of an `all` or `none` stream, up to the record's `id`, expired, were pruned or were lost with a disk. It has
-  // no key and no payload.
-  RILLE_GAP = 3,
-} rille_event_kind;
 
 // What a majority has answered.
 typedef enum {
@@ -259,6 +259,12 @@ typedef struct {
   uint64_t age_us;
 } rille_level;
 
+// One step of a subscription.
+typedef struct {
+  rille_event_kind kind;
+  rille_record record;
+} rille_event;
+
 // Current values, in order of key and then of origin. Expired and deleted ones are left out.
 typedef struct {
   const rille_record *items;
@@ -268,6 +274,10 @@ typedef struct {
   // The teammates that it has been level with, the most recent first. A time-sensitive type has none.
   const rille_level *level_with;
   size_t level_count;
+  // The records and deletions that are later than their keys' winners by the clocks, and lose only because their nodes had not
+  // heard of a disk fault. A key has one at most, until it is written again.
+  const rille_event *conflicts;
+  size_t conflict_count;
 } rille_values;
 
 // A radio on which a link is up.
@@ -318,6 +328,8 @@ typedef struct {
   // What is wrong and how to fix it, a sentence or two each.
   const char *const *problems;
   size_t problem_count;
+  // The keys whose reads give a conflict.
+  uint64_t conflicts;
 } rille_status;
 
 // Where a subscription starts: by one of `token`, `cursor` and `now`. With all fields zero, it starts at the beginning.
@@ -332,12 +344,6 @@ typedef struct {
   // Makes it a replay, which ends once the node has no more.
   bool replay;
 } rille_start;
-
-// One step of a subscription.
-typedef struct {
-  rille_event_kind kind;
-  rille_record record;
-} rille_event;
 
 // A majority's answer. Fields that its kind does not name are empty or 0.
 typedef struct {

@@ -7,6 +7,7 @@ use crate::client::Client;
 use crate::error::{Code, Failure};
 use crate::owned::{Storage, close, give, open};
 use crate::record::Record;
+use crate::subscription::Event;
 
 /// The node has each value and deletion of a type that a teammate had some time ago, or a later one.
 #[repr(C)]
@@ -32,13 +33,19 @@ pub struct Values {
     /// The teammates that it has been level with, the most recent first. A time-sensitive type has none.
     pub level_with: *const Level,
     pub level_count: usize,
+    /// The records and deletions that are later than their keys' winners by the clocks, and lose only because their nodes had not
+    /// heard of a disk fault. A key has one at most, until it is written again.
+    pub conflicts: *const Event,
+    pub conflict_count: usize,
 }
 
 impl Values {
     fn new(values: rille_client::Values, storage: &mut Storage) -> Self {
         let (items, count) = storage.array(values.records, Record::new);
         let (level_with, level_count) = storage.array(values.level_with, Level::new);
-        Self { items, count, in_step: values.in_step, level_with, level_count }
+        let (conflicts, conflict_count) =
+            storage.array(values.conflicts, |it, storage| Event::new(it.into(), storage));
+        Self { items, count, in_step: values.in_step, level_with, level_count, conflicts, conflict_count }
     }
 }
 

@@ -101,6 +101,8 @@ pub struct Status {
     /// What is wrong and how to fix it, a sentence or two each.
     pub problems: *const *const c_char,
     pub problem_count: usize,
+    /// The keys whose reads give a conflict.
+    pub conflicts: u64,
 }
 
 /// Gives the node's status. Free it with `rille_free`. Any thread.
@@ -131,6 +133,7 @@ pub unsafe extern "C" fn rille_get_status(
                 peer_count,
                 problems,
                 problem_count,
+                conflicts: status.types.iter().map(|kind| kind.conflicts).sum(),
             })
         })
     }

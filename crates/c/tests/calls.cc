@@ -292,12 +292,23 @@ static void wants() {
     rille_want_close(none);
 }
 
+static void conflict() {
+    const Client client(nodes[0]);
+    const auto value = client.get("map.coarse", "tile");
+    EXPECT(value.size() == 1 && rille::payload(value->items[0]) == "earlier" && value->conflict_count == 1);
+    EXPECT(value->conflicts[0].kind == RILLE_RECORD && rille::payload(value->conflicts[0].record) == "later");
+    const auto page = client.scan("map.coarse", "gone").next();
+    EXPECT(page->conflict_count == 1 && page->conflicts[0].kind == RILLE_DELETION && client.status()->conflicts == 2);
+    client.write("map.coarse", "tile", "last");
+    EXPECT(client.get("map.coarse", "tile")->conflict_count == 0 && client.status()->conflicts == 1);
+}
+
 int main(int, char **arguments) {
     nodes = arguments + 2;
     const std::map<std::string, void (*)()> cases = {
         {"records", records},   {"places", places},   {"expiry", expiry},     {"tasks", tasks},
         {"restarts", restarts}, {"threads", threads}, {"mistakes", mistakes}, {"files", files},
-        {"commands", commands}, {"wants", wants},
+        {"commands", commands}, {"wants", wants},     {"conflict", conflict},
     };
     cases.at(arguments[1])();
 }

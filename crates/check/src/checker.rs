@@ -13,6 +13,7 @@ use crate::promises::p2_skipped::Skips;
 use crate::promises::p3_breaks::Breaks;
 use crate::promises::p3_order::{Order, Start};
 use crate::promises::p4_holdings::Holdings;
+use crate::promises::p4_last_write::{Answer, LastWrites};
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
@@ -42,6 +43,7 @@ pub struct Checker {
     held_unread: Vec<(Time, RecordId, NodeSet)>,
     latest: Latest,
     holdings: Holdings,
+    last_writes: LastWrites,
     starvation: Starvation,
     wants: Wants,
     deadline: Deadline,
@@ -71,6 +73,7 @@ impl Checker {
             held_unread: Vec::new(),
             latest: Latest::default(),
             holdings: Holdings::default(),
+            last_writes: LastWrites::default(),
             deadline: Deadline::default(),
             claims: Claims::default(),
             refusals: Refusals::default(),
@@ -171,19 +174,16 @@ impl Checker {
                 self.latest.mislead(node);
                 self.breaks.misled.insert(node);
             }
-            Observation::Read { node, called, kind, key, each_origin, records, in_step } => {
-                self.read(at, &Read { node, called, kind, key: &key, each_origin, in_step }, &records);
+            Observation::Read { node, called, kind, key, each_origin, records, conflict, in_step } => {
+                self.read(
+                    at,
+                    &Read { node, called, kind, key: &key, each_origin, in_step },
+                    &records,
+                    conflict,
+                );
             }
             Observation::Wanted { want, called, record } => self.wanted(at, want, called, &record),
-            Observation::Holds { node, mut records } => {
-                // A slot may have both a deletion and a later value, and the later entry counts.
-                records.sort_by_key(|record| record.version);
-                let versions = records.iter().filter_map(|record| {
-                    Some((self.handed_over(at, node, record)?.write.slot as usize, record.version))
-                });
-                let versions = versions.collect();
-                self.holdings.replace(node, versions);
-            }
+            Observation::Holds { node, records, conflicts } => self.holds(at, node, records, &conflicts),
             Observation::CaughtUp(node) => {
                 self.order.demand_caught_up(&self.facts, &mut self.violations, at, node);
                 self.latest.demand_caught_up(&self.facts, &mut self.violations, at, node);
@@ -300,6 +300,7 @@ impl Checker {
                 if self.is_latest(call.kind) {
                     self.latest.deletions.note(&self.facts, at, entry.origin, &entry, version);
                     self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
+                    self.last_writes.shown(&self.facts, at, call.origin, &entry);
                 } else {
                     self.order.saved(&self.facts, &mut self.violations, at, &entry);
                 }
@@ -354,6 +355,16 @@ impl Checker {
 
     /// The checks for any record that an application gets. Returns its write if it has one.
     fn handed_over(&mut self, at: Time, node: NodeId, record: &Record) -> Option<Entry> {
+        let entry = self.reported(at, node, record)?;
+        if self.is_latest(entry.kind) {
+            self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
+            self.last_writes.shown(&self.facts, at, node, &entry);
+        }
+        Some(entry)
+    }
+
+    /// The same for a record that the application is only told of, and keeps no floor of.
+    fn reported(&mut self, at: Time, node: NodeId, record: &Record) -> Option<Entry> {
         let RecordId { kind, origin, boot, seq } = record.id;
         let objection = match self.facts.history.identify(record) {
             Ok(_) if origin != node && self.facts.def(kind).policy == Policy::None => {
@@ -361,9 +372,6 @@ impl Checker {
             }
             Ok(found) => {
                 let entry = self.admit(at, found);
-                if self.is_latest(kind) {
-                    self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
-                }
                 p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 hops::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 return Some(entry);
@@ -397,7 +405,7 @@ impl Checker {
         }
     }
 
-    fn read(&mut self, at: Time, read: &Read, records: &[Record]) {
+    fn read(&mut self, at: Time, read: &Read, records: &[Record], conflict: Option<Record>) {
         self.refusals.caught_up(at, read.node, read.kind);
         let mut values = Vec::new();
         for record in records {
@@ -412,7 +420,28 @@ impl Checker {
         if self.is_latest(read.kind) {
             p4_in_step::read(&self.facts, &self.latest.deletions, &mut self.violations, at, read, &values);
             self.latest.read(&self.facts, &mut self.violations, at, read, &values);
+            let conflict = conflict.and_then(|record| self.reported(at, read.node, &record));
+            if let Some(answer) = Answer::new(&self.facts, &values, conflict) {
+                self.last_writes.read(
+                    &self.facts,
+                    &mut self.violations,
+                    (read.called, at),
+                    read.node,
+                    &answer,
+                );
+            }
         }
+    }
+
+    fn holds(&mut self, at: Time, node: NodeId, mut records: Vec<Record>, conflicts: &[Record]) {
+        // A slot may have both a deletion and a later value, and the later entry counts.
+        records.sort_by_key(|record| record.version);
+        let values: Vec<_> =
+            records.iter().filter_map(|it| Some((self.handed_over(at, node, it)?, it.version))).collect();
+        let conflicts: Vec<_> = conflicts.iter().filter_map(|it| self.reported(at, node, it)).collect();
+        self.last_writes.holds(&self.facts, node, &values, &conflicts);
+        self.holdings
+            .replace(node, values.iter().map(|(it, version)| (it.write.slot as usize, *version)).collect());
     }
 
     /// A wanted value passes P4 as a read does. It also comes while the node is catching up.
@@ -428,6 +457,7 @@ impl Checker {
     fn node_changed(&mut self, at: Time, node: NodeId, change: NodeChange) {
         if matches!(change, NodeChange::PowerOff | NodeChange::Stop | NodeChange::Retire) {
             self.facts.history.power_off(node);
+            self.last_writes.power_off(&self.facts, node);
             self.claims.cut_off_all(at, node);
             self.refusals.power_off(&self.facts, at, node);
         }
@@ -459,6 +489,7 @@ impl Checker {
         history.lose_disk(node);
         self.skips.lose_disk(node);
         self.breaks.disk_fault(node, fault);
+        self.last_writes.disk_fault(node);
     }
 
     /// Whether all that is owed has arrived and every call is answered. Cheap enough to ask every 100 ms.
@@ -476,7 +507,7 @@ impl Checker {
 
     /// Whether the nodes held the same `latest` values, the highest, when each was [last asked](Observation::Holds).
     pub fn holdings_agree(&self) -> bool {
-        self.holdings.agree(&self.facts, &self.latest)
+        self.holdings.agree(&self.facts, &self.latest) && self.last_writes.is_settled(&self.facts)
     }
 
     /// How many violations have been found so far.
@@ -499,6 +530,7 @@ impl Checker {
             self.joiners.demand_all(&self.facts, &mut self.violations, end);
             latest = self.latest.demand_all(&self.facts, &mut self.violations, end);
             self.holdings.demand_all(&self.facts, &self.latest, &mut self.violations, end);
+            self.last_writes.demand_all(&self.facts, &mut self.violations, end);
             p1_damage::demand_all(&self.facts, &mut self.violations, end);
             p1_batches::demand_all(&self.facts, &self.latest.deletions, &mut self.violations, end);
             for &(at, id, nodes) in &self.held_unread {

@@ -138,6 +138,8 @@ pub enum Observation {
         each_origin: bool,
         /// The answer.
         records: Vec<Record>,
+        /// The write that it reported as later than the winner.
+        conflict: Option<Record>,
         /// Whether the node said that it has been level with a peer since it booted.
         in_step: bool,
     },
@@ -156,6 +158,8 @@ pub enum Observation {
         node: NodeId,
         /// Its answers.
         records: Vec<Record>,
+        /// The writes that it reported as later than their keys' winners.
+        conflicts: Vec<Record>,
     },
     /// The scenario has left this node's application time for every bulk `all` record so far.
     CaughtUp(NodeId),

@@ -5,13 +5,16 @@ use std::time::Duration;
 use crate::connection::Repeat;
 use crate::floors::KEYS_IN_REQUEST;
 use crate::proto::{self, GetRequest, ScanRequest};
-use crate::{Client, Deletion, Policy, Record, Result};
+use crate::{Change, Client, Deletion, Error, Policy, Record, Result};
 
 /// The winning value of one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
     /// `None` if the key has no value, or it has expired or been deleted.
     pub record: Option<Record>,
+    /// A write that is later by the clocks, and loses only because its node had not heard of a disk fault. Write the key again to
+    /// end that.
+    pub conflict: Option<Change>,
     /// Whether the node has been level with a peer, for this type, since it booted, and knows of nothing that it lacks.
     pub in_step: bool,
     /// The teammates that it has been level with, the most recent first. Empty for a time-sensitive type.
@@ -32,6 +35,8 @@ pub struct Level {
 pub struct Values {
     /// In order of key, then origin. Expired values are left out.
     pub records: Vec<Record>,
+    /// In order of key, with one of each at most. See [`Value::conflict`].
+    pub conflicts: Vec<Change>,
     /// See [`Value::in_step`].
     pub in_step: bool,
     /// See [`Value::level_with`].
@@ -39,16 +44,33 @@ pub struct Values {
 }
 
 impl From<Value> for Values {
-    fn from(Value { record, in_step, level_with }: Value) -> Self {
-        Self { records: record.into_iter().collect(), in_step, level_with }
+    fn from(Value { record, conflict, in_step, level_with }: Value) -> Self {
+        Self {
+            records: record.into_iter().collect(),
+            conflicts: conflict.into_iter().collect(),
+            in_step,
+            level_with,
+        }
+    }
+}
+
+impl TryFrom<proto::Conflict> for Change {
+    type Error = Error;
+
+    fn try_from(conflict: proto::Conflict) -> Result<Self> {
+        match conflict.write.ok_or(Error::BadAnswer("conflicting write"))? {
+            proto::conflict::Write::Record(record) => record.try_into().map(Self::Value),
+            proto::conflict::Write::Deletion(deletion) => deletion.try_into().map(Self::Deletion),
+        }
     }
 }
 
 impl Client {
     /// The value of a key that all nodes converge on, for a `latest` or `none` type.
     pub async fn get(&self, kind: &str, key: &str) -> Result<Value> {
-        let Values { mut records, in_step, level_with } = self.read_key(kind, key, false).await?;
-        Ok(Value { record: records.pop(), in_step, level_with })
+        let Values { mut records, mut conflicts, in_step, level_with } =
+            self.read_key(kind, key, false).await?;
+        Ok(Value { record: records.pop(), conflict: conflicts.pop(), in_step, level_with })
     }
 
     /// Every origin's value of a key.
@@ -93,9 +115,11 @@ impl Client {
             floors.note_deletion(&id.kind, &key, &id.origin, version);
         }
         records.retain(|record| !record.is_expired());
+        let mut conflicts = values.conflicts.into_iter().map(Change::try_from).collect::<Result<Vec<_>>>()?;
+        conflicts.retain(|conflict| !matches!(conflict, Change::Value(record) if record.is_expired()));
         let level = |proto::Level { node, age_us }| Level { node, age: Duration::from_micros(age_us) };
         let level_with = values.level_with.into_iter().map(level).collect();
-        Ok(Values { records, in_step: values.in_step, level_with })
+        Ok(Values { records, conflicts, in_step: values.in_step, level_with })
     }
 }
 
@@ -135,6 +159,9 @@ impl Scan {
         }
         self.request.start = page.next.take().into_iter().chain(unchecked).min();
         self.finished = self.request.start.is_none();
-        self.client.hand_over(page).map(Some)
+        let mut page = self.client.hand_over(page)?;
+        page.conflicts
+            .retain(|conflict| self.request.start.as_deref().is_none_or(|next| conflict.key() < next));
+        Ok(Some(page))
     }
 }

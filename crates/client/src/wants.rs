@@ -11,13 +11,21 @@ use crate::floors::KEYS_IN_REQUEST;
 use crate::proto::{self, WantRequest};
 use crate::{Client, Deletion, Event, Record, RecordId, Result};
 
-/// What a wanted key has come to be.
+/// A write of a key: what a wanted one has come to be, or a [conflict](crate::Value::conflict).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// Its winning value.
+    /// A value.
     Value(Record),
     /// It has been deleted.
     Deletion(Deletion),
+}
+
+impl Change {
+    /// The key.
+    pub fn key(&self) -> &str {
+        let (Self::Value(Record { key, .. }) | Self::Deletion(Deletion { key, .. })) = self;
+        key
+    }
 }
 
 impl From<Change> for Event {

@@ -7,7 +7,7 @@ use rille_store::deltas::payload::Payload;
 use rille_store::record::Content;
 use rille_types::MAX_RECORD_BYTES;
 
-use crate::{Event, Record, RecordId, Values};
+use crate::{Conflict, Event, Record, RecordId, Values};
 
 /// A deflated payload up to this size is inflated at once, which takes about a millisecond. A grid is only looked up in the cache.
 const INLINE_BYTES: usize = 256 << 10;
@@ -55,7 +55,12 @@ impl Deferred {
 
     /// Completes the answer of [`Node::read_deferring`](crate::Node::read_deferring).
     pub fn fill_values(&self, values: Values) -> Values {
+        let fill = |conflict| match conflict {
+            Conflict::Record(record) => self.fill(record).map(Conflict::Record),
+            deletion => Some(deletion),
+        };
         Values {
+            conflicts: values.conflicts.into_iter().filter_map(fill).collect(),
             records: values.records.into_iter().filter_map(|record| self.fill(record)).collect(),
             ..values
         }

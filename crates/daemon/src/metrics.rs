@@ -92,6 +92,11 @@ impl Page<'_> {
             ("in_step", "Whether every latest type has been level with a peer", f64::from(status.in_step)),
             ("voting", "Whether this boot votes on claims", f64::from(status.voting)),
             ("types_catching_up", "Types whose reads are refused", status.catching_up.len() as f64),
+            (
+                "conflicts",
+                "Keys whose winner is not their last write",
+                status.conflicts.iter().sum::<u64>() as f64,
+            ),
             ("pending_claims", "Claim requests without an answer", status.pending_claims.len() as f64),
             ("problems", "Problems that status lists", status.problems.len() as f64),
             ("disk_used_bytes", "What the log takes", status.disk_used as f64),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use rille_check::{Digest, NodeChange, Observation, Record, TypeBytes};
+use rille_check::{Digest, NodeChange, Observation, TypeBytes};
 use rille_claims::TaskView;
 use rille_core::{Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
@@ -13,7 +13,7 @@ use rille_scenario::{Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time};
 
 use crate::air::Frame;
-use crate::application::{self, Application, Calls, Context, Versions};
+use crate::application::{self, Application, Calls, Context, Holdings, Versions};
 use crate::clock::Clock;
 use crate::recorder::{Cause, Effect, Path, Recorder};
 use crate::setup::Prepared;
@@ -388,8 +388,8 @@ impl Machine {
 
     /// Shows the checker all `latest` values that the node holds.
     pub fn record_holdings(&mut self, now: Time) {
-        let (records, _) = self.holdings(now).unwrap_or_default();
-        self.recorder.observe(now, Observation::Holds { node: self.me, records });
+        let Holdings { records, conflicts, .. } = self.holdings(now).unwrap_or_default();
+        self.recorder.observe(now, Observation::Holds { node: self.me, records, conflicts });
         self.nudge(now);
     }
 
@@ -400,7 +400,8 @@ impl Machine {
 
     /// Its lasting `latest` values, without the deletions. `None` while it is not running.
     pub fn versions(&mut self, now: Time) -> Option<Versions> {
-        let values = self.holdings(now)?.0.into_iter().filter(|record| record.payload != Digest::DELETION);
+        let values =
+            self.holdings(now)?.records.into_iter().filter(|record| record.payload != Digest::DELETION);
         Some(values.map(|record| ((record.id.kind, record.key, record.id.origin), record.version)).collect())
     }
 
@@ -419,12 +420,12 @@ impl Machine {
     /// Why it does not give all those values, although it has power.
     pub fn withholds_values(&mut self, now: Time) -> Option<String> {
         match self.holdings(now) {
-            Some((_, refusal)) => refusal.map(|refusal| refusal.to_string()),
+            Some(held) => held.refused.map(|refusal| refusal.to_string()),
             None => self.powered.then(|| "it is not running".to_owned()),
         }
     }
 
-    fn holdings(&mut self, now: Time) -> Option<(Vec<Record>, Option<rille_core::Refusal>)> {
+    fn holdings(&mut self, now: Time) -> Option<Holdings> {
         let local = self.clock.monotonic(now);
         self.process.as_mut().map(|process| application::holdings(&mut process.node, &self.team, local))
     }

@@ -55,6 +55,7 @@ pub enum Path {
     ReadWhileCatchingUp,
     ReadPutOffByDisk,
     ReadNotInStep,
+    ConflictRead,
     WaitReplicated,
     WaitExpired,
     WaitAcrossBoots,

@@ -1,12 +1,14 @@
 //! The time-sensitive records that applications may be given, in the order of their arrival.
 
+mod conflicts;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_log::work::counted;
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{NodeId, Policy, Time, TypeId, epoch_of};
 use rille_wire::{Record, RecordId};
 
 use super::EarlierBoots;
@@ -31,6 +33,9 @@ pub struct Board {
     swept: u64,
     slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
     sweeper: Sweeper<(TypeId, String, NodeId)>,
+    /// The keys whose slots have several epochs, and whether any slot has had a later one than the first.
+    mixed: BTreeSet<(TypeId, String)>,
+    has_later_epoch: bool,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
@@ -223,6 +228,10 @@ impl Board {
             (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
             self.ends.insert((old.keep_until, number));
         }
+        self.has_later_epoch |= epoch_of(record.version) > 0;
+        if self.has_later_epoch {
+            self.review_epochs(record.id.kind, &record.key);
+        }
         true
     }
 
@@ -264,12 +273,15 @@ impl Board {
             }
         }
         self.streams.sweep();
+        let mut changed = Vec::new();
         self.sweeper.retain(&mut self.slots, |(kind, key, origin), slot| {
             let keep = slot.keep_until > now;
             if !keep {
                 forgotten(*kind, key, *origin);
+                changed.extend((!self.mixed.is_empty()).then(|| (*kind, key.clone())));
             }
             keep
         });
+        changed.iter().for_each(|(kind, key)| self.review_epochs(*kind, key));
     }
 }

@@ -1,4 +1,4 @@
-# A write beats one that a sleeper makes later (open for real faults)
+# A write beats one that a sleeper makes later (reported after real faults)
 
 **Found by** a model's reading of this journal, and shown on real processes by a model tester.
 
@@ -26,3 +26,5 @@ is too late: a reader may have gone back to the lost value, and a reply loses to
 and `restore-like-chown-keeps-order` each held in ten runs of ten.
 
 **What is left.** A lost, damaged, restored, copied or moved disk still starts an epoch. So does `chown -R` with a clock that has gone back, on a newcomer that has met nobody, on a log of 0.6.0, or on a node that has missed an epoch.
+
+The later write is then [reported as a conflict](../../conflicts.md). The tests are `conflicts.rs`, and two scripts in `tests/bugs/assumed`.

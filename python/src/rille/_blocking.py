@@ -129,6 +129,11 @@ class Scan:
         """See `AsyncScan.level_with`."""
         return self._inner.level_with
 
+    @property
+    def conflicts(self) -> Mapping[str, Record | Deletion]:
+        """See `AsyncScan.conflicts`."""
+        return self._inner.conflicts
+
     def __iter__(self) -> "Scan":
         return self
 

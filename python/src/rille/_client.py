@@ -13,7 +13,17 @@ from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
 from ._progress import Floors, refined, token_from_bytes
-from ._records import Confirmation, Receipt, Record, Value, Values, id_from, levels_from, record_from
+from ._records import (
+    Confirmation,
+    Receipt,
+    Record,
+    Value,
+    Values,
+    conflicts_from,
+    id_from,
+    levels_from,
+    record_from,
+)
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
@@ -365,7 +375,7 @@ class AsyncClient:
         values = await self._get(kind, each_origin, key)
         fresh = [record for record in map(record_from, values.records) if not record.is_expired()]
         read = Values(fresh, values.in_step)
-        read.level_with = levels_from(values)
+        read.level_with, read.conflicts = levels_from(values), conflicts_from(values)
         return read
 
     def _lift_floors(self, seen: Iterable[proto.Record], deletions: Iterable[proto.Deletion]) -> None:

@@ -102,6 +102,9 @@ class _Read:
     level_with: Mapping[str, float] = MappingProxyType({})
     """The node has each value and deletion of the type that these teammates had so many seconds before the
     read, or a later one. The most recent comes first. It is empty for a time-sensitive type."""
+    conflicts: Mapping[str, Record | Deletion] = MappingProxyType({})
+    """By key, the writes that are later than the winners by the clocks, and lose only because their nodes had
+    not heard of a disk fault. Write such a key again to end that."""
 
 
 class _Value(NamedTuple):
@@ -115,6 +118,11 @@ class _Value(NamedTuple):
 class Value(_Value, _Read):
     """The winning value of one key."""
 
+    @property
+    def conflict(self) -> Record | Deletion | None:
+        """Its entry of `conflicts`."""
+        return next(iter(self.conflicts.values()), None)
+
 
 class _Values(NamedTuple):
     records: list[Record]
@@ -127,6 +135,14 @@ class Values(_Values, _Read):
 
 def levels_from(values: proto.Values) -> dict[str, float]:
     return {level.node: level.age_us / 1e6 for level in values.level_with}
+
+
+def conflicts_from(values: proto.Values) -> dict[str, Record | Deletion]:
+    writes = (
+        record_from(each.record) if each.HasField("record") else deletion_from(each.deletion)
+        for each in values.conflicts
+    )
+    return {write.key: write for write in writes if isinstance(write, Deletion) or not write.is_expired()}
 
 
 # A named tuple's own constructor is a Python function that calls this, and takes twice as long.

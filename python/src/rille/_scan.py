@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from . import rille_pb2 as proto
 from ._progress import Floors
-from ._records import Record, levels_from, record_from
+from ._records import Deletion, Record, conflicts_from, levels_from, record_from
 
 
 class AsyncScan:
@@ -33,6 +33,7 @@ class AsyncScan:
         self._given: set[tuple[str, str]] = set()
         self._in_step: bool | None = None
         self._level_with: dict[str, float] | None = None
+        self._conflicts: dict[str, Record | Deletion] = {}
 
     @property
     def in_step(self) -> bool:
@@ -43,6 +44,11 @@ class AsyncScan:
     def level_with(self) -> Mapping[str, float]:
         """As in `Value`, with the greatest age of any page so far. Empty until the iteration begins."""
         return self._level_with or {}
+
+    @property
+    def conflicts(self) -> Mapping[str, Record | Deletion]:
+        """As in `Value`, for the pages so far. A key's is there before its record is handed over."""
+        return self._conflicts
 
     def __aiter__(self) -> "AsyncScan":
         return self
@@ -58,6 +64,7 @@ class AsyncScan:
             key = self._records[0].key
             if self._is_outdated(self._records[0]):
                 values = await self._read_key(key)
+                self._conflicts.pop(key, None)
                 while self._records and self._records[0].key == key:
                     self._records.popleft()
                 if not self._take(values):
@@ -77,6 +84,8 @@ class AsyncScan:
         self._records.extendleft(reversed(records))
         self._read.update(((record.key, record.id.origin), record.version) for record in records)
         self._in_step = values.in_step and self._in_step is not False
+        conflicts = conflicts_from(values).items()
+        self._conflicts.update(each for each in conflicts if self._start is None or each[0] < self._start)
         levels = levels_from(values)
         before = levels if self._level_with is None else self._level_with
         self._level_with = {node: max(age, before[node]) for node, age in levels.items() if node in before}

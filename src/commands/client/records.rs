@@ -131,7 +131,21 @@ impl Printable for Current<'_> {
         for level in &self.read.level_with {
             object["level_with_ms_ago"][&level.node] = (level.age.as_millis() as u64).into();
         }
+        let conflicts = &self.read.conflicts;
+        if let Ok(at) = conflicts.binary_search_by(|conflict| conflict.key().cmp(&self.record.key)) {
+            object["conflict"] = Event::from(conflicts[at].clone()).json();
+        }
         object
+    }
+}
+
+/// Warns a person of each write that is later than its key's winner.
+pub fn note_conflicts(read: &Values) {
+    for conflict in &read.conflicts {
+        let write = Event::from(conflict.clone()).text();
+        rille_program::note(format_args!(
+            "conflict: a later write loses, as its node had missed a disk fault: {write}"
+        ));
     }
 }
 

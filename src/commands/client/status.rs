@@ -184,6 +184,7 @@ impl Printable for Status {
                 "expiry_ms": kind.expiry_us.map(millis),
                 "max_bytes": kind.max_bytes,
                 "max_rate": kind.max_rate,
+                "conflicts": kind.conflicts,
                 "written_bytes": kind.written_bytes,
                 "sent_bytes": kind.sent_bytes,
             })

@@ -284,7 +284,7 @@ fn holds(cx: &mut Context, &Probe { origin, kind, ref subject, .. }: &Probe) -> 
             cx.store[no].rooted.then(|| cx.store.has_record(no, end))?
         }
         Subject::Value { ref key, is_tombstone, version } => {
-            Some(cx.store.has_version(kind, key, (!is_tombstone).then_some(origin), version))
+            Some(cx.store.has_version(kind, key, (origin, is_tombstone), version))
         }
         Subject::Living { .. } => None,
     }

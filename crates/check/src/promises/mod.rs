@@ -14,6 +14,7 @@ pub mod p3_order;
 pub mod p4_deletions;
 pub mod p4_holdings;
 pub mod p4_in_step;
+pub mod p4_last_write;
 pub mod p4_latest;
 pub mod p5_expiry;
 pub mod p6_deadline;

@@ -26,6 +26,7 @@ fn a_deleted_value_is_not_in_step_for_long_beside_a_neighbour_with_the_deletion(
         let (called, key, records) = (story.at(at).now, value.key.clone(), vec![value]);
         story.observe(Observation::Read {
             node: C,
+            conflict: None,
             called,
             kind: TILE,
             key,
@@ -62,7 +63,7 @@ fn objects_to_a_deleted_value_that_is_read_again() {
 fn objects_to_a_deleted_value_that_is_held_in_the_end() {
     let (mut story, value, deletion) = deleted(Story::new());
     story.deliver(&deletion, &[A, B, C]);
-    story.observe(Observation::Holds { node: C, records: vec![value, deletion] });
+    story.observe(Observation::Holds { node: C, conflicts: Vec::new(), records: vec![value, deletion] });
     story.breaks(Promise::P4, "holds the deleted version");
 }
 
@@ -127,7 +128,7 @@ fn a_copy_of_a_deletion_covers_a_value_unless_it_was_lost_with_every_disk_that_h
         let id = RecordId { boot: BootId::from_u64(901), ..deletion.id };
         story.at(20.0).deliver(&Record { id, version: 901, ..deletion }, seen_by);
         story.at(40.0).restart(B, Some(NodeChange::Restore(Time(backup * 1_000_000))));
-        story.at(50.0).observe(Observation::Holds { node: A, records: vec![value] });
+        story.at(50.0).observe(Observation::Holds { node: A, conflicts: Vec::new(), records: vec![value] });
         let violations = story.finish().violations;
         let objects = violations.iter().any(|violation| violation.evidence.contains("holds the deleted"));
         assert_eq!(objects, !is_lost, "{backup} {seen_by:?}: {violations:?}");
@@ -144,7 +145,7 @@ fn a_deletion_does_not_cover_a_value_of_its_own_version() {
         story.deliver(&deletion, &[A, B, C]);
         story.deliver(&value, &[A, B, C]);
         let records = if is_kept { vec![value, deletion] } else { vec![deletion] };
-        story.observe(Observation::Holds { node: C, records });
+        story.observe(Observation::Holds { node: C, conflicts: Vec::new(), records });
         if is_kept { story.keeps_all() } else { drop(story.breaks(Promise::P4, "")) }
     }
 }

@@ -232,7 +232,11 @@ fn a_restored_node_must_regain_a_value_that_its_subscriber_has_had() {
         story.at(3.0).restart(B, Some(NodeChange::Restore(Time(1_500_000))));
         story.observe(Observation::FloorsLost(B));
         story.at(4.0).deliver(&old, &[B]);
-        story.observe(Observation::Holds { node: B, records: vec![if is_regained { new } else { old }] });
+        story.observe(Observation::Holds {
+            node: B,
+            conflicts: Vec::new(),
+            records: vec![if is_regained { new } else { old }],
+        });
         assert_eq!(story.checker.holdings_agree(), is_regained);
         if is_regained {
             story.keeps_all();
@@ -254,5 +258,37 @@ fn a_write_need_not_beat_an_expired_value_that_its_writer_has_forgotten() {
         }
         story.at(at).write(A, POSE);
         assert_eq!(story.checker.violation_count(), violations);
+    }
+}
+
+#[test]
+fn with_right_clocks_the_last_write_wins_or_is_reported() {
+    for case in 0..8 {
+        let [clocks_are_right, is_reported, is_read] = [1, 2, 4].map(|bit| case & bit > 0);
+        let mut story = Story::with(Setup { clocks_are_right, ..setup() });
+        let (earlier, later) = (story.at(1.0).write_version(A, 900), story.at(2.0).write_version(B, 500));
+        [&later, &earlier].into_iter().for_each(|record| story.deliver(record, &[A, B, C]));
+        let (conflict, key) = (is_reported.then(|| later.clone()), earlier.key.clone());
+        story.at(3.0).observe(match is_read {
+            true => Observation::Read {
+                node: C,
+                called: Time(3_000_000),
+                kind: TILE,
+                key,
+                each_origin: false,
+                records: vec![earlier],
+                conflict,
+                in_step: false,
+            },
+            false => Observation::Holds {
+                node: C,
+                records: vec![earlier, later],
+                conflicts: Vec::from_iter(conflict),
+            },
+        });
+        match clocks_are_right && !is_reported {
+            true => drop(story.breaks(Promise::P4, "did not report the later")),
+            false => story.keeps_all(),
+        }
     }
 }

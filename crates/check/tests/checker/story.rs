@@ -168,7 +168,16 @@ impl Story {
     pub fn read(&mut self, node: NodeId, kind: TypeId, each_origin: bool, records: &[&Record]) {
         let (called, key) = (self.now, "key".to_owned());
         let records = records.iter().map(|&record| record.clone()).collect();
-        self.observe(Observation::Read { node, called, kind, key, each_origin, records, in_step: false });
+        self.observe(Observation::Read {
+            node,
+            conflict: None,
+            called,
+            kind,
+            key,
+            each_origin,
+            records,
+            in_step: false,
+        });
     }
 
     pub fn change(&mut self, node: NodeId, change: NodeChange) {

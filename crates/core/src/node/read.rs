@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rille_store::values::Keyed;
 use rille_store::{Current, PAGE_BYTES, PAGE_KEYS, refined};
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
 
@@ -10,7 +11,7 @@ use super::write::check_name;
 use crate::subscription::meaning::{self, MarkMeaning};
 use crate::subscription::{Subscription, cursors, stamps};
 use crate::{
-    CallId, Deferred, Deletion, Event, Floor, Mark, Notice, Read, Record, RecordId, Refusal, Start,
+    CallId, Conflict, Deferred, Deletion, Event, Floor, Mark, Notice, Read, Record, RecordId, Refusal, Start,
     Subscribe, SubscriptionId, Token, Values,
 };
 
@@ -91,7 +92,10 @@ impl Node {
             .chain(below_floors)
             .any(|(key, is_refused)| is_refused && is_missing(key));
         let in_step = records.len() == found && !has_refused && self.urgent.is_level(now, read.kind);
-        Values { records, deletions: Vec::new(), next, in_step, level_with: Vec::new() }
+        let keys = records.chunk_by(|one, other| one.key == other.key).map(|alike| &alike[0].key);
+        let conflicts = keys.filter_map(|key| self.urgent.board.conflict(now, read.kind, key));
+        let conflicts = conflicts.cloned().map(Conflict::Record).collect();
+        Values { records, deletions: Vec::new(), conflicts, next, in_step, level_with: Vec::new() }
     }
 
     fn read_table(
@@ -142,50 +146,56 @@ impl Node {
                 )));
             }
         }
-        let (mut values, mut deletions) = (Vec::<Current>::new(), Vec::new());
-        for keyed in page {
-            if let Some(Current { run, end, version, .. }) =
-                keyed.tombstone.filter(|_| read.each_origin || keyed.values.is_empty())
-            {
-                deletions.push(Deletion {
-                    id: self.store[run].id_at(end),
-                    key: keyed.key,
-                    version: version.number(),
-                });
+        let (mut records, mut deletions, mut conflicts, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        for Keyed { key, mut values, tombstone } in page {
+            // The page was cut by its stored size, and may inflate to a thousand times that.
+            if bytes + deferred.bytes() as u64 >= PAGE_BYTES {
+                next = Some(key);
+                break;
             }
-            match read.each_origin {
-                true => values.extend(keyed.values),
-                false => values.extend(keyed.values.into_iter().max_by_key(rank)),
+            let store = &mut self.store;
+            let deletion = |Current { run, end, version, .. }| Deletion {
+                id: store[run].id_at(end),
+                key: key.clone(),
+                version: version.number(),
+            };
+            deletions.extend(tombstone.filter(|_| read.each_origin || values.is_empty()).map(deletion));
+            let conflict = store.conflict(read.kind, &key);
+            if let Some((tombstone, true)) = conflict {
+                conflicts.push(Conflict::Deletion(deletion(tombstone)));
             }
-        }
-        let (mut records, mut bytes) = (Vec::<Record>::with_capacity(values.len()), 0);
-        for value in values {
-            let id = self.store[value.run].id_at(value.end);
-            match self.store.fetch(value) {
-                // The page was cut by its stored size, and may inflate to a thousand times that.
-                Some(content)
-                    if bytes + deferred.bytes() as u64 >= PAGE_BYTES
-                        && records.last().is_some_and(|last| last.key != content.key) =>
-                {
-                    next = Some(content.key);
-                    break;
-                }
+            if !read.each_origin {
+                let winner = values.iter().copied().max_by_key(|value| store.rank(*value));
+                values.retain(|value| Some(*value) == winner);
+            }
+            let mut fetch = |value: Current| match store.fetch(value) {
                 Some(content) => {
-                    let record = deferred.record(id, content);
+                    let record = deferred.record(store[value.run].id_at(value.end), content);
                     bytes += record.payload.len() as u64;
-                    records.push(record);
+                    Ok(Some(record))
                 }
-                None if self.store.has_failed_reads(value.run) => return Err(unreadable()),
-                None if is_local => {}
-                None => {
-                    return Err(Refusal::CatchingUp(format!(
-                        "a {name:?} value is damaged on this disk, and is being fetched again"
-                    )));
-                }
+                None if store.has_failed_reads(value.run) => Err(unreadable()),
+                None if is_local => Ok(None),
+                None => Err(Refusal::CatchingUp(format!(
+                    "a {name:?} value is damaged on this disk, and is being fetched again"
+                ))),
+            };
+            for value in values {
+                records.extend(fetch(value)?);
+            }
+            if let Some((value, false)) = conflict {
+                conflicts.extend(fetch(value)?.map(Conflict::Record));
             }
         }
         let in_step = self.bulk.is_in_step(now, &self.store, read.kind);
-        Ok(Values { records, deletions, next, in_step, level_with: self.bulk.level.ages(now, read.kind) })
+        Ok(Values {
+            records,
+            deletions,
+            conflicts,
+            next,
+            in_step,
+            level_with: self.bulk.level.ages(now, read.kind),
+        })
     }
 
     /// Starts catching up if a client has seen more of this node than its disk has. A floor changes no version.

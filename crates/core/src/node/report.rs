@@ -44,6 +44,7 @@ impl Node {
             queue_delay: self.radios[self.links.main].scheduler.medium.queue(now),
             counters: self.counters(),
             type_bytes: self.type_bytes(),
+            conflicts: self.schema.team.type_ids().map(|kind| self.conflict_count(now, kind)).collect(),
         }
     }
 
@@ -88,6 +89,7 @@ impl Node {
             .chain(self.own_problems(now))
             .chain(self.key_problem())
             .chain(disputes)
+            .chain(self.schema.team.type_ids().filter_map(|kind| self.conflict_problem(now, kind)))
             .chain(self.wants_problem())
             .chain(self.urgent.problems(now))
             .collect()
@@ -171,6 +173,21 @@ impl Node {
         }
         (link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
             format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
+        })
+    }
+
+    fn conflict_count(&self, now: Time, kind: TypeId) -> u64 {
+        self.store.conflict_count(kind) + self.urgent.board.conflict_count(now, kind)
+    }
+
+    fn conflict_problem(&self, now: Time, kind: TypeId) -> Option<String> {
+        let (name, count) = (&self.schema[kind].name, self.conflict_count(now, kind));
+        let keys = if count == 1 { "key" } else { "keys" };
+        (count > 0).then(|| {
+            format!(
+                "{name:?} has a conflict in {count} {keys}: a later write loses, as its node had not heard of a disk fault. \
+                 List them with `rille scan --conflicts {name}`, and write or delete each key again."
+            )
         })
     }
 

@@ -191,7 +191,14 @@ impl Node {
         }
         self.follow_store(now);
         let (is_any, level_with) = (records.len() + deletions.len() > 0, self.bulk.level.ages(now, kind));
-        is_any.then_some(Values { records, deletions, next: None, in_step, level_with })
+        is_any.then_some(Values {
+            records,
+            deletions,
+            conflicts: Vec::new(),
+            next: None,
+            in_step,
+            level_with,
+        })
     }
 
     /// Has the streams try again what they could not read.

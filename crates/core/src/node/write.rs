@@ -370,8 +370,10 @@ impl Node {
         for (Write { kind, key, payload, after }, packed) in batch.into_stored() {
             let (def, store) = (&self.schema[kind], &mut self.store);
             let is_urgent = def.limits.is_some();
-            let stamp = (is_urgent && def.policy != Policy::None)
-                .then(|| store.stamp_urgent(kind, &key, after, wall_ms));
+            let stamp = (is_urgent && def.policy != Policy::None).then(|| {
+                let seen = self.urgent.board.versions_of_others(kind, &key, store.me);
+                store.stamp_urgent(kind, &key, after.max(store.after_times_of(seen)), wall_ms)
+            });
             let version = if self.schema.is_tabled(kind) {
                 store.stamp(kind, &key, after, wall_ms)
             } else if def.policy == Policy::None {

@@ -33,6 +33,6 @@ pub fn stand_in(
     is_passed: impl Fn(&Current) -> bool,
 ) -> Option<Current> {
     store.tombstone(*kind, key).filter(&is_passed)?;
-    let older = store.current(*kind, key, *origin).filter(&is_passed)?;
+    let older = store.shown(*kind, key, *origin).filter(&is_passed)?;
     store.early.above(*kind, key, *origin, older.version)
 }

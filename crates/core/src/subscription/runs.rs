@@ -541,7 +541,7 @@ impl RunCursor {
     /// Whether the `latest` record that ends at `end` is an application's current value, and is shown at this place.
     fn shows_value(&self, store: &mut Store, no: RunNo, end: u64, content: &Content) -> bool {
         let RunName { kind, origin, .. } = store[no].name;
-        let current = store.current(kind, &content.key, origin);
+        let current = store.shown(kind, &content.key, origin);
         // Of a value that was sent twice, the table lists the copy that came first, which differs between disks. So
         // the earlier place always counts.
         current.is_some_and(|current| {

@@ -14,6 +14,7 @@ mod claim_room;
 mod claims;
 mod coarse_versions;
 mod commands;
+mod conflicts;
 mod damage;
 mod deletion;
 mod deltas;

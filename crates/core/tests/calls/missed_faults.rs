@@ -6,6 +6,7 @@ use rille_core::{Notice, Receipt, Write};
 use rille_log::SimDisk;
 use rille_types::{Policy, TypeId};
 
+use crate::conflicts::assert_outcome;
 use crate::team::*;
 
 const TODAY_MS: u64 = 1_800_000_000_000;
@@ -50,15 +51,15 @@ fn met_with_urgent_type(size: usize) -> (Script, TypeId) {
 }
 
 #[test]
-#[should_panic(expected = "on node 0")]
-fn a_group_that_has_missed_a_fault_wins_by_its_time() {
+fn the_later_write_of_a_group_that_has_missed_a_fault_is_reported() {
     let mut team = met(4);
     strike(&mut team, false);
     write_at(&mut team, 0, LATEST, 5000, "earlier");
     team.group(&[2, 3]);
     team.run(20);
     write_at(&mut team, 2, LATEST, 26_000, "later");
-    assert_all_read(&mut team, LATEST, "later");
+    assert_all_read(&mut team, LATEST, "earlier");
+    assert_outcome(&mut team, LATEST, "earlier", Some("later"));
 }
 
 #[test]

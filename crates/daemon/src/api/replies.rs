@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_claims::{Outcome, TaskState, TaskView};
 use rille_client::proto::{self, outcome, task};
-use rille_core::{Deletion, Event, Order, Receipt, Record, RecordId, Refusal, Token, Values};
+use rille_core::{Conflict, Deletion, Event, Order, Receipt, Record, RecordId, Refusal, Token, Values};
 use rille_types::{NodeId, Policy, Team, TypeId};
 use tonic::{Code, Status};
 
@@ -128,11 +128,19 @@ fn deletion(team: &Team, Deletion { id, key, version }: Deletion) -> proto::Dele
 }
 
 pub fn values(shared: &Shared, suspended: Duration, values: Values) -> proto::Values {
-    let Values { records, deletions, next, in_step, level_with } = values;
+    let Values { records, deletions, conflicts, next, in_step, level_with } = values;
+    let conflict = |conflict| match conflict {
+        Conflict::Record(it) => proto::conflict::Write::Record(record(shared, suspended, it)),
+        Conflict::Deletion(it) => proto::conflict::Write::Deletion(deletion(shared.team(), it)),
+    };
     let level = |(node, age)| proto::Level { node: node_name(shared.team(), node), age_us: micros(age) };
     proto::Values {
         records: records.into_iter().map(|each| record(shared, suspended, each)).collect(),
         deletions: deletions.into_iter().map(|each| deletion(shared.team(), each)).collect(),
+        conflicts: conflicts
+            .into_iter()
+            .map(|each| proto::Conflict { write: Some(conflict(each)) })
+            .collect(),
         next,
         in_step,
         level_with: level_with.into_iter().map(level).collect(),

@@ -85,6 +85,7 @@ fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType 
         urgency: urgency.into(),
         priority: def.priority,
         files: def.files,
+        conflicts: status.conflicts[kind.index()],
         expiry_us: def.limits.map(|limits| micros(limits.expiry)),
         max_bytes: def.limits.map_or(largest, |limits| limits.max_bytes as u64),
         max_rate: def.limits.map(|limits| limits.max_rate),

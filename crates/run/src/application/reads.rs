@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rille_check::Observation;
-use rille_client::{Error, Event, Policy, Start, Subscription, Token};
+use rille_client::{Change, Error, Event, Policy, Start, Subscription, Token};
 
 use super::Session;
 
@@ -68,6 +68,11 @@ impl Session<'_> {
             let in_step = values.in_step;
             let records = values.records.into_iter().map(|record| recorder.record(record));
             let records = records.collect::<Result<_>>()?;
+            // Its applications delete no keys.
+            let conflict = values.conflicts.into_iter().find_map(|conflict| match conflict {
+                Change::Value(record) => Some(recorder.record(record)),
+                Change::Deletion(_) => None,
+            });
             recorder.observe(Observation::Read {
                 node,
                 called,
@@ -75,6 +80,7 @@ impl Session<'_> {
                 key,
                 each_origin: true,
                 records,
+                conflict: conflict.transpose()?,
                 in_step,
             });
         }

@@ -18,7 +18,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
-use rille_core::{Batch, CallId, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
+use rille_core::{Batch, CallId, Conflict, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
 use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
 
@@ -486,9 +486,11 @@ impl Application {
         let (each_origin, floors) = (self.rng.random(), self.memory.read_floors(kind, &key));
         let read = Read { kind, keys: Keys::One(key.clone()), each_origin, floors };
         match cx.node.read(cx.local, &read) {
-            Ok(values) => {
+            Ok(mut values) => {
                 cx.recorder.add(Path::ReadNotInStep, u64::from(!values.in_step));
                 self.memory.see_values(&values);
+                let conflict = observed_conflicts(&mut values).next();
+                cx.recorder.add(Path::ConflictRead, u64::from(conflict.is_some()));
                 let (in_step, records) = (values.in_step, observed(values).collect());
                 cx.observe(Observation::Read {
                     node: cx.me,
@@ -497,6 +499,7 @@ impl Application {
                     key,
                     each_origin,
                     records,
+                    conflict,
                     in_step,
                 });
             }
@@ -553,23 +556,39 @@ fn observed(Values { records, deletions, .. }: Values) -> impl Iterator<Item = r
     records.into_iter().map(recorder::record).chain(deletions.into_iter().map(recorder::deletion))
 }
 
-/// Every origin's lasting `latest` values on `node`, as far as it answers, and why it does not.
-pub fn holdings(node: &mut Node, team: &Team, local: Time) -> (Vec<rille_check::Record>, Option<Refusal>) {
-    let (mut records, mut refused) = (Vec::new(), None);
+fn observed_conflicts(values: &mut Values) -> impl Iterator<Item = rille_check::Record> {
+    values.conflicts.drain(..).map(|conflict| match conflict {
+        Conflict::Record(record) => recorder::record(record),
+        Conflict::Deletion(deletion) => recorder::deletion(deletion),
+    })
+}
+
+/// Every origin's lasting `latest` values on a node, as far as it answers.
+#[derive(Default)]
+pub struct Holdings {
+    pub records: Vec<rille_check::Record>,
+    pub conflicts: Vec<rille_check::Record>,
+    /// Why it does not.
+    pub refused: Option<Refusal>,
+}
+
+pub fn holdings(node: &mut Node, team: &Team, local: Time) -> Holdings {
+    let mut held = Holdings::default();
     for kind in lasting_latest(team) {
         let mut page = Some(None);
         while let Some(from) = page.take() {
             let keys = Keys::Prefix { prefix: String::new(), from };
             match node.read(local, &Read { kind, keys, each_origin: true, floors: Vec::new() }) {
-                Ok(values) => {
+                Ok(mut values) => {
                     page = values.next.clone().map(Some);
-                    records.extend(observed(values));
+                    held.conflicts.extend(observed_conflicts(&mut values));
+                    held.records.extend(observed(values));
                 }
-                Err(refusal) => refused = Some(refusal),
+                Err(refusal) => held.refused = Some(refusal),
             }
         }
     }
-    (records, refused)
+    held
 }
 
 /// Makes the write that `planned` stands for, and tells the checker that it is about to be called.

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use rille_types::{TypeId, VERSIONS_PER_MS, Version, epoch_of};
+use rille_types::{TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, epoch_of};
 use rille_wire::LAST_EPOCH;
 use rustc_hash::FxHashMap;
 
@@ -155,7 +155,9 @@ impl VersionClock {
         after: u64,
         wall: u64,
     ) -> Stamp {
-        self.reading = self.reading.max(wall);
+        // A teammate's version may have brought an epoch that this node has not been told of.
+        let epochs_ahead = epoch_of(self.reading).saturating_sub(epoch_of(wall));
+        self.reading = self.reading.max(wall + epochs_ahead * VERSIONS_PER_EPOCH);
         let lowest_of_all = self.lowest_of(has_floors);
         let Leads { keys, given } = self.leads.entry(kind).or_default();
         let lead = keys.get(&key_hash(key)).copied().unwrap_or(0);

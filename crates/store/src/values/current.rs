@@ -5,7 +5,7 @@
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::ShortKey;
 
-use super::tombstone::{deleted_key, plain_key};
+use super::tombstone::plain_key;
 use crate::record::{Content, Decoded};
 use crate::table::{self, Checksum, Current};
 use crate::{Place, Store};
@@ -17,7 +17,7 @@ pub const PAGE_BYTES: u64 = 1 << 20;
 /// Some keys, and the one at which the next page starts.
 pub type Page = (Vec<Keyed>, Option<String>);
 
-/// What the table has of one key.
+/// What the table has of one key, but for what its highest tombstone hides.
 pub struct Keyed {
     pub key: String,
     /// In the order of their origins.
@@ -74,29 +74,25 @@ impl Store {
             .map(|(of, _, value)| (of, value))
     }
 
-    /// Whether this node can read `origin`'s value of a key at `version`, or else a tombstone at `version`, or has
-    /// anything that supersedes that.
+    /// Whether this node can read `origin`'s value or tombstone of a key at `version`, or anything that supersedes that.
     pub fn has_version(
         &self,
         kind: TypeId,
         key: &ShortKey,
-        origin: Option<NodeId>,
+        (origin, is_tombstone): (NodeId, bool),
         version: Version,
     ) -> bool {
         let Some(key) = self.key_named(key) else { return false };
-        self.entries_of_key(kind, key).any(|(other, value)| {
-            let suffices = match deleted_key(other) {
-                Some(_) => value.version > version || value.version == version && origin.is_none(),
-                None => value.version >= version && origin == Some(self[value.run].name.origin),
-            };
-            suffices && self.is_intact(value)
-        })
+        let value = self.current(kind, key, origin).filter(|it| !is_tombstone && it.version >= version);
+        let tombstone =
+            self.tombstone_over(kind, key, origin, version).filter(|it| is_tombstone || it.version > version);
+        value.into_iter().chain(tombstone).any(|it| self.is_intact(it))
     }
 
     /// Whether the table has anything that supersedes a version of a record's key.
     pub(crate) fn is_superseded(&self, kind: TypeId, key: &str, origin: NodeId, version: Version) -> bool {
-        let rivals = self.current(kind, key, origin).into_iter().chain(self.tombstone(kind, plain_key(key)));
-        rivals.map(|rival| rival.version).max() > Some(version)
+        let tombstone = self.tombstone_over(kind, plain_key(key), origin, version);
+        self.current(kind, key, origin).into_iter().chain(tombstone).any(|rival| rival.version > version)
     }
 
     /// Whether the table has a version of a record's key, or what supersedes it.
@@ -119,8 +115,12 @@ impl Store {
             let last = page.last_mut().expect("it has this key");
             match stored == key {
                 true => last.values.push(current),
-                false => last.tombstone = Some(current),
+                false => {
+                    last.tombstone =
+                        last.tombstone.into_iter().chain([current]).max_by_key(|it| self.rank(*it))
+                }
             }
+            last.values.retain(|value| last.tombstone.is_none_or(|it| it.version <= value.version));
             bytes += current.end - current.start;
         }
         (page, None)

@@ -11,7 +11,7 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_wire::RunName;
 
-use super::tombstone::{deleted_key, plain_key};
+use super::tombstone::plain_key;
 use crate::record::is_obsolete;
 use crate::table::{self, Current};
 use crate::{Store, StoreEvent};
@@ -42,11 +42,8 @@ impl Store {
             {
                 self.versions.hear(origin, value.version);
                 // Damage may have taken an entry's removal, and left the tombstone's entry.
-                let removes = |(other, tombstone): (&str, Current)| {
-                    deleted_key(other).is_some()
-                        && !self.is_void(tombstone)
-                        && self.deletes(tombstone, key, value)
-                };
+                let removes =
+                    |other: (&str, Current)| !self.is_void(other.1) && self.deletes(other, (key, value));
                 if is_obsolete(key)
                     || self.get(value.run).is_none()
                     || self.is_void(value)

@@ -83,8 +83,8 @@ impl Store {
         let mut built = Digests::new(kind.index() + 1);
         for (key, origin, entry @ (value, _)) in entries {
             built.set(kind, key, origin, Some(entry));
-            let tombstone = self.tombstone(kind, plain_key(key));
-            let is_deleted = tombstone.is_some_and(|tombstone| self.deletes(tombstone, key, value));
+            let is_deleted =
+                self.entries_of_key(kind, plain_key(key)).any(|it| self.deletes(it, (key, value)));
             assert!(!is_deleted, "{key:?} is in the table beside a tombstone that removes it");
         }
         assert!(

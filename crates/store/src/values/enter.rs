@@ -12,10 +12,22 @@ use rille_wire::{Ancestry, RunName};
 
 use super::EntryBudget;
 use super::tombstone::{deleted_key, plain_key};
+use super::versions::join;
 use crate::Store;
 use crate::record::{Content, is_obsolete};
 use crate::runs::reader::{Reader, Step};
 use crate::table::{self, Current};
+
+/// What the table has of a new record's key.
+#[derive(Default)]
+struct Rivals {
+    /// The entry of its key and origin.
+    old: Option<Current>,
+    /// For a value, its origin's tombstone.
+    undone: Option<Current>,
+    /// A tombstone that removes it.
+    deleter: Option<Current>,
+}
 
 impl Store {
     /// Enters a run's newly durable records, as far as `budget` goes. This boot's own writes and copies have been limited by
@@ -89,27 +101,30 @@ impl Store {
     /// Returns false if the record must wait.
     fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
-        // One search of the table finds all three.
-        let (mut old, mut tombstone, mut has_coarse) = (None, None, new.version.is_coarse());
+        // One search of the table finds all of these.
+        let (mut rivals, mut has_coarse) = (Rivals::default(), new.version.is_coarse());
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
-            old = old.or((other == key && self[value.run].name.origin == origin).then_some(value));
-            tombstone = tombstone.or(deleted_key(other).map(|_| value));
+            match self[value.run].name.origin == origin {
+                true if other == key => rivals.old = Some(value),
+                true => rivals.undone = Some(value),
+                false => {}
+            }
+            rivals.deleter = rivals.deleter.or(self.deletes((other, value), (key, new)).then_some(value));
             has_coarse |= value.version.is_coarse();
         }
         has_coarse |= self.early.of_key(kind, plain_key(key)).any(|value| value.version.is_coarse());
         let must_wait = has_coarse && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
         if !must_wait {
-            self.enter(content, new, (old, tombstone), again);
+            self.enter(content, new, rivals, again);
         }
         !must_wait
     }
 
-    /// `old` is the table's entry of the record's key and origin.
     fn enter(
         &mut self,
         content: &Content,
         new: Current,
-        (old, tombstone): (Option<Current>, Option<Current>),
+        Rivals { old, undone, deleter }: Rivals,
         again: &mut Vec<Content>,
     ) {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
@@ -119,7 +134,7 @@ impl Store {
         } else if self.schema.is_bulk(kind) && self.versions.hear(origin, new.version) && origin == self.me {
             self.fall_behind();
         }
-        if let Some(tombstone) = tombstone.filter(|tombstone| self.deletes(*tombstone, key, new)) {
+        if let Some(tombstone) = deleter {
             return self.give_way(key, new, tombstone, again);
         }
         let order = old.map(|old| (old, self.compare(content, old)));
@@ -135,13 +150,12 @@ impl Store {
             _ => {}
         }
         if let Some(deleted) = deleted_key(key) {
-            let below =
-                self.entries_of_key(kind, deleted).filter(|(key, value)| self.deletes(new, key, *value));
+            let below = self.entries_of_key(kind, deleted).filter(|entry| self.deletes((key, new), *entry));
             for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
                 self.set_current(kind, &key, self[value.run].name.origin, None);
                 self.give_way(&key, value, new, again);
             }
-        } else if let Some(tombstone) = tombstone.filter(|_| old.is_none()) {
+        } else if let Some(tombstone) = undone.filter(|_| old.is_none()) {
             // The key is back. If a value from a lost past has done that, the deletion has lost.
             again.extend(self.weigh_own_loss(key, tombstone, new));
         }
@@ -199,7 +213,10 @@ impl Store {
             );
             self.values.overtaken += 1;
         }
-        again.map(|content| Content { version: winner.version.refined() + 1, ..content })
+        again.map(|content| Content {
+            version: join(winner.version.refined() + 1, loser.version.refined()),
+            ..content
+        })
     }
 
     /// Whether this disk wrote the record that ends at a place, and an own `value` does not follow it.

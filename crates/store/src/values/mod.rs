@@ -8,6 +8,7 @@ pub(super) mod bound;
 pub(super) mod ceiling;
 pub mod clock;
 pub(super) mod coarse;
+pub mod conflicts;
 mod contested;
 pub(super) mod current;
 mod damage;
@@ -26,6 +27,7 @@ use rille_log::RunNo;
 
 use self::coarse::RefinedCopies;
 use self::contested::Contested;
+pub use self::current::Keyed;
 use self::damage::Damage;
 use self::digest::Digests;
 pub use self::steps::EntryBudget;

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy, Version};
-use rille_wire::Ack;
+use rille_wire::{Ack, RunName};
 
 use super::tombstone::plain_key;
 use crate::Store;
@@ -199,7 +199,9 @@ impl Store {
                         let is_theirs =
                             |it: Current| it.version > version && self[it.run].name.origin != self.me;
                         self.acked_by_all(no) >= end
-                            || self.tombstone(name.kind, plain_key(&key)).is_some_and(is_theirs)
+                            || self
+                                .tombstone_over(name.kind, plain_key(&key), name.origin, version)
+                                .is_some_and(is_theirs)
                     }
                     Some((key, version)) => self.is_superseded(name.kind, &key, name.origin, version),
                 };
@@ -260,7 +262,8 @@ impl Store {
     }
 
     fn is_deleted(&self, no: RunNo, Spared { key, version, .. }: &Spared) -> bool {
-        self.tombstone(self[no].name.kind, key).is_some_and(|tombstone| tombstone.version > *version)
+        let RunName { kind, origin, .. } = self[no].name;
+        self.tombstone_over(kind, key, origin, *version).is_some_and(|tombstone| tombstone.version > *version)
     }
 
     /// The record in `range`, if a neighbour is in the middle of it and has a use for it.

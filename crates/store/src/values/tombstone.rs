@@ -4,7 +4,7 @@
 //! is saved, sent, held and repaired like any value, and a later write of the key does not replace it. It is kept for
 //! good, because a backup can bring back what it has deleted at any time.
 //!
-//! Invariant: the table has one tombstone of a key at most, and no value with a lower version than that.
+//! Invariant: the table has nothing below a key's highest tombstone but what may have been [written later](super::conflicts).
 
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::Scope;
@@ -22,16 +22,46 @@ impl Store {
         (value.version, self[value.run].name.origin)
     }
 
-    /// Whether a tombstone removes the entry of a record's `key`. Subscribers are told to go by the version alone.
-    pub(super) fn deletes(&self, tombstone: Current, key: &str, entry: Current) -> bool {
-        match deleted_key(key) {
-            Some(_) => self.rank(tombstone) > self.rank(entry),
-            None => tombstone.version > entry.version,
-        }
+    /// Whether the `other` entry of a key is a tombstone that removes this `entry`. Each comes with its record's key.
+    pub(super) fn deletes(&self, other: (&str, Current), entry: (&str, Current)) -> bool {
+        self.rank_of(other.0, other.1).removes(self.rank_of(entry.0, entry.1))
     }
 
+    fn tombstones(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (&str, Current)> {
+        self.entries_of_key(kind, key).filter(|(key, _)| deleted_key(key).is_some())
+    }
+
+    /// The highest tombstone of an application's key.
     pub fn tombstone(&self, kind: TypeId, key: &str) -> Option<Current> {
-        self.entries_of_key(kind, key).find_map(|(key, value)| deleted_key(key).map(|_| value))
+        self.tombstones(kind, key).map(|(_, tombstone)| tombstone).max_by_key(|it| self.rank(*it))
+    }
+
+    /// The highest that is an `origin`'s write with this `version`, or can stand in for it.
+    pub fn tombstone_over(
+        &self,
+        kind: TypeId,
+        key: &str,
+        origin: NodeId,
+        version: Version,
+    ) -> Option<Current> {
+        let is_over = |&(key, it): &(&str, Current)| {
+            it.version >= version && self.rank_of(key, it).may_follow(version, origin)
+        };
+        self.tombstones(kind, key).filter(is_over).map(|(_, it)| it).max_by_key(|it| self.rank(*it))
+    }
+
+    /// The entry of a record's key and origin, unless a tombstone hides it.
+    pub fn shown(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<Current> {
+        let (mut found, mut hider) = (None, None);
+        for (other, entry) in self.entries_of_key(kind, plain_key(key)) {
+            let rank = self.rank_of(other, entry);
+            if (other, rank.origin) == (key, origin) {
+                found = Some((entry, rank));
+            } else if rank.is_tombstone && hider.is_none_or(|lower| rank.hides(lower)) {
+                hider = Some(rank);
+            }
+        }
+        found.filter(|(_, rank)| !hider.is_some_and(|it| it.hides(*rank))).map(|(entry, _)| entry)
     }
 
     /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it replaces an entry here. That entry gives its key.

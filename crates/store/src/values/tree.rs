@@ -6,7 +6,7 @@
 //!
 //! Invariants:
 //! - The tree has exactly the table's entries, and each sum is the wrapping sum of its entries' fingerprints.
-//! - A key's entries lie in one bucket, with the tombstone last. So a key that is deleted while it is being listed shows its
+//! - A key's entries lie in one bucket, with the tombstones last. So a key that is deleted while it is being listed shows its
 //!   value or its tombstone.
 
 use std::collections::BTreeMap;
@@ -18,6 +18,7 @@ use rille_wire::key::key_hash;
 use rille_wire::{Contents, FAN_OUT, LIST_ENTRIES, Listed, TreeBucket};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::conflicts::{Rank, conflict_among};
 use super::tombstone::{deleted_key, plain_key};
 use crate::table::{Checksum, Current};
 
@@ -34,6 +35,7 @@ const _: () = assert!(MAX_NODES as u64 <= TOMBSTONE);
 pub struct ValueTree {
     shelves: BTreeMap<u64, Shelf>,
     sum: u32,
+    conflicts: u64,
 }
 
 #[derive(Default, PartialEq, Eq)]
@@ -84,7 +86,23 @@ pub fn origin_of(id: u64) -> NodeId {
     NodeId((id & SLOT & !TOMBSTONE) as u8)
 }
 
+fn rank_of(id: u64, version: Version) -> Rank {
+    Rank { version, origin: origin_of(id), is_tombstone: is_tombstone(id) }
+}
+
+/// Whether the key of `id` has a conflict among the `leaves` of its shelf.
+fn has_conflict(leaves: &[Leaf], id: u64) -> bool {
+    let of_key = leaves[leaves.partition_point(|leaf| leaf.id < id & !SLOT)..].iter();
+    conflict_among(of_key.take_while(|leaf| leaf.id <= id | SLOT), |leaf| rank_of(leaf.id, leaf.version))
+        .is_some()
+}
+
 impl ValueTree {
+    /// How many keys have a [conflict](super::conflicts).
+    pub(super) fn conflicts(&self) -> u64 {
+        self.conflicts
+    }
+
     pub fn digest(&self) -> u32 {
         self.sum
     }
@@ -104,7 +122,9 @@ impl ValueTree {
         }
         let at = leaves.partition_point(|leaf| leaf.id < id);
         let old = leaves.get(at).copied().filter(|leaf| leaf.id == id);
+        self.conflicts -= u64::from(has_conflict(leaves, id));
         leaves.splice(at..at + usize::from(old.is_some()), new);
+        self.conflicts += u64::from(has_conflict(leaves, id));
         let [old, new] = [old, new].map(|leaf| leaf.map_or(0, |leaf| leaf.fingerprint()));
         for sum in [sum, &mut self.sum] {
             *sum = sum.wrapping_sub(old).wrapping_add(new);
@@ -126,15 +146,13 @@ impl ValueTree {
     pub fn coverage(&self, theirs: &Listed) -> Coverage {
         let mut coverage = Coverage::Lacking;
         for ours in self.leaves(theirs.id & !SLOT..=theirs.id | SLOT) {
-            // Between tombstones the origin breaks a tie. A value outlives a tombstone of its own version.
-            let wins_tie = is_tombstone(theirs.id) && ours.id > theirs.id;
             if (ours.id, ours.version) == (theirs.id, theirs.version) {
                 // After an upgrade, checksums are zero for a while.
                 let checksums = [ours.checksum, theirs.checksum];
                 let is_rival = ours.checksum != theirs.checksum && !checksums.contains(&[0; 2]);
                 coverage = if is_rival { Coverage::Rival } else { Coverage::Covered };
-            } else if (ours.id == theirs.id || is_tombstone(ours.id))
-                && (ours.version > theirs.version || ours.version == theirs.version && wins_tie)
+            } else if ours.id == theirs.id && ours.version > theirs.version
+                || rank_of(ours.id, ours.version).removes(rank_of(theirs.id, theirs.version))
             {
                 return Coverage::Covered;
             }

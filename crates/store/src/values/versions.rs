@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A bulk record's version never changes. A write that needs a higher one is written again.
-//! - A write's version is above every version of its key that is in the table or on its way there.
+//! - A write's version is above every version of its key that is in the table or on its way there. [So is its time](super::conflicts).
 //! - Only a hold's end raises the team's epoch, or later the end of its [bound](super::bound). No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
@@ -151,6 +151,12 @@ pub fn moved_to_epoch(version: Version, start: u64) -> u64 {
     start + version.time()
 }
 
+/// The lowest version that has both the epoch and the time of either.
+pub(super) fn join(one: u64, other: u64) -> u64 {
+    let (low, high) = (one.min(other), one.max(other));
+    high + Version::from(low).time().saturating_sub(Version::from(high).time())
+}
+
 /// The version that a write must beat, if its client has seen `after`. None gets the first: a floor just below that would be
 /// coarse, and on the air it would look like the mark of a survivor.
 fn floor_of(after: u64) -> u64 {
@@ -163,11 +169,16 @@ impl Store {
         let key = plain_key(key);
         let pending = self.versions.pending(kind, key);
         let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
-        let seen = known.fold(floor_of(after), u64::max);
+        let seen = known.fold(floor_of(after), join);
         self.review_bound(wall_ms);
-        let version = self.versions.at(wall_ms).max(seen + 1).max(self.above_past());
+        let version = [seen + 1, self.above_past()].into_iter().fold(self.versions.at(wall_ms), join);
         self.begin_write(kind, key, version);
         version
+    }
+
+    /// What a time-sensitive write must beat, so that it is later than all that its node has `seen` of earlier epochs.
+    pub fn after_times_of(&self, seen: impl Iterator<Item = Version>) -> u64 {
+        seen.map(|version| moved_to_epoch(version, self.versions.at(0))).max().unwrap_or(0)
     }
 
     /// The version of a new write of a shared time-sensitive type.

@@ -297,7 +297,8 @@ impl Node {
         let deletes = |tombstone: &Current| {
             tombstone.version.refined() >= version.refined().saturating_add(u64::from(own.is_some()))
         };
-        let tombstone = store.tombstone(kind, key).filter(deletes);
+        let over = store.tombstone_over(kind, key, origin, *version);
+        let tombstone = over.filter(deletes);
         // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
         let is_copied = own.is_some_and(|value| epoch_of(value.version) > epoch_of(*version));
         // The teammate that has deleted the value has a newer version. A named one may not have that yet, and a guest's
@@ -313,10 +314,7 @@ impl Node {
         }
         // A receipt does not say whether it is a deletion's, for which a later value cannot stand in.
         let is_lost = store.given_up(written.0).cuts(written.1) == Some(true);
-        if is_lost
-            && own.is_some_and(|value| value.version.refined() > version.refined())
-            && store.tombstone(kind, key).is_none_or(|tombstone| tombstone.version < *version)
-        {
+        if is_lost && own.is_some_and(|value| value.version.refined() > version.refined()) && over.is_none() {
             return Verdict::Lost;
         }
         let current = own.or(tombstone);

@@ -1,8 +1,9 @@
-"""Of two writes that have not seen each other, the later must win, though its writer missed a disk fault.
+"""Of two writes that have not seen each other, the later loses, as its writer missed a disk fault. Every node must report it.
 
 A third node, which writes only poses, has a clock that is an hour ahead. --control: it is right.
 """
 
+import json
 import time
 
 from values_lab import CONTROL, Team, need, until, verdict
@@ -25,5 +26,11 @@ base.client().write("map.coarse", "k", b"earlier")
 time.sleep(2)
 rover.client().write("map.coarse", "k", b"later")
 team.join()
-ends = lambda: [node.value("map.coarse", "k") for node in team.nodes]  # noqa: E731
-verdict(bool(until(lambda: ends() == [b"later"] * 3, 15)), f"the nodes end with {ends()}")
+
+
+def ends() -> list[tuple]:
+    values = [json.loads(node.call("get", "map.coarse", "k", "--json").stdout or "{}") for node in team.nodes]
+    return [(value.get("text"), value.get("conflict", {}).get("text")) for value in values]
+
+
+verdict(bool(until(lambda: ends() == [("earlier", "later")] * 3, 15)), f"the nodes end with {ends()}")
