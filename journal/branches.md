@@ -13,8 +13,8 @@
 | Ranks. | Chosen. |
 
 **The design.** When an origin learns of a branch that is not on its chain, it ranks its first boot since the fault above it. Ranks only rise, later boots inherit them, and neighbours repeat each to each other.
-A reader takes the lowest rank first, and between equal ones the run that it knew first. It waits for an earlier branch only while the hole moves or a neighbour has its bytes, and the node has room.
+A reader takes the lowest rank first, and between equal ones the run that it knew first. It waits for an earlier branch only while the hole moves or a neighbour has its bytes or the node itself has no room for them. [At first](bugs/room/full-node-mixes-branches.md) a full node did not wait.
 
 **Costs.** A new disk's records reach subscribers only after the backlog of the old one, as they would without the fault. That includes its own subscribers, during its refill. Each rank takes about 12 bytes in each new session.
 
-**What is left.** A record that no neighbour has when a newer one arrives comes after that one (`known-14-record-of-earlier-boot-comes-late`). So does one whose transfer stands still for 4 s two hops away, or on a full node.
+**What is left.** A record that no neighbour has when a newer one arrives comes after that one (`known-14-record-of-earlier-boot-comes-late`). So does one whose transfer stands still for 4 s two hops away.

@@ -111,6 +111,11 @@ impl Log {
         (1 + CHECKPOINT_COPIES) * bytes as u64
     }
 
+    /// About how much more room the checkpoints may take before a rewrite, though the table does not grow.
+    pub fn slack_of_checkpoints(&self) -> u64 {
+        CHECKPOINT_COPIES * self.table.bytes() as u64 / 7
+    }
+
     /// What the entries that are not yet committed will add to the checkpoints' headroom.
     fn checkpoint_growth(&self) -> u64 {
         CHECKPOINT_COPIES * (self.table.staged_bytes() as u64 + self.usage.table_in_flight)

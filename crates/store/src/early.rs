@@ -10,13 +10,15 @@
 //! - It is no tombstone. A wanted one is copied into the table, where digests count it.
 //! - It is a teammate's, and its version counts in that node's top.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
+use rille_wire::key::key_hash;
 
 use super::values::current::{Keyed, Page};
 use super::values::tombstone::{deleted_key, plain_key};
@@ -32,6 +34,8 @@ pub type ValueName = (TypeId, String, NodeId);
 pub struct Early {
     /// All that have been read, with their keys.
     by_place: BTreeMap<Place, (String, Current)>,
+    /// The same by their types and the hashes of their keys.
+    by_hash: BTreeSet<(TypeId, u64, Place)>,
     /// Those whose entries wait for the next commit, and for the running one.
     staged: Vec<Place>,
     committing: Vec<Place>,
@@ -89,6 +93,13 @@ impl Early {
     pub(super) fn of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
         let later = (!self.shown.is_empty()).then(|| self.shown_from(kind, key)).into_iter().flatten();
         later.map_while(move |(of, _, value)| (of == key).then_some(value))
+    }
+
+    /// Those whose keys have these hashes.
+    pub(super) fn within(&self, kind: TypeId, hashes: RangeInclusive<u64>) -> impl Iterator<Item = Current> {
+        let later = self.by_hash.range((kind, *hashes.start(), Place { run: 0, start: 0, end: 0 })..);
+        let within = later.take_while(move |(of, hash, _)| *of == kind && hashes.contains(hash));
+        within.map(|(.., place)| self.by_place[place].1)
     }
 
     pub fn count(&self) -> usize {
@@ -181,6 +192,7 @@ impl Store {
     fn list_early(&mut self, key: String, value: Current) {
         self.versions.hear(self[value.run].name.origin, value.version);
         self.early.hidden_bytes += value.end - value.start;
+        self.early.by_hash.insert((self[value.run].name.kind, key_hash(&key), value.place()));
         self.early.by_place.insert(value.place(), (key, value));
     }
 
@@ -209,6 +221,7 @@ impl Store {
             self.early.by_place.extract_if(first..next, |_, _| true).collect::<Vec<_>>()
         {
             self.log.delete(&self.early_key(kind, place));
+            self.early.by_hash.remove(&(kind, key_hash(&key), place));
             let name = (kind, key, origin);
             if self.early.shown.get(&name) != Some(&value) {
                 self.early.hidden_bytes -= value.end - value.start;

@@ -94,15 +94,16 @@ impl Bulk {
         }
     }
 
-    /// Whether the first hole of a run moves, or a neighbour has its bytes to send.
+    /// Whether the first hole of a run moves, a neighbour has its bytes to send, or only this node's room holds it up.
     fn is_being_filled(&self, cx: &Context, no: RunNo) -> bool {
         let (view, prefix) = (&self.views[no as usize], cx.store[no].prefix());
         let sends =
             |node: NodeId| view.nodes[node.index()].pruned <= prefix && !cx.store.refuses(no, prefix, node);
         match self.holes.stands(cx.now, no) {
             true => {
-                cx.store.limit(no).is_none()
-                    && (view.spread.at(prefix).done & cx.suppliers(no) & cx.store.owed_to(no))
+                let is_refused = cx.store.limit(no).is_some_and(|limit| limit <= prefix);
+                is_refused && !cx.suppliers(no).is_empty()
+                    || (view.spread.at(prefix).done & cx.suppliers(no) & cx.store.owed_to(no))
                         .iter()
                         .any(sends)
             }

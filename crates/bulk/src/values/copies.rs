@@ -9,9 +9,9 @@ use std::time::Duration;
 use rille_store::values::tree::is_tombstone;
 use rille_store::{Current, Place};
 use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
-use rille_wire::intervals::Class;
 use rille_wire::{Scope, ValueItem};
 
+use super::is_full;
 use crate::{Bulk, Context};
 
 /// The most that is copied in one tick, so that poses do not wait for it. Requests beyond that are repeated.
@@ -73,7 +73,7 @@ impl Bulk {
 
     /// Takes a deletion if this node may have no room to receive it as a record.
     pub(super) fn take_deletion(&mut self, cx: &mut Context, kind: TypeId, id: u64, version: Version) {
-        if !cx.store.has_room(Class::of(&cx.store.schema, kind))
+        if is_full(cx.store, kind)
             && let Some(copy) = cx.store.copy_tombstone(kind, id, version)
         {
             self.add_views(cx);

@@ -6,6 +6,7 @@
 //!
 //! A walk that is to make the node [level](super::level) waits for all of them. Any other walk of all entries waits only for the
 //! values whose places the node has passed, since the rest will come in their turn. A walk of the tombstones waits for each.
+//! A full node can take only those of its own keys, so it leaves the others.
 //!
 //! Invariants:
 //! - A match rests only on values that are in the table, so no restart makes it forget what it has skipped.
@@ -18,11 +19,10 @@ use rille_store::Store;
 use rille_store::values::tree::{Coverage, is_tombstone};
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rille_wire::bucket::Bucket;
-use rille_wire::intervals::Class;
 use rille_wire::rate::Rate;
 use rille_wire::{Contents, Draft, Item, Listed, Scope, TreeBucket, ValueItem};
 
-use super::{comparable, latest_types};
+use super::{comparable, is_full, latest_types};
 use crate::{Bulk, Context};
 
 /// A walk has one question open for each so many bytes a second of its link, within these bounds.
@@ -86,8 +86,10 @@ struct Walk {
     level_round: Option<u8>,
     /// Whether it has found a value that this node has skipped. From then on it is worth any air.
     is_fruitful: bool,
-    /// Whether it has found one and leaves it, because the successor is probably in a backlog.
+    /// Whether it has left something that this node lacks: for want of room, or because the successor is probably in a backlog.
     has_left_any: bool,
+    /// From when the peer counts as unmatched even if this walk matches, because of a digest that it has told meanwhile.
+    outdated_at: Option<Time>,
     /// The buckets that the peer has yet to describe, each with the time to ask.
     open: BTreeMap<TreeBucket, Time>,
     /// The peer's entries that this node waits for, each with the time to ask for a copy.
@@ -107,6 +109,7 @@ impl Comparison {
             level_round,
             is_fruitful: false,
             has_left_any: false,
+            outdated_at: None,
             open: [(TreeBucket::ROOT, now)].into(),
             lacking: VecDeque::new(),
             look_at: now,
@@ -122,6 +125,7 @@ impl Comparison {
             self.unmatched.insert(walk.peer, Time::ZERO);
         } else if walk.is_matched() {
             self.unmatched.remove(&walk.peer);
+            self.unmatched.extend(walk.outdated_at.map(|at| (walk.peer, at)));
         }
         walk.is_matched().then_some(walk)
     }
@@ -133,22 +137,29 @@ impl Walk {
     }
 
     /// Crosses off what has come. Returns up to `most` of the rest, of which copies are due.
-    fn look(&mut self, cx: &Context, kind: TypeId, gap: Duration, most: usize) -> Vec<Listed> {
-        let (is_stalled, mut due) = (self.moved_at + STALL <= cx.now, Vec::new());
+    fn look(&mut self, cx: &Context, (kind, scope): Tree, gap: Duration, most: usize) -> Vec<Listed> {
+        let (is_stalled, mut due, mut asked) = (self.moved_at + STALL <= cx.now, Vec::new(), Vec::new());
+        let is_full = scope == Scope::Tombstones && is_full(cx.store, kind);
         if is_stalled {
             (self.moved_at, self.stalls) = (cx.now, self.stalls + 1);
         }
         for _ in 0..self.lacking.len().min(MOST_LOOKUPS) {
-            let (entry, mut ask_at) = self.lacking.pop_front().expect("it has this many");
+            let (entry, ask_at) = self.lacking.pop_front().expect("it has this many");
             if cx.store.tree(kind, Scope::All).coverage(&entry) != Coverage::Lacking {
                 (self.moved_at, self.stalls) = (cx.now, 0);
-                continue;
+            } else if is_full && cx.store.deleted_by(kind, entry.id, entry.version).is_none() {
+                // A copy of one that it has skipped may yet fit.
+                due.extend((entry.is_passed && due.len() < most).then_some(entry));
+                self.has_left_any = true;
             } else if ask_at <= cx.now && due.len() < most || is_stalled && due.len() < STALL_COPIES {
-                ask_at = ask_at.max(cx.now + gap);
+                asked.push((entry, ask_at.max(cx.now + gap)));
                 due.push(entry);
+            } else {
+                self.lacking.push_back((entry, ask_at));
             }
-            self.lacking.push_back((entry, ask_at));
         }
+        // Each has its turn before any has the next.
+        self.lacking.extend(asked);
         due
     }
 }
@@ -176,7 +187,11 @@ impl Matching {
 
     /// Notes that a node may have a deletion or a skipped value that this one lacks. That counts from `latest` on, or sooner.
     pub(super) fn note_unmatched(&mut self, now: Time, latest: Time, tree: Tree, node: NodeId) {
-        self.trees.entry(tree).or_default().unmatched.entry(node).or_insert(latest.min(now + DELETION_GRACE));
+        let (comparison, from) = (self.trees.entry(tree).or_default(), latest.min(now + DELETION_GRACE));
+        comparison.unmatched.entry(node).or_insert(from);
+        if let Some(walk) = comparison.walk.as_mut().filter(|walk| walk.peer == node) {
+            walk.outdated_at.get_or_insert(from);
+        }
     }
 
     /// Notes that a node's digest shows nothing that this one lacks.
@@ -184,6 +199,7 @@ impl Matching {
         let Some(comparison) = self.trees.get_mut(&tree) else { return };
         // A digest may be older than the question whether this node is level.
         comparison.walk.take_if(|walk| walk.peer == node && walk.level_round.is_none());
+        comparison.walk.iter_mut().filter(|walk| walk.peer == node).for_each(|walk| walk.outdated_at = None);
         comparison.differing.remove(node);
         comparison.unmatched.remove(&node);
     }
@@ -265,12 +281,13 @@ impl Matching {
         }
         if walk.look_at <= cx.now {
             walk.look_at = cx.now + ASK_GAP / 4;
-            let due = walk.look(cx, kind, gap, most);
+            let due = walk.look(cx, tree, gap, most);
             // What is lacking may be here, and wait for room in the table. So would a copy, unless it deletes an entry.
-            let frees_room =
-                |id| is_tombstone(id) && cx.store.tree(kind, Scope::All).of_key(id).next().is_some();
+            let frees_room = |&Listed { id, version, .. }: &Listed| {
+                is_tombstone(id) && cx.store.deleted_by(kind, id, version).is_some()
+            };
             let asked =
-                due.iter().filter(|entry| cx.store.unentered(kind).next().is_none() || frees_room(entry.id));
+                due.iter().filter(|entry| cx.store.unentered(kind).next().is_none() || frees_room(entry));
             items.extend(asked.map(|&Listed { id, version, .. }| ValueItem::AskCopy {
                 node,
                 kind,
@@ -354,16 +371,20 @@ impl Bulk {
             return;
         };
         walk.open.remove(&bucket);
-        walk.open.extend(ours.next_buckets(bucket, theirs).into_iter().map(|next| (next, cx.now)));
+        let is_full = is_full(cx.store, kind);
+        for next in ours.next_buckets(bucket, theirs) {
+            if scope == Scope::Tombstones && is_full && !cx.store.has_key_in(kind, next.number) {
+                walk.has_left_any = true;
+            } else {
+                walk.open.insert(next, cx.now);
+            }
+        }
         walk.moved_at = cx.now;
         let (mut rivals, most_bytes) = (Vec::new(), cx.store.largest_kept());
-        let is_full = !cx.store.has_room(Class::of(&cx.store.schema, kind));
         for entry @ &Listed { id, version, is_passed, .. } in theirs.entries() {
             // Behind a backlog, a deletion is not to wait its turn, and a skipped value's successor is probably coming.
             let (is_sought, needs_copy) = match scope {
-                Scope::Tombstones => {
-                    (is_passed || is_recipient, is_passed || is_recipient && (has_backlog || is_full))
-                }
+                Scope::Tombstones => (is_recipient, is_passed || is_full || is_recipient && has_backlog),
                 Scope::All => (walk.level_round.is_some(), is_passed && !is_tombstone(id) && !has_backlog),
             };
             match ours.coverage(entry) {

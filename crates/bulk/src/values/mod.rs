@@ -7,6 +7,7 @@
 
 pub(super) mod copies;
 pub(super) mod digests;
+pub(super) mod lag;
 pub(super) mod level;
 pub(super) mod matching;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_store::{Current, Store};
 use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_wire::intervals::Class;
 use rille_wire::{Draft, ValueItem};
 
 use crate::{Bulk, Context};
@@ -28,6 +30,7 @@ impl Bulk {
         for kind in latest_types(cx.store) {
             cx.store.add_checksums(kind);
             self.await_digests(cx, kind);
+            self.follow_lag(cx, kind);
         }
         self.plan_digests(cx);
         self.compare_all(cx);
@@ -83,11 +86,12 @@ impl Bulk {
         self.digests.fill(cx, false, listeners, draft);
     }
 
-    /// Whether this node has been level in a type, and its neighbours have lately shown that they have no deletion or skipped
-    /// value that it lacks.
+    /// Whether this node has been level in a type and keeps up with it, and its neighbours have lately shown that they have no
+    /// deletion or skipped value that it lacks.
     pub fn is_in_step(&self, now: Time, store: &Store, kind: TypeId) -> bool {
         let neighbours = self.neighbours & self.takers[kind.index()];
         self.level.is_level(kind)
+            && !self.lags.get(&kind).is_some_and(|lag| lag.is_late)
             && !self.matching.is_lacking(now, kind, neighbours)
             && !self.digests.is_overdue(now, kind, neighbours & store.teammates())
             && store.unentered(kind).next().is_none()
@@ -108,6 +112,11 @@ impl Bulk {
             || cx.store.unentered(kind).next().is_some()
             || cx.store.is_entering(kind)
     }
+}
+
+/// Whether this node may have no room for teammates' records of a type.
+fn is_full(store: &Store, kind: TypeId) -> bool {
+    !store.has_room(Class::of(&store.schema, kind))
 }
 
 fn latest_types(store: &Store) -> Vec<TypeId> {

@@ -1,9 +1,12 @@
 //! Pruning under a disk budget.
 
+mod branches;
+mod history;
 mod intake;
 mod keys;
 mod pruning;
 mod reclaiming;
+mod values;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -32,7 +32,6 @@ mod links;
 mod messages;
 mod missed_faults;
 mod newcomers;
-mod open_streams;
 mod open_values;
 mod overload;
 mod piles;

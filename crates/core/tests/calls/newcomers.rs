@@ -316,8 +316,8 @@ fn newcomer_beside_pruned_finding(origin: usize, later: &[&str]) -> (Script, ril
     team.subscribe(0, finding, rille_core::Start::Cursor("archive".into()));
     team.write(origin, finding, "", b"basalt");
     while (1..3).any(|node| team.history(node, finding) != [None]) {
-        team.fill(1);
         team.run(5);
+        (1..3).for_each(|node| team.prune(node));
     }
     later.iter().for_each(|payload| drop(team.write(origin, finding, "", payload.as_bytes())));
     grow(&mut team);

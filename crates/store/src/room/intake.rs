@@ -1,7 +1,8 @@
 //! Which bytes of its teammates a node still takes when its own writes are refused.
 //!
 //! Invariant: but for the [`Transit`](crate::Transit) and bytes that this node has held before, all of them leave the
-//! transit's room alone, until values have taken that for good. Nothing enters either room that a cursor here would keep there.
+//! transit's room alone, until values have taken that for good. Nothing enters either room that a cursor here would keep
+//! there, or that must wait for an earlier branch.
 
 use rille_log::RunNo;
 use rille_types::{Policy, TypeId};
@@ -17,16 +18,20 @@ impl Store {
     pub(super) fn intake_end(&self, no: RunNo, class: Class) -> u64 {
         // What is entered has been here, and compaction frees the room that it had.
         let damaged = if self[no].prefix() < self[no].applied { self[no].applied } else { 0 };
-        damaged.max(self.transit_end(no)).max(self.step_end(no, class)).max(self.spare_end(no))
+        let end = self.transit_end(no).max(self.step_end(no, class)).max(self.spare_end(no));
+        damaged.max(end.min(self.readable_end(no)))
+    }
+
+    /// The offset from which readers wait for an earlier branch. Those bytes would keep the room that it needs.
+    pub(super) fn readable_end(&self, no: RunNo) -> u64 {
+        self.first_behind_branch(no).filter(|_| !self.is_carried(no)).unwrap_or(u64::MAX)
     }
 
     /// A little more of each run than everybody has.
     fn step_end(&self, no: RunNo, class: Class) -> u64 {
-        let is_pruned = self.schema[self[no].name.kind].policy == Policy::All;
         let has_room = match class {
-            _ if is_pruned && self.is_full_of_values() => self.fits_next_record(no),
-            Class::MissionCritical if is_pruned => self.room_after_transit() > 0,
-            Class::MissionCritical => self.log.room() > self.least_room() + self.transit_room(),
+            _ if self.passes_values(no) && self.is_full_of_values() => self.lacking_for_next(no) == 0,
+            Class::MissionCritical => self.room_after_transit() > 0,
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
         match has_room && self[no].rooted && !self.is_kept_unread(self[no].name.kind) && !self.is_dead_end(no)
@@ -37,16 +42,21 @@ impl Store {
     }
 
     /// Whether the transit's room would be taken even without any `all` record.
-    fn is_full_of_values(&self) -> bool {
+    pub(super) fn is_full_of_values(&self) -> bool {
         let lacking = (self.least_room() + self.transit_room()).saturating_sub(self.log.room());
         let records = self.bulk_runs().filter(|(no, _)| self.has_records(*no));
         lacking > 0 && records.map(|(no, _)| self.held_bytes(no, 0..u64::MAX)).sum::<u64>() * 9 / 8 < lacking
     }
 
-    /// False if the record that has begun to arrive could not become whole, and so would keep its room.
-    fn fits_next_record(&self, no: RunNo) -> bool {
-        self[no].glimpsed.end.saturating_sub(self[no].prefix())
-            <= self.log.room().saturating_sub(self.least_room())
+    /// Whether key values leave some room for a run.
+    pub(super) fn passes_values(&self, no: RunNo) -> bool {
+        self.is_ordered(no) || self.class_of(no) == Class::MissionCritical
+    }
+
+    /// The room that is missing for the record that has begun to arrive. More of it would only keep what it takes.
+    pub(super) fn lacking_for_next(&self, no: RunNo) -> u64 {
+        let rest = self[no].glimpsed.end.saturating_sub(self[no].prefix()).max(1);
+        (self.room_kept_from_run(no) + rest).saturating_sub(self.log.room())
     }
 
     pub(super) fn step_window(&self) -> u64 {
@@ -106,10 +116,10 @@ impl Store {
             && (self.log.room() == 0 || after_pruning() < self.least_room() + self.largest_record())
     }
 
-    /// Whether a transit up to `end` has stopped here for that reason, and neither compaction nor another program will help.
+    /// Whether a transit up to `end` has stopped here for that reason or for an earlier branch, and neither compaction nor another program will help.
     pub fn blocks_transit(&self, no: RunNo, end: u64) -> bool {
         self.limit(no).is_some_and(|limit| limit <= self[no].prefix())
-            && self.is_too_full_for(no, end)
+            && (self.is_too_full_for(no, end) || self.readable_end(no) < end)
             && !self.log.wants_upkeep()
             && !self.log.is_disk_the_limit()
     }
@@ -117,7 +127,7 @@ impl Store {
     /// Whether a transit up to `end` would leave its room taken on this node.
     pub fn would_keep_transit(&self, no: RunNo, end: u64) -> bool {
         self[no].prefix() < end
-            && self.is_kept_unread(self[no].name.kind)
+            && (self.is_kept_unread(self[no].name.kind) || self.readable_end(no) < end)
             && self.log.room() < self.room_kept_from(Class::Key) + self.transit_room()
     }
 }

@@ -9,6 +9,7 @@
 
 pub(super) mod absent;
 pub(super) mod claims;
+mod history;
 mod intake;
 pub(super) mod left_out;
 pub(super) mod living;
@@ -55,6 +56,10 @@ pub struct Room {
     refused: BTreeSet<TypeId>,
     /// The bytes of the disk that files need to be free.
     wanted_free: u64,
+    /// The bytes that pruning is to free.
+    to_free: u64,
+    /// Whether compaction has yet to follow the last pruning of history.
+    is_reclaiming: bool,
 }
 
 impl Room {

@@ -51,6 +51,7 @@ impl Store {
         let teammates = if self.schema.is_bulk(run.name.kind) { self.keepers(no) } else { NodeSet::EMPTY };
         let lagging: NodeSet = teammates.iter().filter(|node| run.ack(*node).to < run.top()).collect();
         let acked = if lagging.is_empty() { run.top() } else { self.acked_by_all(no) };
+        let acked = acked.min(self.readable_end(no));
         for node in lagging.iter() {
             let owed = self.held_bytes(no, self[no].ack(node).to..u64::MAX);
             *self.room.obstacles.owed.entry(node).or_default() += owed;

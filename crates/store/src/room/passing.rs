@@ -102,20 +102,9 @@ impl Store {
         }
     }
 
-    /// The room that the received values of a run must leave, for `all` records. A keeper must fit the largest value, though.
-    pub(super) fn room_kept_from_values(&self, no: RunNo) -> u64 {
-        let (next, prefix) = (&self[no].glimpsed, self[no].prefix());
-        let is_large = next.contains(&prefix) && next.end - next.start > self.largest_record() / 2;
-        self.least_room() + if is_large && self.role() != Role::Relay { 0 } else { self.step_room() }
-    }
-
     /// Whether this node carries a run for no recipient that it could pass more on to.
     pub(super) fn is_dead_end(&self, no: RunNo) -> bool {
         self.has_guests() && self.is_carried(no) && self.places_in_reach(no).is_empty()
-    }
-
-    fn class_of(&self, no: RunNo) -> Class {
-        Class::of(&self.schema, self[no].name.kind)
     }
 
     /// How far the recipients in reach have come in a run, from the slowest on. An origin that has all of it has no place.

@@ -59,7 +59,7 @@ impl Store {
     }
 
     /// How much of a run no teammate needs from this node. An observer in reach is waited for until room is short.
-    fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
+    pub(super) fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
         let is_observed = what == Pruning::Spent && self.schema[self[no].name.kind].files;
         let observed = if is_observed { self.acked_by(no, self.targets(no)) } else { u64::MAX };
         self.unowed_end(no)
@@ -86,15 +86,21 @@ impl Store {
         runs.sort();
         self.room.obstacles.start_count();
         let limit = |store: &Self, no| passed(store, no).min(store.unwanted_end(no, what));
-        for (shared, no) in runs {
+        for &(shared, no) in &runs {
             let run = &self[no];
             let has_freed = match shared {
+                _ if self.has_history(no) => false,
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
                 _ if self.is_carried(no) => self.prune_kept(no, passed(self, no).min(self.unowed_end(no))),
                 false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
                 true => self.prune_run(no, &limit, &mut left),
             };
             shortened.extend(has_freed.then_some(no));
+        }
+        if what == Pruning::All {
+            shortened.extend(self.prune_history(&limit, &mut left));
+        }
+        for (_, no) in runs {
             if !self.schema.is_urgent(self[no].name.kind) {
                 self.note_obstacles(no, passed(self, no));
             }
@@ -135,7 +141,8 @@ impl Store {
             true => self.held_bytes(no, 0..u64::MAX),
             false => self.held_bytes(no, self.acked_by_all(no)..u64::MAX),
         };
-        self.log.segment_bytes().saturating_sub(self.bulk_runs().map(staying).sum())
+        let staying = self.bulk_runs().map(staying).sum::<u64>() + self.spared_bytes();
+        self.log.segment_bytes().saturating_sub(staying)
     }
 
     pub(super) fn held_bytes(&self, no: RunNo, range: Range<u64>) -> u64 {
@@ -144,7 +151,12 @@ impl Store {
     }
 
     /// Drops the whole records before the run's `limit`, up to one that a delta may need. Returns whether there were any.
-    fn prune_run(&mut self, no: RunNo, limit: &impl Fn(&Self, RunNo) -> u64, left: &mut u64) -> bool {
+    pub(super) fn prune_run(
+        &mut self,
+        no: RunNo,
+        limit: &impl Fn(&Self, RunNo) -> u64,
+        left: &mut u64,
+    ) -> bool {
         let (mut has_freed, mut is_in_window, most) = (false, false, limit(self, no));
         let declined = self.declined_in_window(no, limit);
         let end = self.walk(

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use rille_log::RunNo;
-use rille_types::{MAX_RECORD_BYTES, TypeId};
+use rille_types::{MAX_RECORD_BYTES, Role, TypeId};
 use rille_wire::intervals::Class;
 
 use crate::Store;
@@ -99,7 +99,8 @@ impl Store {
         let stopped = self.schema.ids().filter(|kind| self.schema.is_bulk(*kind));
         let for_stopped = stopped.map(|kind| self.room_kept_from_type(kind) + refused).max().unwrap_or(0);
         self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused).max(for_stopped));
-        self.is_tight(refused) || lacking > 0
+        self.room.to_free = self.lacking_headroom(refused).max(lacking);
+        self.room.to_free > 0
     }
 
     /// See [`Node::want_free_space`](rille_wire::Node::want_free_space).
@@ -117,18 +118,22 @@ impl Store {
     }
 
     pub(super) fn is_tight(&self, refused: u64) -> bool {
-        self.log.room() < self.room_kept_from(Class::Key) + self.headroom().max(refused)
+        self.lacking_headroom(refused) > 0
+    }
+
+    fn lacking_headroom(&self, refused: u64) -> u64 {
+        (self.room_kept_from(Class::Key) + self.headroom().max(refused)).saturating_sub(self.log.room())
     }
 
     /// How long before key records would be refused pruning starts, in bytes.
-    fn headroom(&self) -> u64 {
+    pub(super) fn headroom(&self) -> u64 {
         let budget = self.schema.team.disk_budget;
         budget.map_or(self.log.least_reserve(), |budget| (budget / 4).min(MOST_HEADROOM))
     }
 
     /// The offset from which received bytes of a run are refused for want of room, if there is one.
     pub fn limit(&self, no: RunNo) -> Option<u64> {
-        let class = Class::of(&self.schema, self[no].name.kind);
+        let class = self.class_of(no);
         if class == Class::Claims {
             return self.claims_limit(no);
         } else if self.is_relayed(no) {
@@ -141,9 +146,28 @@ impl Store {
             return None;
         }
         // The holes before any byte that is taken must still fit.
-        let kept = if self.is_ordered(no) { self.least_room() } else { self.room_kept_from_values(no) };
-        let fitting = self[no].prefix() + self.log.room().saturating_sub(kept);
+        let fitting = self[no].prefix() + self.log.room().saturating_sub(self.room_kept_from_run(no));
         Some(self.intake_end(no, class).min(fitting))
+    }
+
+    /// The room that the received bytes of a run must leave. Values stay, so they leave some for `all` records, and key ones
+    /// some more for mission-critical ones. A keeper must fit the largest value, though.
+    pub(super) fn room_kept_from_run(&self, no: RunNo) -> u64 {
+        let (next, prefix) = (&self[no].glimpsed, self[no].prefix());
+        let is_large = next.contains(&prefix) && next.end - next.start > self.largest_record() / 2;
+        match self.class_of(no) {
+            _ if self.is_ordered(no) || is_large && self.role() != Role::Relay => self.least_room(),
+            class => self.room_kept_from_values(class),
+        }
+    }
+
+    pub(super) fn room_kept_from_values(&self, class: Class) -> u64 {
+        let for_more_urgent = self.step_room() / 2 + self.log.slack_of_checkpoints().min(self.step_room());
+        self.least_room() + self.step_room() + if class == Class::Key { for_more_urgent } else { 0 }
+    }
+
+    pub(super) fn class_of(&self, no: RunNo) -> Class {
+        Class::of(&self.schema, self[no].name.kind)
     }
 
     pub(super) fn check_shares(&self) {

@@ -109,7 +109,7 @@ impl Store {
     }
 
     /// The end of the record whose bytes reach up to `offset`, if this node has those. Otherwise `offset`.
-    fn record_end(&mut self, no: RunNo, offset: u64) -> u64 {
+    pub(super) fn record_end(&mut self, no: RunNo, offset: u64) -> u64 {
         if offset > self[no].durable() || !self.holds(no, &(offset.saturating_sub(1)..offset)) {
             return offset;
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rille_log::{Log, RunNo};
 use rille_types::TypeId;
 use rille_wire::RunName;
+use rille_wire::intervals::Class;
 
 use crate::Store;
 
@@ -33,7 +34,7 @@ impl Store {
     /// boot's writes have paid for their entries.
     pub(crate) fn must_wait_for_room(&mut self, no: RunNo, key: &str) -> bool {
         let (run, RunName { kind, origin, .. }) = (&self[no], self[no].name);
-        let must_wait = self.is_table_full()
+        let must_wait = self.is_table_full(no)
             && !self.is_of_this_boot(no, run.applied + 1)
             && (origin != self.me || run.durable() - run.applied > FEW_BYTES)
             && self.current(kind, key, origin).is_none()
@@ -42,8 +43,16 @@ impl Store {
         must_wait
     }
 
-    fn is_table_full(&self) -> bool {
-        self.log.room() <= self.log.least_reserve() / 2 + self.log.room_for_checkpoints()
+    /// The entries of teammates' small key values take more room than their bytes, and must leave some for mission-critical ones.
+    fn is_table_full(&self, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        let is_lesser = origin != self.me && self.schema.is_bulk(kind) && self.class_of(no) == Class::Key;
+        let is_small = || self[no].durable() - self[no].applied <= self.largest_record() / 2;
+        self.log.room()
+            <= match is_lesser && is_small() {
+                true => self.room_kept_from_values(Class::Key) - self.step_room() / 4,
+                false => self.log.least_reserve() / 2 + self.log.room_for_checkpoints(),
+            }
     }
 
     /// The runs of a type whose values wait for room in the table.
@@ -71,7 +80,7 @@ impl Store {
             .waiting
             .iter()
             .copied()
-            .filter(|_| !self.is_table_full())
+            .filter(|no| !self.is_table_full(*no))
             .chain(self.put_off_runs())
     }
 

@@ -6,11 +6,13 @@
 //!
 //! Invariant: the table has nothing below a key's highest tombstone but what may have been [written later](super::conflicts).
 
+use std::ops::RangeInclusive;
+
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::Scope;
 pub use rille_wire::key::{deleted_key, plain_key, tombstone_key};
 
-use super::tree::{is_tombstone, origin_of};
+use super::tree::{ids_in, ids_of_key, is_tombstone, origin_of};
 use crate::Store;
 use crate::deltas::payload::Payload;
 use crate::record::Content;
@@ -64,11 +66,25 @@ impl Store {
         found.filter(|(_, rank)| !hider.is_some_and(|it| it.hides(*rank))).map(|(entry, _)| entry)
     }
 
+    /// An entry or an early value that the tombstone with this id in a neighbour's tree would remove.
+    pub fn deleted_by(&self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
+        self.with_ids(kind, ids_of_key(id)).find(|entry| entry.version < version)
+    }
+
+    /// Whether any tombstone in a bucket of the tree could remove one.
+    pub fn has_key_in(&self, kind: TypeId, bucket: u64) -> bool {
+        self.with_ids(kind, ids_in(bucket)).next().is_some()
+    }
+
+    fn with_ids(&self, kind: TypeId, ids: RangeInclusive<u64>) -> impl Iterator<Item = Current> {
+        self.tree(kind, Scope::All).within(ids.clone()).chain(self.early.within(kind, ids))
+    }
+
     /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it replaces an entry here. That entry gives its key.
     /// Like an own deletion, it may take some of the last room.
     pub fn copy_tombstone(&mut self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
         let is_valid = is_tombstone(id) && self.schema.team.everyone().contains(origin_of(id));
-        let deleted = self.tree(kind, Scope::All).of_key(id).find(|entry| entry.version < version)?;
+        let deleted = self.deleted_by(kind, id, version)?;
         let fits = self.disk_room() > self.room_kept_from_deletion();
         let key = tombstone_key(plain_key(&(is_valid && fits).then(|| self.fetch(deleted))??.key));
         let content = Content { key, version: version.number(), payload: Payload::plain(Default::default()) };

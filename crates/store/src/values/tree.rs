@@ -138,14 +138,13 @@ impl ValueTree {
         self.leaves(id..=id).next().map(Leaf::value)
     }
 
-    /// The entries of that one's key.
-    pub fn of_key(&self, id: u64) -> impl Iterator<Item = Current> {
-        self.leaves(id & !SLOT..=id | SLOT).map(Leaf::value)
+    pub(super) fn within(&self, ids: RangeInclusive<u64>) -> impl Iterator<Item = Current> {
+        self.leaves(ids).map(Leaf::value)
     }
 
     pub fn coverage(&self, theirs: &Listed) -> Coverage {
         let mut coverage = Coverage::Lacking;
-        for ours in self.leaves(theirs.id & !SLOT..=theirs.id | SLOT) {
+        for ours in self.leaves(ids_of_key(theirs.id)) {
             if (ours.id, ours.version) == (theirs.id, theirs.version) {
                 // After an upgrade, checksums are zero for a while.
                 let checksums = [ours.checksum, theirs.checksum];
@@ -228,7 +227,11 @@ fn child(bucket: u64, index: usize) -> u64 {
     bucket * FAN_OUT as u64 + index as u64
 }
 
-fn ids_in(bucket: u64) -> RangeInclusive<u64> {
+pub(super) fn ids_of_key(id: u64) -> RangeInclusive<u64> {
+    id & !SLOT..=id | SLOT
+}
+
+pub(super) fn ids_in(bucket: u64) -> RangeInclusive<u64> {
     let bits = bucket.ilog2();
     let first = bucket.checked_shl(u64::BITS - bits).unwrap_or(0);
     first..=first | u64::MAX >> bits

@@ -8,7 +8,7 @@ use rille_types::{Policy, TypeDef, TypeId, Urgency};
 
 use crate::team::*;
 
-const FINDING: TypeId = TypeId(3);
+pub const FINDING: TypeId = TypeId(3);
 
 fn add_findings(team: &mut Script) {
     let def =
@@ -16,7 +16,7 @@ fn add_findings(team: &mut Script) {
     team.team.types.push(def);
 }
 
-fn with_findings(size: usize) -> Script {
+pub fn with_findings(size: usize) -> Script {
     let mut team = Script::new(size, BUDGET);
     add_findings(&mut team);
     (0..size).for_each(|node| team.restart(node));
@@ -24,7 +24,7 @@ fn with_findings(size: usize) -> Script {
 }
 
 /// Writes records under new keys until they have been refused for three seconds. Returns how many were taken.
-fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
+pub fn fill_up(team: &mut Script, node: usize, kind: TypeId, size: usize) -> usize {
     let (mut count, mut refusals) = (0, 0);
     while refusals < 3 {
         let is_taken = team.write_all(node, kind, &[(&count.to_string(), &vec![count as u8; size])]).is_ok();

@@ -1,0 +1,78 @@
+//! Which history goes first, and which is spared.
+
+use rille_types::{TypeDef, TypeId};
+
+use super::intake::{FINDING, fill_up, with_findings};
+use super::write_plenty;
+use crate::team::*;
+
+fn kept(team: &mut Script, node: usize, kind: TypeId) -> usize {
+    team.history(node, kind).into_iter().flatten().count()
+}
+
+fn write_small(team: &mut Script, node: usize, kind: TypeId) {
+    (0..100)
+        .for_each(|number| drop(team.write(node, kind, "", format!("basalt, {number} m wide").as_bytes())));
+    team.run(3);
+}
+
+#[test]
+fn small_history_outlives_large_bulk_that_is_delivered() {
+    let mut team = with_findings(3);
+    team.team.types.push(TypeDef { name: "log".into(), ..team.team.types[0].clone() });
+    (0..3).for_each(|node| team.restart(node));
+    let log = TypeId(4);
+    [FINDING, log].into_iter().for_each(|kind| write_small(&mut team, 0, kind));
+    for _ in 0..120 {
+        team.write(0, ALL, "", &[1; 100_000]);
+        team.run(1);
+    }
+    for node in 0..3 {
+        assert!(kept(&mut team, node, ALL) < 30);
+        assert_eq!([FINDING, log].map(|kind| kept(&mut team, node, kind)), [100, 100], "node {node}");
+    }
+}
+
+#[test]
+fn findings_outlive_large_bulk_that_is_owed_and_its_draining() {
+    for compress in [false, true] {
+        let mut team = with_findings(3);
+        team.team.types[FINDING.index()].compress = compress;
+        (0..3).for_each(|node| team.restart(node));
+        (0..2).for_each(|node| write_small(&mut team, node, FINDING));
+        team.group(&[]);
+        (0..3).for_each(|node| _ = fill_up(&mut team, node, ALL, 100_000));
+        team.group(&[0, 1, 2]);
+        team.run(60);
+        for node in 0..3 {
+            assert!(team.nodes[node].status(team.now).peers.iter().all(|peer| peer.owed_key == 0));
+            assert_eq!(kept(&mut team, node, FINDING), 200, "node {node}");
+        }
+    }
+}
+
+#[test]
+fn the_newest_findings_of_each_origin_are_spared_and_the_rest_make_room() {
+    let mut team = with_findings(2);
+    write_small(&mut team, 1, FINDING);
+    write_plenty(&mut team, 0, FINDING);
+    team.run(5);
+    team.prune(0);
+    let sizes = Vec::from_iter(team.history(0, FINDING).into_iter().flatten().map(|payload| payload.len()));
+    assert_eq!(sizes.iter().filter(|size| **size < 100).count(), 100);
+    assert_eq!(sizes.iter().filter(|size| **size == 50_000).count(), 2);
+}
+
+#[test]
+fn spared_findings_give_way_to_a_record_that_has_no_other_room() {
+    let mut team = with_findings(2);
+    team.team.disk_budget = Some(64 << 20);
+    team.restart(0);
+    (0..70).for_each(|key| drop(team.write(0, LATEST, &key.to_string(), &[1; 60_000])));
+    team.run(30);
+    for size in [10_000; 20].into_iter().chain([300_000; 2]) {
+        let receipt = team.write(0, FINDING, "", &vec![1; size]);
+        team.run(5);
+        assert_eq!(team.nodes[0].status(team.now).peers[0].owed_mission_critical, 0, "{receipt:?}");
+    }
+}
