@@ -84,7 +84,9 @@ fn names_stay_text_in_the_page() {
     story.write(A, FINDING);
     story.wipe(B);
     story.observe(Observation::Failure(A, hostile.to_owned()));
+    story.observe(Observation::Failure(A, "\u{202e}odd".to_owned()));
     let page = story.finish().to_html();
+    assert!(!page.contains('\u{202e}') && page.contains(r"\u{202e}odd"));
     assert!(!page.contains("<script") && !page.contains("\"Zoë\""));
     assert!(page.contains("&lt;script&gt;&quot;Zoë&quot; &amp; co"));
 }

@@ -2,6 +2,7 @@
 
 use maud::{Markup, html};
 
+use super::names::labels;
 use super::plot::{LEFT, Plot, Tick, legend};
 use crate::Airtime;
 use crate::figures::{Delays, Tally, UrgentTally};
@@ -22,9 +23,6 @@ const DARK: &str = "#4a5260";
 const GREY: &str = "#98a1ad";
 const PALE: &str = "#e3e7ec";
 
-/// Longer names are cut short beside the timeline.
-const LABEL_CHARACTERS: usize = 13;
-
 /// At most ten round times.
 fn time_ticks(duration_s: f64) -> Vec<Tick> {
     const STEPS: [f64; 14] =
@@ -40,12 +38,11 @@ pub fn timeline(timeline: &Timeline, duration_s: f64) -> Markup {
     const ROW: f64 = 18.0;
     let plot = Plot { height: ROW * (timeline.nodes.len() + 1) as f64 };
     let whole = vec![(0.0, duration_s)];
+    let labels = labels(["any link"].into_iter().chain(timeline.nodes.iter().map(|node| node.name.as_str())));
     let row = |index: usize, name: &str, layers: &[(&Spans, &str)]| {
         let top = plot.y(1.0) + ROW * index as f64;
-        let mut label: String = name.chars().take(LABEL_CHARACTERS).collect();
-        label.extend((label.len() < name.len()).then_some('…'));
         html! {
-            text x=(LEFT - 8.0) y=(top + 11.0) text-anchor="end" { title { (name) } (label) }
+            text x=(LEFT - 8.0) y=(top + 11.0) text-anchor="end" { title { (name) } (labels[index]) }
             @for (spans, colour) in layers {
                 (plot.bars(colour, (top, ROW - 4.0), spans.iter().map(|span| (span.0 / duration_s, span.1 / duration_s))))
             }

@@ -1,10 +1,13 @@
 //! The report as one page that needs no script and no other file. `maud` escapes every name.
 
 mod charts;
+mod names;
 mod plot;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use rille_program::terminal::safe_lines;
 
+use self::names::keep_direction;
 use super::Report;
 use super::text::{bytes, percent, time};
 
@@ -30,7 +33,7 @@ impl Report {
                 }
             }
         };
-        page.into_string()
+        keep_direction(&safe_lines(page.into_string()))
     }
 
     fn headline(&self) -> Markup {
