@@ -162,7 +162,7 @@ pub fn row(team: &TeamStatus, it: &Teammate) -> [String; 8] {
     [
         safe(&it.node),
         reach(it),
-        it.age_ms.map_or("never".into(), ago),
+        it.age_ms.map_or("no word".into(), ago),
         or_dash(it.version.clone()),
         or_dash(it.keys.join(", old ")),
         it.age_ms.map_or("-".into(), |_| list(&Vec::from_iter(waiting))),

@@ -82,19 +82,22 @@ function fit(points, width) {
   return [xs.map((x, at) => [x, ys[at]]), height];
 }
 
-// Puts each name above or below its dot, or leaves it to the tooltip if both places are taken.
+// Puts each name on a free side of its dot, or else leaves it to the tooltip. That of a node with an alarm may cover dots.
 function labels(nodes, places, me, width, radius) {
   const rank = (node) => node.state === "out-of-reach" || node.state === "one-way" ? Number(!node.witnesses.length) : node.node === me ? 0 : 2 + (node.role === "relay");
+  const dots = [...places.values()].map(([x, y]) => ({ x, y: y + 4, half: radius - 2, high: radius - 2 }));
   const taken = [];
   return nodes.toSorted((a, b) => rank(a) - rank(b)).flatMap((node) => {
     const letters = [...node.label];
     const text = letters.length > LONGEST_LABEL ? [...letters.slice(0, 11), "\u2026", ...letters.slice(-12)].join("") : node.label;
     const [[centre, middle], half] = [places.get(node.node), ruler.measureText(text).width / 2 + 2];
-    const x = Math.min(Math.max(centre, half), width - half);
-    const isFree = (y) => taken.every((other) => Math.abs(other.x - x) >= other.half + half || Math.abs(other.y - y) >= LABEL_HEIGHT);
-    const y = [middle - radius - 4, middle + radius + 12].find(isFree);
+    const [inside, aside] = [Math.min(Math.max(centre, half), width - half), half + radius + 2];
+    const sides = [[inside, middle - radius - 4], [inside, middle + radius + 12], [centre + aside, middle + 4], [centre - aside, middle + 4]];
+    const freeOf = (boxes) => sides.find(([x, y]) => x >= half && x <= width - half
+      && boxes.every((box) => Math.abs(box.x - x) >= box.half + half || Math.abs(box.y - y) >= box.high + LABEL_HEIGHT / 2));
+    const [x, y] = freeOf([...taken, ...dots]) ?? (rank(node) === 0 && freeOf(taken) || []);
     if (y === undefined) return [];
-    taken.push({ x, y, half });
+    taken.push({ x, y, half, high: LABEL_HEIGHT / 2 });
     return svg("text", { class: node.node === me ? "me" : node.state, x, y }, text);
   });
 }
@@ -118,6 +121,6 @@ export function draw(nodes, links, me, width) {
   const dots = nodes.map(({ state, role, evidence }, at) =>
     svg("circle", { class: state, cx: points[at][0], cy: points[at][1], r: radius - (role === "relay" ? 1.5 : 0) }, svg("title", {}, evidence)));
   const lines = links.toSorted((a, b) => (b.state === "up") - (a.state === "up")).map((link) => line(link, places));
-  return svg("svg", { class: links.length > 60 ? "mesh dense" : "mesh", viewBox: `0 0 ${width} ${height}` },
+  return svg("svg", { class: links.length > Math.max(60, 2 * nodes.length) ? "mesh dense" : "mesh", viewBox: `0 0 ${width} ${height}` },
     svg("g", {}, lines), svg("g", {}, dots), svg("g", {}, labels(nodes, places, me, width, radius)));
 }

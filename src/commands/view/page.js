@@ -35,6 +35,7 @@ function airShares(nodes, now, rate) {
     if (!before || word.time - before.time > 3 * REFRESH_MS) kept.words[key] = [before, word];
     return kept.words[key][0] ? [kept.words[key]] : [];
   });
+  kept.counted = pairs.length;
   // A restart sets a node's counts back.
   const share = (at, [first, second]) => Math.max(0, second.counts[at] - first.counts[at]) * 8e3 / (second.time - first.time) / rate;
   return pairs.length ? Object.values(CLASSES).map((name, at) => [name, pairs.reduce((sum, pair) => sum + share(at, pair), 0)]) : [];
@@ -57,6 +58,7 @@ function render({ team, node, nodes, links, alarms, problems, census, rows }) {
   document.getElementById("picture").classList.toggle("wide", nodes.length > mesh.CROWD);
   show("mesh", mesh.draw(nodes, links, node, widthOf("mesh")));
   show("backlogs", chart(kept.backlogs, size, 1e3, widthOf("backlogs")));
+  show("counted", kept.counted < nodes.length ? `from ${kept.counted} of ${nodes.length} nodes` : "");
   show("air", chart(kept.air, percent, 0.1, widthOf("air")));
   for (const [id, headings] of Object.entries(HEADINGS)) {
     show(id, rows[id] ? table(headings, rows[id], kept.lengths[id] ?? ROWS) : "Files are held up.");

@@ -32,6 +32,8 @@ const BURST: Duration = Duration::from_secs(8);
 /// How often a listener is told news, and any other edition that it is to pass on.
 const NEWS_TELLINGS: u8 = 4;
 const TELLINGS: u8 = 2;
+/// The same for news along a line, where it has no other way. With four, one first question in five lost some over 21 hops.
+const MOST_TELLINGS: u8 = 6;
 /// The count for a listener that has been heard to have it.
 const ACKNOWLEDGED: u8 = u8::MAX;
 /// Renewals are planned for this part of the share, and no oftener than this.
@@ -112,7 +114,7 @@ impl Held {
     }
 
     fn note_telling(&mut self, now: Time, links: &Links, listeners: NodeSet) {
-        let more = |count: u8| count.max(NEWS_TELLINGS.min(count.saturating_add(1)));
+        let more = |count: u8| count.max(MOST_TELLINGS.min(count.saturating_add(1)));
         for listener in listeners.iter() {
             let Told { edition, news, turn_at, .. } = self.told(links, listener);
             let turn_at = if edition.saturating_add(1) >= tellings(links, listener) { now } else { turn_at };
@@ -131,14 +133,20 @@ impl Held {
         patience: Duration,
     ) -> Option<(u8, Time)> {
         let told = self.told(links, listener);
-        if part == BulletinPart::Links && told.news < NEWS_TELLINGS {
+        let most = tellings(links, listener);
+        let is_line = most > 1 && (links.session(listener).hears & links.neighbours).is_empty();
+        if part == BulletinPart::Links && told.news < if is_line { MOST_TELLINGS } else { NEWS_TELLINGS } {
             // It passes news on in its next beacon, unless it has much.
             let is_due = now >= told.at + links.intervals.idle_beacon * 3 / 4 * told.news.into();
             return is_due.then_some((told.news, told.at));
         }
-        let is_due =
-            told.edition == 0 || told.edition < tellings(links, listener) && now >= told.at + patience;
-        is_due.then_some((NEWS_TELLINGS, told.turn_at))
+        match told.edition {
+            0 => Some((MOST_TELLINGS, told.turn_at)),
+            count if now < told.at + patience * count.into() => None,
+            count if count < most => Some((MOST_TELLINGS, told.turn_at)),
+            // Along a line even one edition in a hundred for each hop is too many to lose, so air that is left goes to those.
+            count => (most > 1 && count < NEWS_TELLINGS).then_some((MOST_TELLINGS + 1, told.at)),
+        }
     }
 }
 
@@ -319,7 +327,7 @@ impl Node {
             );
             let first = due.min_by_key(|(rank, ..)| *rank);
             let Some((_, node, part, held)) =
-                first.filter(|((tellings, _), ..)| *tellings < NEWS_TELLINGS || *paid_at <= now)
+                first.filter(|((tellings, _), ..)| *tellings < MOST_TELLINGS || *paid_at <= now)
             else {
                 return;
             };

@@ -33,6 +33,7 @@ mod swarm;
 mod swarm_regressions;
 mod symmetry;
 mod team_changes;
+mod team_view;
 mod threads;
 mod timely;
 mod unicast;

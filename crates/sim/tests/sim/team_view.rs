@@ -1,0 +1,58 @@
+//! What an operator at the first node is told of the whole team, in virtual time.
+
+use std::time::Duration;
+
+use rille_scenario::{Fault, FaultKind, Scenario};
+use rille_types::NodeId;
+use rille_view::{NodeState, judge};
+
+use crate::common::*;
+
+const STOP: u64 = 60;
+const OUTAGE: u64 = 35;
+
+/// Watches an idle team, of which `victim` loses power for a while. Only that one has an alarm, `within` so many seconds.
+#[track_caller]
+fn watch(mut scenario: Scenario, victim: &str, within: u64) {
+    let victim = scenario.team.node_id(victim).unwrap();
+    (scenario.loads, scenario.claim_loads) = (Vec::new(), Vec::new());
+    scenario.duration = Duration::from_secs(600);
+    let length = Duration::from_secs(OUTAGE);
+    scenario.faults = vec![Fault { at: seconds(STOP), node: victim, kind: FaultKind::Kill, length }];
+    let mut simulation = start(&scenario).skip_invariants();
+    for second in 15..=STOP + OUTAGE + within {
+        simulation.run_until(seconds(second));
+        for node in judge(&simulation.bulletins(NodeId(0)).unwrap()).nodes {
+            let is_right = match second.checked_sub(STOP).filter(|_| node.node == victim) {
+                None if second < STOP - 5 => !node.state.is_cut_off(),
+                Some(since) if (within..OUTAGE).contains(&since) => node.state == NodeState::OutOfReach,
+                Some(since) if since < OUTAGE + within => true,
+                _ => node.state == NodeState::Up,
+            };
+            assert!(is_right, "at {second} s: {node:?}");
+        }
+    }
+}
+
+#[test]
+fn a_neighbour_is_named_within_ten_seconds() {
+    for radio in ["", "radio = { broadcast = false }", "radio = { rate_bps = 50_000, mtu = 250 }"] {
+        watch(scenario("abc", &format!("duration = \"1m\"\n{radio}")), "c", 10);
+    }
+}
+
+/// Thirty nodes send a beacon only every three seconds.
+#[test]
+fn a_neighbour_in_a_crowd_is_named_within_six_beacons() {
+    watch(scenario("abcdefghijklmnopqrstuvwxyz0123", "duration = \"1m\""), "c", 18);
+}
+
+#[test]
+fn the_end_of_a_line_of_relays_is_named_within_thirty_seconds() {
+    watch(Scenario::parse(include_str!("../../../../scenarios/relay-line.toml")).unwrap(), "red-1", 30);
+}
+
+#[test]
+fn the_far_corner_of_a_fleet_is_named_within_thirty_seconds() {
+    watch(Scenario::parse(include_str!("../../../../scenarios/fleet.toml")).unwrap(), "east-64", 30);
+}
