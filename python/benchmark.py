@@ -14,7 +14,7 @@ import rille
 CALLS = 2000
 BATCHES, BATCH = 100, 1000
 PAYLOAD = bytes(range(64))
-TILES = [("map.fine", "", random.Random(1).randbytes(64 << 10))] * 16
+TILES = [("image", "", random.Random(1).randbytes(64 << 10))] * 16
 
 
 def timed(name: str) -> Iterator[int]:

@@ -51,7 +51,7 @@ class Node:
 def send_records(source: Path, origin: Node, recipient: Node, kills: int) -> None:
     with source.open("rb") as file:
         while data := file.read(RECORD_BYTES):
-            receipt = origin.client.write("map.fine", "", data)
+            receipt = origin.client.write("image", "", data)
     origin.client.wait_replicated(receipt)
 
 

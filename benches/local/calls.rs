@@ -38,7 +38,7 @@ pub async fn rust() {
     }
     println!("replay, thousands/s: {:.0}", count / start.elapsed().as_secs_f64() / 1e3);
 
-    let tiles = vec![NewRecord::new("map.fine", "", random_bytes(TILE_BYTES)); TILES_IN_BATCH];
+    let tiles = vec![NewRecord::new("image", "", random_bytes(TILE_BYTES)); TILES_IN_BATCH];
     let rates = batch_rates(client, &mut rivals, &tiles, 25).await;
     print_rates("tiles, MB/s", rates.map(|rate| rate * (TILES_IN_BATCH * TILE_BYTES) as f64 / 1e6));
 }

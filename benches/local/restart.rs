@@ -22,7 +22,7 @@ pub async fn run(scale: usize) {
     let team = pair();
     for _ in 0..BOOTS {
         let batches = (scale * RECORDS).div_ceil(BOOTS * BATCH);
-        calls::stream(&team.start("a").await.client, &batch("map.fine", RECORD_BYTES), batches).await;
+        calls::stream(&team.start("a").await.client, &batch("image", RECORD_BYTES), batches).await;
     }
 
     let b = team.start("b").await;

@@ -42,7 +42,7 @@ def test_both_formats_hold_every_kind_of_record_across_boots(team: list[Node], t
         (lander, "finding", 'cratère "4"', b"basalte, 12 m\n"),
         (lander, "pose", "lander", b"\x00\x01"),
         (rover, "finding", "far", NOISE),
-        (lander, "map.fine", "3/4", bytes(100_000)),
+        (lander, "image", "3/4", bytes(100_000)),
         (lander, "map.coarse", "3/4", b"coarse"),
         (lander, "diagnostics", "", b""),
         (lander, "finding", "after a restart", b"x"),
@@ -85,7 +85,7 @@ def test_damage_costs_only_the_records_that_it_hits(alone: Node) -> None:
     # Enough to seal a segment, so that the damage is found by a read.
     tiles = [random.Random(index).randbytes(50_000) for index in range(200)]
     for index, tile in enumerate(tiles):
-        alone.client.write("map.fine", str(index), tile)
+        alone.client.write("image", str(index), tile)
     alone.kill()
     segment = min((alone.directory / "log").glob("*.log"))
     content = bytearray(segment.read_bytes())

@@ -364,7 +364,7 @@ def test_a_full_class_and_an_absent_teammate_hold_up_no_pressing_file(
     for size in [1_000_000, 10_000, 10]:
         with pytest.raises(rille.DiskFull):
             while True:
-                origin.client.write_batch([("map.fine", "", os.urandom(size))] * (1 if size > 10 else 100))
+                origin.client.write_batch([("image", "", os.urandom(size))] * (1 if size > 10 else 100))
     origin.restart()
     recipient.start()
     origin.client.send_file("plan", made(inbox.parent / "plan", 100_000))

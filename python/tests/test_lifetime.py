@@ -21,7 +21,7 @@ def run(node: Node, program: str) -> list[str]:
     return [it.key for it in node.client.subscribe("finding", follow=False) if isinstance(it, rille.Record)]
 
 
-@pytest.mark.parametrize("wait", ['client.claim("pit")', 'client.subscribe("map.fine").next()'])
+@pytest.mark.parametrize("wait", ['client.claim("pit")', 'client.subscribe("image").next()'])
 def test_a_signal_handler_writes_and_closes_in_the_middle_of_a_call(alone: Node, wait: str) -> None:
     program = f"""
 def sign_off(*_):

@@ -185,7 +185,7 @@ def test_a_node_that_is_added_appears_in_the_open_page(
 ) -> None:
     view = View(stack, browser, team[0].directory)
     expect(view.census).to_have_text("3 up")
-    addition = ["team", "change", "--add", f"new={free_addresses(1)}", "--into", view.node.parent]
+    addition = ["team", "change", "--add", f"new={free_addresses(1)}", "--into", str(view.node.parent)]
     subprocess.run([BINARY, *addition, "--node", view.node], check=True)
     expect(view.alerts).to_contain_text("Out of reach: new. There has been no sign of new.")
     newcomer = Node(view.node.parent / "new")

@@ -1,7 +1,7 @@
 //! `rille init`
 
 mod edit;
-mod template;
+pub mod template;
 
 use std::cmp::max_by_key;
 use std::collections::BTreeSet;

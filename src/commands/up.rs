@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use rille_program::say;
 use rille_program::terminal::safe;
 use rille_scenario::Scenario;
 use rille_types::{NodeDir, Policy};
+
+use super::init::template::default_types;
 
 /// Start a team on an emulated radio, to try by hand until Ctrl-C
 #[derive(clap::Args)]
@@ -23,8 +25,8 @@ pub struct Args {
 /// Which team and radio to play without traffic.
 #[derive(clap::Args)]
 pub struct Setting {
-    /// A scenario file or name, for its team, outages, sleeps and faults. Without one: the demo's team, always
-    /// awake and in range
+    /// A scenario file or name, for its team, outages, sleeps and faults. Without one: the demo's nodes, always
+    /// awake and in range, with the types of `rille init`
     scenario: Option<PathBuf>,
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]
@@ -43,7 +45,14 @@ impl Setting {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let scenario = args.setting.load()?;
+    let mut scenario = args.setting.load()?;
+    // Versions up to 0.7.0 gave the team the demo's own types, which its records then keep.
+    let is_older = args.dir.as_deref().is_some_and(|dir| rille_run::holds_team(dir, &scenario));
+    if args.setting.scenario.is_none() && !is_older {
+        scenario.team_file.types = default_types()?;
+        scenario.team = scenario.team_file.check().map_err(|mistake| anyhow!(mistake.cause))?.team.into();
+        scenario.loads.clear();
+    }
     rille_run::up(&scenario, args.dir.as_deref(), |dirs| introduce(&scenario, dirs))?;
     Ok(ExitCode::SUCCESS)
 }
@@ -51,7 +60,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
     let quote = |word: &str| safe(shell_words::quote(word));
     let paths: Vec<_> = dirs.iter().map(|dir| quote(&dir.path().to_string_lossy())).collect();
-    let types = &scenario.team.types;
+    let types = &scenario.team_file.types;
     say(format_args!("{} nodes are running:", dirs.len()));
     paths.iter().for_each(|path| say(format_args!("  {path}")));
     say(format_args!(
@@ -61,7 +70,9 @@ fn introduce(scenario: &Scenario, dirs: &[NodeDir]) {
 
     let (first, last) = (&paths[0], &paths[paths.len() - 1]);
     say("\nIn another terminal, try:");
-    if let Some(def) = types.iter().find(|def| def.policy == Policy::Latest && def.limits.is_none()) {
+    if let Some(def) =
+        scenario.team.types.iter().find(|def| def.policy == Policy::Latest && def.limits.is_none())
+    {
         let kind = quote(&def.name);
         say(format_args!("  rille put --node {last} {kind} skylight basalt"));
         say(format_args!("  rille sub --node {first} {kind} --count 1"));

@@ -228,13 +228,13 @@ async fn a_replay_that_meets_damage_gives_the_rest_before_it_ends() {
 #[tokio::test]
 async fn a_token_keeps_its_place_in_a_type_that_one_start_lacks() {
     let (_team, mut node) = team::alone();
-    node.client().write("map.fine", "k", "tile").await.unwrap();
+    node.client().write("image", "k", "tile").await.unwrap();
     let file = node.path.join("team.toml");
     let whole = std::fs::read_to_string(&file).unwrap();
     let (mut token, mut events) = (Default::default(), 0);
-    for kind in ["map.fine", "map.other", "map.fine"] {
+    for kind in ["image", "map.other", "image"] {
         node.kill();
-        std::fs::write(&file, whole.replace("map.fine", kind)).unwrap();
+        std::fs::write(&file, whole.replace("image", kind)).unwrap();
         node.start();
         let mut replay = node.client().replay([kind], Start::Token(token)).await.unwrap();
         while replay.next().await.unwrap().is_some() {
@@ -247,7 +247,7 @@ async fn a_token_keeps_its_place_in_a_type_that_one_start_lacks() {
 
 #[tokio::test]
 async fn an_acknowledgement_counts_for_types_that_its_start_lacks() {
-    const KINDS: [&str; 2] = ["map.fine", "map.coarse"];
+    const KINDS: [&str; 2] = ["image", "map.coarse"];
     let (_team, mut node) = team::alone();
     let replay = async |client: rille_client::Client| {
         let (mut replay, mut keys) =

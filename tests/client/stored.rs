@@ -27,6 +27,17 @@ fn tar(mode: &str, archive: &Path, node: &Node, members: &[&str]) {
     assert!(status.unwrap().success());
 }
 
+/// A stopped team with the types that every fixture has. `rille init` has made `map.fine` a `latest` type since.
+fn old_team() -> (tempfile::TempDir, [Node; 3]) {
+    let (team, nodes) = team::stopped();
+    for file in nodes.iter().map(|node| node.path.join("team.toml")) {
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace("\"map.fine\"\npolicy = \"latest\"", "\"map.fine\"\npolicy = \"all\""))
+            .unwrap();
+    }
+    (team, nodes)
+}
+
 /// From 0.4.0 on a log knows its files, so an unpacked one waits for a teammate, as a restored backup does.
 fn notices_copies(fixture: &Path) -> bool {
     !["0.1.0", "0.2.0", "0.3.0", "0.3.0-faults"].iter().any(|old| fixture.starts_with(fixtures().join(old)))
@@ -55,7 +66,7 @@ fn contents(node: &Node) -> String {
 
 /// Starts a lander on an archive's log, with no teammate running, and returns what it shows.
 fn open(archive: &Path) -> String {
-    let (_team, [mut lander, ..]) = team::stopped();
+    let (_team, [mut lander, ..]) = old_team();
     fs::remove_dir_all(lander.path.join("log")).unwrap();
     tar("-xzf", archive, &lander, &[]);
     assert!(team::rille().arg("check").arg(&lander.path).output().unwrap().status.success());
@@ -79,7 +90,7 @@ fn every_released_directory_opens_whole() {
 #[test]
 fn an_upgrade_from_0_4_0_asks_whether_the_node_was_a_recipient_of_what_its_cursor_has_not_read() {
     for (word, records) in [("--was-recipient", 2), ("--was-carrier", 0)] {
-        let (_team, [mut lander, ..]) = team::stopped();
+        let (_team, [mut lander, ..]) = old_team();
         fs::remove_dir_all(lander.path.join("log")).unwrap();
         tar("-xzf", &fixtures().join("0.4.0/log.tar.gz"), &lander, &[]);
         let (file, finding) = (lander.path.join("team.toml"), "name = \"finding\"\n");
@@ -121,7 +132,7 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
 
 /// The lander of a fixture, and its log on a simulated disk.
 fn unpack(version: &Path) -> (Identity, SimDisk) {
-    let (_team, [lander, ..]) = team::stopped();
+    let (_team, [lander, ..]) = old_team();
     fs::remove_dir_all(lander.path.join("log")).unwrap();
     tar("-xzf", &version.join("log.tar.gz"), &lander, &[]);
     let disk = SimDisk::new(1);
@@ -139,7 +150,7 @@ fn the_first_start_gives_a_directory_the_format_that_older_versions_refuse() {
     for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
         let (identity, disk) = unpack(&version);
         boot(&identity, &disk, 1, notices_copies(&version)).unwrap();
-        assert_eq!(Log::open(Arc::new(disk), None).unwrap().get(b"I").unwrap()[0], 5, "{version:?}");
+        assert_eq!(Log::open(Arc::new(disk), None).unwrap().get(b"I").unwrap()[0], 6, "{version:?}");
     }
 }
 
@@ -169,7 +180,8 @@ fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
 #[test]
 #[ignore = "writes to tests/fixtures"]
 fn store_a_fixture() {
-    let (_team, [mut lander, mut rover, mut spare]) = team::running();
+    let (_team, [mut lander, mut rover, mut spare]) = old_team();
+    [&mut lander, &mut rover, &mut spare].into_iter().for_each(Node::start);
     for boot in ["first", "second"] {
         for node in [&lander, &rover] {
             text(node, &["put", "finding", boot, "basalt", "--replicated"], 0);

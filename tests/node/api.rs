@@ -123,7 +123,7 @@ async fn a_write_stream_whose_replies_are_not_read_holds_up_nobody_else() {
     let batch = vec![NewRecord::new("finding", "k".repeat(MAX_KEY_BYTES), vec![0; 2000]); 1000];
     // Until the node has stopped taking them.
     while tokio::time::timeout(Duration::from_secs(1), writer.send(batch.clone())).await.is_ok() {}
-    in_time("another client's write", a.client.write("map.fine", "giant", vec![0; MAX_RECORD_BYTES]))
+    in_time("another client's write", a.client.write("image", "giant", vec![0; MAX_RECORD_BYTES]))
         .await
         .unwrap();
 }
@@ -133,11 +133,11 @@ async fn stuck_subscribers_cost_little_memory_and_lose_nothing() {
     const TILES: usize = 1000;
     let team = Team::pair();
     let a = team.start("a").await;
-    let mut stuck = [a.follow("map.fine").await, a.follow("map.fine").await];
+    let mut stuck = [a.follow("image").await, a.follow("image").await];
     let mut poses = a.follow("pose").await;
     let (tile, before) = (random_bytes(100_000), a.resident_bytes());
     for number in 0..TILES {
-        a.client.write("map.fine", &number.to_string(), tile.clone()).await.unwrap();
+        a.client.write("image", &number.to_string(), tile.clone()).await.unwrap();
     }
     let grown = a.resident_bytes().saturating_sub(before);
     assert!(grown < 20_000_000, "the node grew by {grown} bytes, with 200 MB unread");

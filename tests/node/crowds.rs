@@ -85,7 +85,7 @@ async fn the_largest_writes_and_reads_take_turns() {
 async fn streams_that_have_carried_the_largest_record_do_not_keep_its_memory() {
     let team = Team::pair();
     let a = team.start("a").await;
-    let giant = NewRecord::new("map.fine", "giant", random_bytes(MAX_RECORD_BYTES));
+    let giant = NewRecord::new("image", "giant", random_bytes(MAX_RECORD_BYTES));
     let mut idle = Vec::new();
     for _ in 0..CROWD {
         let (writer, mut receipts) = a.client.write_stream().await.unwrap();
@@ -95,7 +95,7 @@ async fn streams_that_have_carried_the_largest_record_do_not_keep_its_memory() {
     }
     let mut followers = Vec::new();
     for _ in 0..CROWD {
-        followers.push(a.follow("map.fine").await);
+        followers.push(a.follow("image").await);
         assert!(next_record(followers.last_mut().unwrap()).await.payload == giant.payload);
     }
     assert!(a.peak_bytes() < MEMORY, "the node took {} bytes", a.peak_bytes());

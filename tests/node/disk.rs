@@ -84,7 +84,7 @@ async fn a_full_disk_refuses_bulk_first_and_recovers() {
 
     let (tile, mut saved) = (random_bytes(256 << 10), 0);
     let refusal = loop {
-        match a.client.write("map.fine", &saved.to_string(), tile.clone()).await {
+        match a.client.write("image", &saved.to_string(), tile.clone()).await {
             Ok(_) => saved += 1,
             Err(refusal) => break refusal,
         }
@@ -95,8 +95,8 @@ async fn a_full_disk_refuses_bulk_first_and_recovers() {
     a.problem("disk").await;
 
     fs::remove_file(ballast).unwrap();
-    eventually("room", async || a.client.write("map.fine", &saved.to_string(), tile.clone()).await).await;
-    let mut tiles = a.follow("map.fine").await;
+    eventually("room", async || a.client.write("image", &saved.to_string(), tile.clone()).await).await;
+    let mut tiles = a.follow("image").await;
     for number in 0..=saved {
         assert_eq!(next_record(&mut tiles).await.key, number.to_string());
     }

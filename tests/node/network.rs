@@ -228,7 +228,7 @@ async fn an_mtu_above_what_the_radio_silently_drops_is_named() {
     hosts.ip("switch", "link set to-b mtu 900");
     let team = pair(&MULTICAST);
     let (a, _b) = (hosts.start(&team, "a").await, hosts.start(&team, "b").await);
-    a.client.write("map.fine", "tile", random_bytes(200_000)).await.unwrap();
+    a.client.write("image", "tile", random_bytes(200_000)).await.unwrap();
     a.problem("mtu").await;
 }
 

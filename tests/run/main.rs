@@ -239,6 +239,23 @@ fn the_commands_that_up_suggests_work() {
 }
 
 #[test]
+fn up_has_the_types_of_init_unless_its_directory_has_the_demos() {
+    let sandbox = Sandbox::new();
+    sandbox.succeed(&["init", "made"]);
+    let types = |dir: &str| {
+        let text = std::fs::read_to_string(sandbox.0.path().join(dir).join("rover-1/team.toml")).unwrap();
+        rille_types::TeamFile::parse(&text).unwrap().team.types
+    };
+    for words in [&["up", "--dir", "new"][..], &["up", "demo", "--dir", "old"], &["up", "--dir", "old"]] {
+        let mut team = sandbox.start(words);
+        assert_eq!(team.line(), "8 nodes are running:");
+        assert!(team.end_with(Signal::INT));
+    }
+    assert_eq!(types("new"), types("made"));
+    assert_eq!(types("old"), rille_scenario::Scenario::load("demo").unwrap().team.types);
+}
+
+#[test]
 fn up_goes_on_with_a_team_that_has_added_a_node() {
     let sandbox = Sandbox::new();
     for command in [["team", "change", "--add", "new"].as_slice(), &["put", "finding", "pit", "deep"]] {

@@ -62,6 +62,11 @@ pub fn radio(scenario: &Scenario, address: SocketAddr, ready: impl FnOnce(Socket
     })
 }
 
+/// Whether [`up`] has kept the scenario's team in `dir` before.
+pub fn holds_team(dir: &Path, scenario: &Scenario) -> bool {
+    disk::find_team(dir, scenario).is_some()
+}
+
 fn find_or_make_team(scenario: &Scenario, dir: Option<&Path>) -> Result<(Workspace, Vec<NodeDir>)> {
     if let Some(root) = dir
         && let Some(dirs) = disk::find_team(root, scenario)

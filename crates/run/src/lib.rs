@@ -33,7 +33,7 @@ mod workspace;
 
 pub use controls::CONTROLS;
 pub use fleet::{Fleet, run};
-pub use interactive::{radio, up};
+pub use interactive::{holds_team, radio, up};
 pub use tether::tether;
 pub use variations::always_connected;
 

@@ -5,7 +5,8 @@ use std::num::NonZeroU16;
 
 use anyhow::{anyhow, ensure};
 use rille_types::{
-    Interfaces, NodeTable, RadioTable, Role, TeamFile, TransportKind, TransportTable, default_disk_faults,
+    Interfaces, NodeTable, RadioTable, Role, TeamFile, TransportKind, TransportTable, TypeTable,
+    default_disk_faults,
 };
 
 const DEFAULT_NODES: [&str; 3] = ["lander", "rover-1", "rover-2"];
@@ -53,6 +54,11 @@ pub struct Choices {
 fn assignment(text: &str) -> Result<(String, Role), String> {
     let (name, role) = text.rsplit_once('=').ok_or("expected a name and a role, such as puck-1=relay")?;
     Ok((name.trim().to_owned(), role.parse()?))
+}
+
+/// The types that a new team has.
+pub fn default_types() -> anyhow::Result<Vec<TypeTable>> {
+    Ok(toml::from_str::<TeamFile>(&Choices::default().team_file("team")?)?.types)
 }
 
 impl Choices {

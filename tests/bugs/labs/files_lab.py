@@ -67,6 +67,7 @@ class Team:
         words = ["init", self.home, "--nodes", ",".join(plain), "--rate-bps", str(rate_bps)]
         words += ["--shim", self.radio.address] + ["--roles", ",".join(roles)] * bool(roles)
         subprocess.run([RILLE, *words], check=True, capture_output=True)
+        self.edit(lab.with_tile_histories)
         self.edit(
             lambda text: change(
                 text.replace("files = true", f"files = true\nto = {json.dumps(to)}") if to else text

@@ -92,7 +92,7 @@ def team(size: int, *options: object, binary: str = RILLE, edit=None) -> list[No
     base, names = Path(tempfile.mkdtemp(dir=FOLDER)), [f"n{i}" for i in range(size)]
     addresses = lab._free_addresses(size)
     run(binary, "init", base / "draft", "--nodes", ",".join(names), "--addresses", addresses, *options)
-    text = (base / "draft/team.toml").read_text()
+    text = lab.with_tile_histories((base / "draft/team.toml").read_text())
     shutil.rmtree(base / "draft")
     (base / "draft.toml").write_text(edit(text) if edit else text)
     run(binary, "init", base / "team", "--from", base / "draft.toml")
