@@ -1,9 +1,12 @@
 """Claims on tasks."""
 
+import json
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import LONG, Node
+from conftest import BINARY, LONG, Node
 
 import rille
 from rille import rille_pb2 as proto
@@ -56,9 +59,54 @@ def test_a_watch_does_not_repeat_itself_after_a_restart(team: list[Node]) -> Non
 
 
 def test_a_claim_without_a_majority_stays_pending(alone: Node) -> None:
-    with pytest.raises(TimeoutError):
+    with pytest.raises(TimeoutError, match=r"waiting for rover-1, rover-2.*not saved"):
         alone.client.claim("pit", timeout=0.3)
     assert [pending.subject for pending in alone.client.status().pending_claims] == ["pit"]
+
+
+def test_a_node_alone_lists_and_ends_its_tasks_across_restarts(team: list[Node]) -> None:
+    rover, *others = team
+    names = ["pit", "ridge", "rim", "slope"]
+    assert all(rover.client.claim(name, timeout=LONG) for name in names)
+    for node in others:
+        node.kill()
+    assert rover.client.complete("pit", wait=False, timeout=LONG) == rille.Saved()
+    rover.restart()
+    assert rover.client.complete("pit", wait=False, timeout=LONG) == rille.Saved()
+    words = ["release", "ridge", "--no-wait", "--json", "--node", rover.directory]
+    assert json.loads(subprocess.check_output([BINARY, *words]))["outcome"] == "saved"
+    with pytest.raises(TimeoutError, match=r"waiting for rover-1, rover-2.*stands"):
+        rover.client.complete("rim", timeout=2)
+    with pytest.raises(TimeoutError, match="not saved"):
+        rover.client.complete("other", wait=False, timeout=0.3)
+    rover.restart()
+    assert rover.client.held() == [rille.Task("slope", "unconfirmed", "lander", 1)]
+    listed = subprocess.check_output([BINARY, "claims", "--held", "--json", "--node", rover.directory])
+    assert json.loads(listed)["task"] == "slope"
+
+    for node in others:
+        node.start()
+    assert (
+        rover.client.my_tasks(timeout=LONG)
+        == rover.client.held()
+        == [rille.Task("slope", "held", "lander", 1)]
+    )
+    answers = [others[0].client.claim(name, timeout=LONG) for name in names]
+    completed = rille.AlreadyCompleted("lander")
+    assert answers == [completed, rille.Granted(2), completed, rille.Refused("lander")]
+
+
+def test_a_new_disk_does_not_say_that_it_holds_nothing(team: list[Node]) -> None:
+    assert team[0].client.claim("pit", timeout=LONG)
+    for node in team:
+        node.kill()
+    shutil.rmtree(team[0].directory / "log")
+    team[0].start()
+    with pytest.raises(rille.CatchingUp):
+        team[0].client.held()
+    for node in team[1:]:
+        node.start()
+    assert team[0].client.my_tasks(timeout=LONG) == team[0].client.held() != []
 
 
 def test_a_timeout_on_a_running_node_is_always_a_timeout(alone: Node) -> None:

@@ -1,5 +1,7 @@
 //! `rille claim`
 
+use rille_client::Ending;
+
 use super::client::tasks::TaskArgs;
 
 /// Take a task, with the agreement of a majority
@@ -10,5 +12,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<std::process::ExitCode> {
-    args.task.ask("granted", rille_client::Client::claim)
+    args.task.ask(("claim", "granted"), async |client, task| client.claim(task).await.map(Ending::Answered))
 }

@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let request = RetireRequest { node: dead.clone(), force: args.force };
         let timeout = if args.force { args.timeout } else { args.timeout.after(LISTENING) };
         if timeout.wait(tasks::minding_cover(&client, client.retire_with(&request))).await?.is_none() {
-            return tasks::still_pending(&client, dead, args.output).await;
+            return tasks::still_pending(&client, "retire", dead, args.output).await;
         }
         args.output.answer(&Retired(dead));
         Ok(ExitCode::SUCCESS)

@@ -28,7 +28,7 @@ pub fn run(Args { task, fence, reopen }: Args) -> Result<ExitCode> {
     target.run(async |client| {
         let terms = Terms { fence: Some(fence), reopen };
         let Some(outcome) = timeout.wait(client.revoke(&task, terms)).await? else {
-            return still_pending(&client, &task, output).await;
+            return still_pending(&client, "revoke", &task, output).await;
         };
         let is_free = matches!(outcome, RevokeOutcome::Revoked { .. } | RevokeOutcome::WasFree);
         output.answer(&Answer { task: &task, outcome });

@@ -99,11 +99,9 @@ impl Change {
         let mut change = pin!(tasks::minding_cover(client, client.change_team_with(&request)));
         if self.timeout.wait(&mut change).await?.is_none() {
             let names: Vec<_> = self.add.iter().map(|node| &node.name).chain(&self.set).cloned().collect();
-            let fate = match self.set.is_empty() {
-                true => tasks::STANDS,
-                false => "The request is withdrawn, unless the team is voting on it already",
-            };
-            return tasks::explain(client, &names.join(", "), self.output, fate).await;
+            let fate = (!self.set.is_empty())
+                .then_some("The request is withdrawn, unless the team is voting on it already");
+            return tasks::explain(client, "change", &names.join(", "), self.output, fate).await;
         }
         let roster = client.status().await?.roster.unwrap_or_default();
         for (node, dir) in self.add.iter().zip(&dirs) {

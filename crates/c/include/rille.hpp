@@ -281,10 +281,17 @@ public:
     Owned<rille_outcome> complete(Text task, Timeout timeout = {}) const {
         return take<Owned<rille_outcome>>(rille_complete, task.c_str, timeout.ms);
     }
+    Owned<rille_outcome> release_no_wait(Text task, Timeout timeout = {}) const {
+        return take<Owned<rille_outcome>>(rille_release_no_wait, task.c_str, timeout.ms);
+    }
+    Owned<rille_outcome> complete_no_wait(Text task, Timeout timeout = {}) const {
+        return take<Owned<rille_outcome>>(rille_complete_no_wait, task.c_str, timeout.ms);
+    }
     Owned<rille_outcome> revoke(Text task, std::optional<uint64_t> fence, bool reopen = false, Timeout timeout = {}) const {
         return take<Owned<rille_outcome>>(rille_revoke, task.c_str, fence ? &*fence : nullptr, reopen, timeout.ms);
     }
     List<rille_tasks> my_tasks(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_my_tasks, timeout.ms); }
+    List<rille_tasks> held(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_held, timeout.ms); }
     List<rille_tasks> claims(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_claims, timeout.ms); }
     Watch watch_claims(Timeout timeout = {}) const { return Watch(take<Watch::Handle>(rille_watch_claims, timeout.ms)); }
 

@@ -63,6 +63,10 @@ impl Failure {
         Self::new(Code::RilleTimedOut, format!("nothing came within {timeout_ms} ms"))
     }
 
+    pub fn is_timeout(&self) -> bool {
+        matches!(self.code, Code::RilleTimedOut)
+    }
+
     pub fn end() -> Self {
         Self::new(Code::RilleEnd, "there is no more")
     }

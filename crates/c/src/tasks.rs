@@ -3,13 +3,16 @@
 use std::ffi::{c_char, c_int};
 
 use rille_client::proto::task::State;
-use rille_client::{ClaimWatch, RevokeOutcome, Terms};
+use rille_client::{ClaimWatch, Ending, RevokeOutcome, Terms};
 
 use crate::arguments::{required, text};
 use crate::client::Client;
-use crate::error::Code;
+use crate::error::{Code, Failure, Result};
 use crate::owned::{Storage, close, give, open};
 use crate::polled::Polled;
+
+/// How long a call whose time is up waits for its node to say why. The node may be frozen.
+const REASON_MS: i32 = 100;
 
 /// What a majority has answered.
 #[repr(C)]
@@ -26,6 +29,8 @@ pub enum OutcomeKind {
     RilleNotHolder = 5,
     /// The grant `fence` of `node` has ended. That node believes otherwise until it is next in range.
     RilleRevoked = 6,
+    /// The release or completion is on the node's disk. The node repeats it, across restarts, until a majority has answered.
+    RilleSaved = 7,
 }
 
 /// A majority's answer. Fields that its kind does not name are empty or 0.
@@ -48,6 +53,15 @@ impl From<rille_client::Outcome> for Answer {
             AlreadyCompleted { by } => Self(OutcomeKind::RilleAlreadyCompleted, by, 0),
             Done => Self(OutcomeKind::RilleDone, String::new(), 0),
             NotHolder => Self(OutcomeKind::RilleNotHolder, String::new(), 0),
+        }
+    }
+}
+
+impl From<Ending> for Answer {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Saved => Self(OutcomeKind::RilleSaved, String::new(), 0),
+            Ending::Answered(outcome) => outcome.into(),
         }
     }
 }
@@ -110,8 +124,29 @@ pub struct Watch {
     tasks: Polled<ClaimWatch, rille_client::Task>,
 }
 
+/// Makes a call that needs a majority, and says which nodes are missing if it times out. `request` and `subject` are as in status.
+fn ask_majority<T>(
+    client: &Client,
+    (request, subject): (&str, &str),
+    timeout_ms: i32,
+    call: impl Future<Output = rille_client::Result<T>>,
+) -> Result<T> {
+    client.call(timeout_ms, call).map_err(|failure| {
+        let pending =
+            failure.is_timeout().then(|| client.call(REASON_MS, client.inner.pending(request, subject)));
+        let Some(Ok(Some(pending))) = pending else { return failure };
+        let message = format!(
+            "no majority has answered within {timeout_ms} ms: {}. {}",
+            pending.cause(),
+            pending.fate()
+        );
+        Failure::new(Code::RilleTimedOut, message)
+    })
+}
+
 unsafe fn ask<A: Into<Answer>>(
     client: Option<&Client>,
+    request: &str,
     task: *const c_char,
     timeout_ms: i32,
     outcome: *mut *const Outcome,
@@ -119,9 +154,9 @@ unsafe fn ask<A: Into<Answer>>(
 ) -> Code {
     unsafe {
         give("outcome", outcome, |storage| {
-            let client = required("client", client)?;
+            let (client, task) = (required("client", client)?, text("task", task)?);
             let Answer(kind, node, fence) =
-                client.call(timeout_ms, call(&client.inner, text("task", task)?))?.into();
+                ask_majority(client, (request, task), timeout_ms, call(&client.inner, task))?.into();
             Ok(Outcome { kind, node: storage.text(node), fence })
         })
     }
@@ -129,21 +164,19 @@ unsafe fn ask<A: Into<Answer>>(
 
 unsafe fn list(
     client: Option<&Client>,
-    timeout_ms: i32,
     tasks: *mut *const Tasks,
-    call: impl AsyncFnOnce(&rille_client::Client) -> rille_client::Result<Vec<rille_client::Task>>,
+    call: impl FnOnce(&Client) -> Result<Vec<rille_client::Task>>,
 ) -> Code {
     unsafe {
         give("tasks", tasks, |storage| {
-            let client = required("client", client)?;
-            let (items, count) = storage.array(client.call(timeout_ms, call(&client.inner))?, Task::new);
+            let (items, count) = storage.array(call(required("client", client)?)?, Task::new);
             Ok(Tasks { items, count })
         })
     }
 }
 
 /// Asks for a task, and returns `RILLE_OK` when a majority has answered, also with a refusal. After `RILLE_TIMED_OUT` the
-/// claim stands: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
+/// claim may still be granted: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_claim(
     client: Option<&Client>,
@@ -151,7 +184,7 @@ pub unsafe extern "C" fn rille_claim(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.claim(task).await) }
+    unsafe { ask(client, "claim", task, timeout_ms, outcome, async |client, task| client.claim(task).await) }
 }
 
 /// Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that
@@ -163,7 +196,24 @@ pub unsafe extern "C" fn rille_release(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.release(task).await) }
+    unsafe {
+        ask(client, "release", task, timeout_ms, outcome, async |client, task| client.release(task).await)
+    }
+}
+
+/// Like `rille_release`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_release_no_wait(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe {
+        ask(client, "release", task, timeout_ms, outcome, async |client, task| {
+            client.release_no_wait(task).await
+        })
+    }
 }
 
 /// Finishes a task for good. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again. Free the outcome with
@@ -175,7 +225,24 @@ pub unsafe extern "C" fn rille_complete(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.complete(task).await) }
+    unsafe {
+        ask(client, "complete", task, timeout_ms, outcome, async |client, task| client.complete(task).await)
+    }
+}
+
+/// Like `rille_complete`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_complete_no_wait(
+    client: Option<&Client>,
+    task: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe {
+        ask(client, "complete", task, timeout_ms, outcome, async |client, task| {
+            client.complete_no_wait(task).await
+        })
+    }
 }
 
 /// Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
@@ -191,7 +258,11 @@ pub unsafe extern "C" fn rille_revoke(
     outcome: *mut *const Outcome,
 ) -> Code {
     let terms = Terms { fence: fence.copied(), reopen };
-    unsafe { ask(client, task, timeout_ms, outcome, async |client, task| client.revoke(task, terms).await) }
+    unsafe {
+        ask(client, "revoke", task, timeout_ms, outcome, async |client, task| {
+            client.revoke(task, terms).await
+        })
+    }
 }
 
 /// Gives the tasks that this node holds, once a majority has confirmed them. Free them with `rille_free`. Any thread.
@@ -201,7 +272,21 @@ pub unsafe extern "C" fn rille_my_tasks(
     timeout_ms: i32,
     tasks: *mut *const Tasks,
 ) -> Code {
-    unsafe { list(client, timeout_ms, tasks, async |client| client.my_tasks().await) }
+    unsafe {
+        list(client, tasks, |client| ask_majority(client, ("mine", ""), timeout_ms, client.inner.my_tasks()))
+    }
+}
+
+/// Gives the tasks that this node's disk has been granted and has not been asked to end. It needs no majority, and is no grant: a
+/// task may have been taken away unheard. A node that knows that it may be behind, or a copy, is `RILLE_CATCHING_UP`. Free the
+/// tasks with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_held(
+    client: Option<&Client>,
+    timeout_ms: i32,
+    tasks: *mut *const Tasks,
+) -> Code {
+    unsafe { list(client, tasks, |client| client.call(timeout_ms, client.inner.held())) }
 }
 
 /// Gives every task that this node has heard of, which may be out of date. Free them with `rille_free`. Any thread.
@@ -211,7 +296,7 @@ pub unsafe extern "C" fn rille_claims(
     timeout_ms: i32,
     tasks: *mut *const Tasks,
 ) -> Code {
-    unsafe { list(client, timeout_ms, tasks, async |client| client.claims().await) }
+    unsafe { list(client, tasks, |client| client.call(timeout_ms, client.inner.claims())) }
 }
 
 /// Follows every known task and then each change, across any restart of the node. Free the watch with `rille_watch_close`.

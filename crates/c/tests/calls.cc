@@ -129,6 +129,8 @@ static void expiry() {
     const auto finding = client.write("finding", "", "");
     EXPECT(thrown_by([&] { client.wait_replicated(*finding, 50ms); }) == RILLE_TIMED_OUT);
     EXPECT(thrown_by([&] { (void)client.claim("site", 50ms); }) == RILLE_TIMED_OUT);
+    const rille_outcome *outcome;
+    REFUSED(rille_claim(client.handle(), "site", 500, &outcome), RILLE_TIMED_OUT, "waiting for rover");
     EXPECT(client.status()->peers[0].owed_mission_critical > 0);
 }
 
@@ -148,6 +150,11 @@ static void tasks() {
     EXPECT(lander.claim("site")->kind == RILLE_GRANTED && lander.complete("site")->kind == RILLE_DONE);
     EXPECT(rover.claim("site")->kind == RILLE_ALREADY_COMPLETED);
     EXPECT(lander.claims()->items[0].state == RILLE_TASK_COMPLETED);
+
+    EXPECT(lander.claim("x")->kind == RILLE_GRANTED && lander.claim("y")->kind == RILLE_GRANTED && lander.held().size() == 2);
+    EXPECT(lander.release_no_wait("x")->kind == RILLE_SAVED && lander.complete_no_wait("y")->kind == RILLE_SAVED);
+    EXPECT(lander.held().size() == 0 && lander.my_tasks().size() == 0);
+    EXPECT(rover.claim("x")->kind == RILLE_GRANTED && rover.claim("y")->kind == RILLE_ALREADY_COMPLETED);
 }
 
 static void files() {

@@ -10,7 +10,7 @@ use crate::connection::{Connection, Repeat, receive, repeated};
 use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
-    self, ChangeTeamRequest, Empty, Newcomer, RetireRequest, RevokeRequest, TaskRequest, Tasks,
+    self, ChangeTeamRequest, Empty, Newcomer, PendingClaim, RetireRequest, RevokeRequest, TaskRequest, Tasks,
 };
 use crate::{Client, Error, Result, Task, clock};
 
@@ -49,7 +49,43 @@ impl TryFrom<proto::Outcome> for Outcome {
             Kind::AlreadyCompleted => Ok(Self::AlreadyCompleted { by: outcome.node }),
             Kind::Done => Ok(Self::Done),
             Kind::NotHolder => Ok(Self::NotHolder),
-            Kind::Unspecified | Kind::Revoked => Err(Error::BadAnswer("known outcome")),
+            Kind::Unspecified | Kind::Revoked | Kind::Saved => Err(Error::BadAnswer("known outcome")),
+        }
+    }
+}
+
+/// The answer to a release or a completion that does not wait.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "the node may not have held the task"]
+pub enum Ending {
+    /// The request is on the node's disk. The node repeats it, across restarts, until a majority has answered.
+    Saved,
+    /// A majority's answer, which it needs if [`Client::held`] does not list the task.
+    Answered(Outcome),
+}
+
+impl TryFrom<proto::Outcome> for Ending {
+    type Error = Error;
+
+    fn try_from(outcome: proto::Outcome) -> Result<Self> {
+        if outcome.kind() == Kind::Saved { Ok(Self::Saved) } else { outcome.try_into().map(Self::Answered) }
+    }
+}
+
+impl PendingClaim {
+    /// What it waits for, and for which nodes.
+    pub fn cause(&self) -> String {
+        match self.waiting_for.as_slice() {
+            [] => self.reason.clone(),
+            nodes => format!("{} (waiting for {})", self.reason, nodes.join(", ")),
+        }
+    }
+
+    /// What becomes of it, as a sentence without its full stop.
+    pub fn fate(&self) -> &'static str {
+        match self.is_saved {
+            true => "The request stands, across restarts too",
+            false => "The node goes on with the request, but may forget it at a restart",
         }
     }
 }
@@ -92,23 +128,50 @@ impl Client {
     /// Takes a task. Returns when a majority has answered, however long that takes. Cancelling the call does not
     /// withdraw the claim: claim again to learn how it went.
     pub async fn claim(&self, task: &str) -> Result<Outcome> {
-        let claim = |mut node: Node, called_us| async move { node.claim(named(task, called_us)).await };
+        let claim =
+            |mut node: Node, called_us| async move { node.claim(named(task, called_us, false)).await };
         // A grant to a retired node counts for nothing.
         let is_final = |error: &Error| matches!(error, Error::Retired(_));
         repeated(|repeat| self.ask_in_order(repeat, claim), is_final).await?.try_into()
     }
 
-    /// Gives a task back. After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that
-    /// the first call may have worked.
+    /// Gives a task back. If [`held`](Self::held) lists it, the node saves the request, and goes on with it after a restart.
+    ///
+    /// After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that the first call may have worked.
     pub async fn release(&self, task: &str) -> Result<Outcome> {
-        let release = |mut node: Node, called_us| async move { node.release(named(task, called_us)).await };
-        self.ask_in_order(Repeat::Never, release).await?.try_into()
+        self.ask_to_release(task, false).await?.try_into()
     }
 
-    /// Finishes a task for good. After [`Error::OutcomeUnknown`], ask again.
+    /// The same, but it returns once the request is saved.
+    pub async fn release_no_wait(&self, task: &str) -> Result<Ending> {
+        self.ask_to_release(task, true).await?.try_into()
+    }
+
+    /// Finishes a task for good. It is saved like a [`release`](Self::release). After [`Error::OutcomeUnknown`], ask again.
     pub async fn complete(&self, task: &str) -> Result<Outcome> {
-        let complete = |mut node: Node, called_us| async move { node.complete(named(task, called_us)).await };
-        self.ask_in_order(Repeat::Never, complete).await?.try_into()
+        self.ask_to_complete(task, false).await?.try_into()
+    }
+
+    /// The same, but it returns once the request is saved.
+    pub async fn complete_no_wait(&self, task: &str) -> Result<Ending> {
+        self.ask_to_complete(task, true).await?.try_into()
+    }
+
+    /// The tasks that this node's disk has been granted and has not been asked to end. Each is unconfirmed until a majority has
+    /// answered this boot.
+    ///
+    /// It returns at once, and is no grant: a task may have been taken away unheard. A node that knows that it may be behind,
+    /// or a copy, is [`Error::CatchingUp`].
+    pub async fn held(&self) -> Result<Vec<Task>> {
+        let held =
+            self.connection.call(Repeat::Safe, |mut node| async move { node.held_tasks(Empty {}).await });
+        Ok(held.await?.tasks)
+    }
+
+    /// What a call that has not been answered in time waits for. `request` and `subject` are as in [`PendingClaim`].
+    pub async fn pending(&self, request: &str, subject: &str) -> Result<Option<PendingClaim>> {
+        let mut pending = self.status().await?.pending_claims.into_iter();
+        Ok(pending.rfind(|it| it.request == request && it.subject == subject))
     }
 
     /// The tasks that this node holds, once a majority has confirmed them.
@@ -131,7 +194,9 @@ impl Client {
             Kind::Done => Ok(RevokeOutcome::WasFree),
             Kind::Refused => Ok(RevokeOutcome::Refused { holder: outcome.node }),
             Kind::AlreadyCompleted => Ok(RevokeOutcome::AlreadyCompleted { by: outcome.node }),
-            Kind::Unspecified | Kind::Granted | Kind::NotHolder => Err(Error::BadAnswer("known outcome")),
+            Kind::Unspecified | Kind::Granted | Kind::NotHolder | Kind::Saved => {
+                Err(Error::BadAnswer("known outcome"))
+            }
         }
     }
 
@@ -190,6 +255,18 @@ impl Client {
         Ok(ClaimWatch { connection, stream, received: VecDeque::new(), told: BTreeMap::new() })
     }
 
+    async fn ask_to_release(&self, task: &str, no_wait: bool) -> Result<proto::Outcome> {
+        let release =
+            |mut node: Node, called_us| async move { node.release(named(task, called_us, no_wait)).await };
+        self.ask_in_order(Repeat::Never, release).await
+    }
+
+    async fn ask_to_complete(&self, task: &str, no_wait: bool) -> Result<proto::Outcome> {
+        let complete =
+            |mut node: Node, called_us| async move { node.complete(named(task, called_us, no_wait)).await };
+        self.ask_in_order(Repeat::Never, complete).await
+    }
+
     /// Makes a call that carries its time, and again whenever the node says that a later one has overtaken it.
     async fn ask_in_order<F>(
         &self,
@@ -212,8 +289,8 @@ impl Client {
 
 type Node = NodeClient<Channel>;
 
-fn named(task: &str, called_us: Option<u64>) -> TaskRequest {
-    TaskRequest { task: task.into(), called_us }
+fn named(task: &str, called_us: Option<u64>, no_wait: bool) -> TaskRequest {
+    TaskRequest { task: task.into(), called_us, no_wait }
 }
 
 async fn open_watch(connection: &Connection) -> Result<Streaming<Tasks>> {

@@ -22,6 +22,6 @@ since the directory's lock moves with the directory. Without proof its calls wai
 `task-granted-twice-to-identical-copy`, also with `--machine`, held in ten runs of ten. No real virtual machine was cloned.
 
 **What no design can tell.** The copy is made after the claim. In one history the machine loses power and boots again. In the other its image boots while it runs on out of range.
-The new boot has the same disk, devices and frames in both, and must get its task back unattended in the first. `clone-takes-task-that-its-disk-held` is expected to fail.
+The new boot has the same disk, devices and frames in both, and must get its task back unattended in the first. It now gets it [under a higher number](../../endings-and-renewals.md).
 
 **What is left, by the code.** A clone whose first boot recovered without hearing of the grant trusted its next start under the same kernel, until [the takeover](task-granted-twice-to-clone-that-claims-out-of-range.md). And a process in another network namespace does not hold the path for this one.

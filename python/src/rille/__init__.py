@@ -27,7 +27,18 @@ from ._errors import (
 from ._records import Confirmation, Deletion, Gap, NewRecord, Receipt, Record, RecordId, Value, Values
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
-from ._tasks import AlreadyCompleted, Done, Granted, NotHolder, Outcome, Refused, Revoked, RevokeOutcome, Task
+from ._tasks import (
+    AlreadyCompleted,
+    Done,
+    Granted,
+    NotHolder,
+    Outcome,
+    Refused,
+    Revoked,
+    RevokeOutcome,
+    Saved,
+    Task,
+)
 from ._wants import AsyncWant
 from .rille_pb2 import Peer, Status, Transfer, Waiting
 
@@ -67,6 +78,7 @@ __all__ = [
     "Retired",
     "RevokeOutcome",
     "Revoked",
+    "Saved",
     "Scan",
     "Status",
     "Subscription",

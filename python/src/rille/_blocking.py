@@ -174,6 +174,7 @@ class Client:
     claim = _block(AsyncClient.claim)
     release = _block(AsyncClient.release)
     complete = _block(AsyncClient.complete)
+    held = _block(AsyncClient.held)
     my_tasks = _block(AsyncClient.my_tasks)
     revoke = _block(AsyncClient.revoke)
     change_team = _block(AsyncClient.change_team)

@@ -26,7 +26,7 @@ from ._records import (
 )
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
-from ._tasks import Outcome, RevokeOutcome, Task, outcome_from, revoke_outcome_from, tasks_from
+from ._tasks import Outcome, RevokeOutcome, Task, explained, outcome_from, revoke_outcome_from, tasks_from
 from ._transport import AsyncioTransport, Transport
 from ._wants import AsyncWant
 from ._writes import Payload, Write, now_us
@@ -246,19 +246,36 @@ class AsyncClient:
         """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
         claim = partial(self._ask, "Claim", proto.TaskRequest(task=task))
         # A grant to a retired node counts for nothing.
-        return outcome_from(await repeated(claim, timeout, Retired))
+        answer = repeated(claim, timeout, Retired)
+        return outcome_from(await explained(self._connection, "claim", task, answer))
 
-    async def release(self, task: str, *, timeout: float | None = None) -> Outcome:
-        """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked."""
-        return outcome_from(await self._ask("Release", proto.TaskRequest(task=task), timeout, once=True))
+    async def release(self, task: str, *, wait: bool = True, timeout: float | None = None) -> Outcome:
+        """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked.
 
-    async def complete(self, task: str, *, timeout: float | None = None) -> Outcome:
-        """Finishes a task for good. After `OutcomeUnknown` or a timeout, ask again."""
-        return outcome_from(await self._ask("Complete", proto.TaskRequest(task=task), timeout, once=True))
+        If `held` lists the task, the node saves the request and goes on with it after a restart, and without
+        `wait` the answer is then `Saved`. For any other task the call needs a majority all the same.
+        """
+        answer = self._ask("Release", proto.TaskRequest(task=task, no_wait=not wait), timeout, once=True)
+        return outcome_from(await explained(self._connection, "release", task, answer))
+
+    async def complete(self, task: str, *, wait: bool = True, timeout: float | None = None) -> Outcome:
+        """Finishes a task for good, and is saved like a `release`. After `OutcomeUnknown`, ask again."""
+        answer = self._ask("Complete", proto.TaskRequest(task=task, no_wait=not wait), timeout, once=True)
+        return outcome_from(await explained(self._connection, "complete", task, answer))
+
+    async def held(self) -> list[Task]:
+        """The tasks that this node's disk has been granted and has not been asked to end.
+
+        It returns at once, and is no grant: a task may have been taken away unheard. Each is "unconfirmed"
+        until a majority has answered this boot. A node that knows that it may be behind, or a copy, raises
+        `CatchingUp`.
+        """
+        return tasks_from(await self._connection.call("HeldTasks", proto.Empty(), proto.Tasks))
 
     async def my_tasks(self, *, timeout: float | None = None) -> list[Task]:
         """The tasks that this node holds, once a majority has confirmed them."""
-        return tasks_from(await self._connection.call("MyTasks", proto.Empty(), proto.Tasks, timeout=timeout))
+        answer = self._connection.call("MyTasks", proto.Empty(), proto.Tasks, timeout=timeout)
+        return tasks_from(await explained(self._connection, "mine", "", answer))
 
     async def revoke(
         self, task: str, *, fence: int | None = None, reopen: bool = False, timeout: float | None = None
@@ -269,7 +286,8 @@ class AsyncClient:
         so the call is safe to repeat. `reopen` frees a completed task too.
         """
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
-        return revoke_outcome_from(await repeated(partial(self._ask, "Revoke", request), timeout))
+        answer = repeated(partial(self._ask, "Revoke", request), timeout)
+        return revoke_outcome_from(await explained(self._connection, "revoke", task, answer))
 
     async def change_team(
         self,
@@ -288,7 +306,8 @@ class AsyncClient:
         """
         nodes = [proto.Newcomer(name=name, address=address) for name, address in (add or {}).items()]
         request = partial(proto.ChangeTeamRequest, add=nodes, role=role, roles=roles, disk_faults=disk_faults)
-        await repeated(partial(self._connection.call_in_order, "ChangeTeam", request, proto.Empty), timeout)
+        change = partial(self._connection.call_in_order, "ChangeTeam", request, proto.Empty)
+        await explained(self._connection, "change", ", ".join(add or ()), repeated(change, timeout))
 
     async def retire(self, dead: str, *, force: bool = False, timeout: float | None = None) -> None:
         """Removes a dead node for good: frees its tasks and what it is owed, and shrinks the majority.
@@ -297,7 +316,8 @@ class AsyncClient:
         hears it, or has only part of its records, this raises `Invalid`.
         """
         request = proto.RetireRequest(node=dead, force=force)
-        await repeated(partial(self._connection.call, "Retire", request, proto.Empty), timeout)
+        answer = repeated(partial(self._connection.call, "Retire", request, proto.Empty), timeout)
+        await explained(self._connection, "retire", dead, answer)
 
     async def claims(self) -> list[Task]:
         """Every task that this node has heard of. Returns at once, so it may be out of date."""

@@ -1,10 +1,18 @@
 """Tasks, and the answers to claims on them. An answer is true if the request worked."""
 
+from collections.abc import Awaitable
+from contextlib import suppress
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, TypeVar
 
 from . import rille_pb2 as proto
+from ._connection import Connection
 from ._errors import Error
+
+# The seconds that a call whose time is up waits for its node to say why. The node may be frozen.
+_REASON = 0.2
+
+T = TypeVar("T")
 
 State = Literal["free", "held", "unconfirmed", "completed"]
 
@@ -41,6 +49,11 @@ class Done:
 
 
 @dataclass(frozen=True)
+class Saved:
+    """The node has the release or completion on its disk, and repeats it until a majority has answered."""
+
+
+@dataclass(frozen=True)
 class Revoked:
     """The grant with the number `fence` has ended. `node` believes otherwise until it is next in range."""
 
@@ -72,7 +85,7 @@ class NotHolder(_No):
     """This node does not hold the task that it tried to release or complete."""
 
 
-Outcome = Granted | Done | Refused | AlreadyCompleted | NotHolder
+Outcome = Granted | Done | Saved | Refused | AlreadyCompleted | NotHolder
 RevokeOutcome = Revoked | Outcome
 
 
@@ -90,6 +103,8 @@ def outcome_from(message: proto.Outcome) -> Outcome:
             return AlreadyCompleted(message.node)
         case proto.Outcome.KIND_DONE:
             return Done()
+        case proto.Outcome.KIND_SAVED:
+            return Saved()
         case proto.Outcome.KIND_NOT_HOLDER:
             return NotHolder()
     raise Error("the node's answer has no known outcome; is it of another version?")
@@ -98,3 +113,22 @@ def outcome_from(message: proto.Outcome) -> Outcome:
 def revoke_outcome_from(message: proto.Outcome) -> RevokeOutcome:
     is_revoked = message.kind == proto.Outcome.KIND_REVOKED
     return Revoked(message.node, message.fence) if is_revoked else outcome_from(message)
+
+
+async def explained(connection: Connection, request: str, subject: str, call: Awaitable[T]) -> T:
+    """Names the missing nodes if a call that needs a majority times out. The texts are as in status."""
+    try:
+        return await call
+    except TimeoutError:
+        claims = []
+        with suppress(Error, TimeoutError):
+            status = await connection.call(
+                "GetStatus", proto.Empty(), proto.Status, timeout=_REASON, once=True
+            )
+            claims = [it for it in status.pending_claims if (it.request, it.subject) == (request, subject)]
+        if not claims:
+            raise
+    claim = claims[-1]
+    nodes = f" (waiting for {', '.join(claim.waiting_for)})" if claim.waiting_for else ""
+    fate = "stands, across restarts too" if claim.is_saved else "is not saved, so a restart may forget it"
+    raise TimeoutError(f"no majority has answered in time: {claim.reason}{nodes}. The request {fate}")

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rille_client::proto::peer::Link;
-use rille_client::proto::{Counters, Peer, PendingClaim, RecordType, Roster, Waiting, Wanted};
+use rille_client::proto::{Counters, Peer, RecordType, Roster, Waiting, Wanted};
 use rille_client::{Policy, Status, Urgency};
 use rille_types::{BootId, Role};
 use serde_json::{Value, json};
@@ -95,20 +95,12 @@ pub fn wanted_keys(Wanted { keys, prefixes, .. }: &Wanted) -> String {
     safe(parts.join(", "))
 }
 
-/// Why a request has no answer.
-pub fn pending_reason(pending: &PendingClaim) -> String {
-    match pending.waiting_for.as_slice() {
-        [] => pending.reason.clone(),
-        nodes => format!("{} (waiting for {})", pending.reason, nodes.join(", ")),
-    }
-}
-
 /// What needs an operator's attention, a line each.
 pub fn concerns(status: &Status) -> impl Iterator<Item = String> {
     let problems = status.problems.iter().map(|problem| format!("problem: {problem}"));
     let pending = status.pending_claims.iter().map(|pending| {
         let request = format!("{} {}", pending.request, pending.subject);
-        format!("pending: {}: {}", request.trim_end(), pending_reason(pending))
+        format!("pending: {}: {}", request.trim_end(), pending.cause())
     });
     problems.chain(pending).map(safe)
 }
@@ -134,6 +126,12 @@ impl Printable for Status {
             format!("cursors  {}", list(&self.cursors)),
         ];
         lines.extend(self.roster.as_ref().map(|roster| format!("voters   {}", voters(roster))));
+        if self.is_anonymous {
+            lines.push(
+                "hardware cannot be told from a copy's, so a reboot raises the fencing numbers of its tasks"
+                    .into(),
+            );
+        }
         if counters.values_overtaken > 0 {
             lines.push(format!(
                 "values   {} overtaken by another disk of this node",
@@ -201,6 +199,7 @@ impl Printable for Status {
             "role": self.role,
             "voting": self.voting,
             "recovered": self.recovered,
+            "anonymous": self.is_anonymous,
             "roster": self.roster,
             "problems": self.problems,
             "pending_claims": self.pending_claims,

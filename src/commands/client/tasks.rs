@@ -5,17 +5,16 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use rille_client::proto::PendingClaim;
 use rille_client::proto::task::State;
-use rille_client::{Client, Error, Outcome, Task};
+use rille_client::{Client, Ending, Error, Outcome, Task};
 use serde_json::{Value, json};
 
 use super::text::safe;
-use super::{NO, Output, PENDING, Printable, Target, Timeout, status};
+use super::{NO, Output, PENDING, Printable, Target, Timeout};
 
 /// How long a command whose time is up waits for its node to say why. The node may be frozen.
 const REASON_TIME: Duration = Duration::from_secs(2);
-/// What becomes of most requests whose time is up.
-pub const STANDS: &str = "The request stands";
 
 /// The arguments of `claim`, `release`, `complete` and `revoke`.
 #[derive(clap::Args)]
@@ -30,18 +29,29 @@ pub struct TaskArgs {
     pub output: Output,
 }
 
+/// The arguments of `release` and `complete`.
+#[derive(clap::Args)]
+pub struct EndingArgs {
+    #[command(flatten)]
+    pub task: TaskArgs,
+    /// Return once the node has saved the request. It can only for a task that `rille claims --held` lists
+    #[arg(long)]
+    pub no_wait: bool,
+}
+
 impl TaskArgs {
-    /// Makes the call and prints its answer. `done` is the word for a release or completion that worked.
+    /// Makes the call that status names `request`, and prints its answer. `done` is the word for one that worked.
     pub fn ask(
         self,
-        done: &'static str,
-        call: impl AsyncFnOnce(&Client, &str) -> Result<Outcome, Error>,
+        (request, done): (&str, &'static str),
+        call: impl AsyncFnOnce(&Client, &str) -> Result<Ending, Error>,
     ) -> Result<ExitCode> {
         self.target.run(async |client| {
             let Some(outcome) = self.timeout.wait(call(&client, &self.task)).await? else {
-                return still_pending(&client, &self.task, self.output).await;
+                return still_pending(&client, request, &self.task, self.output).await;
             };
-            let worked = matches!(outcome, Outcome::Granted { .. } | Outcome::Done);
+            let worked =
+                matches!(outcome, Ending::Saved | Ending::Answered(Outcome::Granted { .. } | Outcome::Done));
             self.output.answer(&Answer { task: &self.task, outcome, done });
             Ok(if worked { ExitCode::SUCCESS } else { NO.into() })
         })
@@ -66,31 +76,44 @@ pub async fn minding_cover(
     Ok(())
 }
 
-/// Says why the request about `subject` has no answer yet.
-pub async fn still_pending(client: &Client, subject: &str, output: Output) -> Result<ExitCode> {
-    explain(client, subject, output, STANDS).await
+/// Says why a request has no answer yet. `request` and `subject` are as in status.
+pub async fn still_pending(
+    client: &Client,
+    request: &str,
+    subject: &str,
+    output: Output,
+) -> Result<ExitCode> {
+    explain(client, request, subject, output, None).await
 }
 
-/// The same, for a request with any `fate`.
-pub async fn explain(client: &Client, subject: &str, output: Output, fate: &str) -> Result<ExitCode> {
-    let status = tokio::time::timeout(REASON_TIME, client.status()).await.ok().and_then(Result::ok);
-    let mut claims = status.into_iter().flat_map(|status| status.pending_claims);
-    let pending = claims.find(|pending| pending.subject == subject);
-    output.answer(&Pending { subject, reason: pending.as_ref().map(status::pending_reason), fate });
+/// The same, for a request that may have another `fate` than the node says.
+pub async fn explain(
+    client: &Client,
+    request: &str,
+    subject: &str,
+    output: Output,
+    fate: Option<&str>,
+) -> Result<ExitCode> {
+    let claim = tokio::time::timeout(REASON_TIME, client.pending(request, subject)).await;
+    output.answer(&Pending { subject, claim: claim.ok().and_then(Result::ok).flatten(), fate });
     Ok(PENDING.into())
 }
 
 struct Pending<'a> {
     subject: &'a str,
-    reason: Option<String>,
-    fate: &'a str,
+    claim: Option<PendingClaim>,
+    fate: Option<&'a str>,
 }
 
 impl Printable for Pending<'_> {
     fn text(&self) -> String {
-        let (fate, advice) = (self.fate, "Repeat the command to learn how it went");
-        match &self.reason {
-            Some(reason) => safe(format_args!("pending: {reason}. {fate}. {advice}")),
+        let advice = "Repeat the command to learn how it went";
+        match &self.claim {
+            Some(claim) => safe(format_args!(
+                "pending: {}. {}. {advice}",
+                claim.cause(),
+                self.fate.unwrap_or(claim.fate())
+            )),
             None => {
                 format!("pending: no answer has come, and the node may not have begun the request. {advice}")
             }
@@ -98,19 +121,24 @@ impl Printable for Pending<'_> {
     }
 
     fn json(&self) -> Value {
-        json!({"subject": self.subject, "outcome": "pending", "reason": self.reason})
+        let (reason, is_saved) =
+            (self.claim.as_ref().map(PendingClaim::cause), self.claim.as_ref().is_some_and(|it| it.is_saved));
+        json!({"subject": self.subject, "outcome": "pending", "reason": reason, "saved": is_saved})
     }
 }
 
 struct Answer<'a> {
     task: &'a str,
-    outcome: Outcome,
+    outcome: Ending,
     done: &'static str,
 }
 
 impl Printable for Answer<'_> {
     fn text(&self) -> String {
         let Self { task, outcome, done } = self;
+        let Ending::Answered(outcome) = outcome else {
+            return safe(format_args!("saved: {task} will be {done} once a majority has answered"));
+        };
         safe(match outcome {
             Outcome::Granted { fence } => format!("granted {task}, with fencing number {fence}"),
             Outcome::Refused { holder } => format!("refused: {holder} holds {task}"),
@@ -122,6 +150,7 @@ impl Printable for Answer<'_> {
 
     fn json(&self) -> Value {
         let Self { task, outcome, done } = self;
+        let Ending::Answered(outcome) = outcome else { return json!({"task": task, "outcome": "saved"}) };
         match outcome {
             Outcome::Granted { fence } => json!({"task": task, "outcome": "granted", "fence": fence}),
             Outcome::Refused { holder } => json!({"task": task, "outcome": "refused", "holder": holder}),

@@ -172,15 +172,11 @@ impl Calls {
         Ok(Empty {}.into())
     }
 
-    async fn ask_majority(&self, request: claims::Request) -> Result<Outcome> {
-        let (_, _, answer) = self.start(|node, now| node.claim(now, request))?;
-        outcome_in(answer.await?)
-    }
-
     async fn ask_about_task(
         &self,
         request: claims::Request,
         called_us: Option<u64>,
+        no_wait: bool,
     ) -> Reply<proto::Outcome> {
         // For clients that give no time: a call whose cancellation has come along with it ends here.
         tokio::task::yield_now().await;
@@ -189,7 +185,9 @@ impl Calls {
         {
             return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
         }
-        Ok(replies::outcome(self.team(), self.ask_majority(request).await?)?.into())
+        let ask = if no_wait { Node::claim_until_saved } else { Node::claim };
+        let (_, _, answer) = self.start(|node, now| ask(node, now, request))?;
+        Ok(replies::outcome(self.team(), outcome_in(answer.await?)?)?.into())
     }
 }
 
@@ -291,30 +289,38 @@ impl node_server::Node for Calls {
     }
 
     async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us } = request.into_inner();
-        self.ask_about_task(claims::Request::Claim(task), called_us).await
+        let TaskRequest { task, called_us, .. } = request.into_inner();
+        self.ask_about_task(claims::Request::Claim(task), called_us, false).await
     }
 
     async fn release(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us } = request.into_inner();
-        self.ask_about_task(claims::Request::Release(task), called_us).await
+        let TaskRequest { task, called_us, no_wait } = request.into_inner();
+        self.ask_about_task(claims::Request::Release(task), called_us, no_wait).await
     }
 
     async fn complete(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us } = request.into_inner();
-        self.ask_about_task(claims::Request::Complete(task), called_us).await
+        let TaskRequest { task, called_us, no_wait } = request.into_inner();
+        self.ask_about_task(claims::Request::Complete(task), called_us, no_wait).await
     }
 
     async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
         self.task_order.begin_for_all().await;
         let state = TaskState::Held(self.shared.identity.me);
-        match self.ask_majority(claims::Request::Mine).await? {
+        let (_, _, answer) = self.start(|node, now| node.claim(now, claims::Request::Mine))?;
+        match outcome_in(answer.await?)? {
             Outcome::Mine(held) => {
                 let views = held.into_iter().map(|(task, fence)| TaskView { task, state, fence });
                 Ok(replies::tasks(&self.shared, views).into())
             }
             other => Err(replies::mismatch(other)),
         }
+    }
+
+    async fn held_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
+        // A release that was given up must not take a task away after it has been listed.
+        self.task_order.begin_for_all().await;
+        let held = self.shared.with_boot(|boot, _| boot.node.held())?.map_err(replies::refusal)?;
+        Ok(replies::tasks(&self.shared, held).into())
     }
 
     async fn retire(&self, request: Request<proto::RetireRequest>) -> Reply<Empty> {
@@ -349,8 +355,12 @@ impl node_server::Node for Calls {
                          without a `fence`, a late or repeated call would take the task from its next holder";
             return Err(replies::refusal(Refusal::Invalid(cause.into())));
         }
-        self.ask_about_task(claims::Request::Revoke(task, claims::Revocation { fence, reopen }), called_us)
-            .await
+        self.ask_about_task(
+            claims::Request::Revoke(task, claims::Revocation { fence, reopen }),
+            called_us,
+            false,
+        )
+        .await
     }
 
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
@@ -464,7 +474,14 @@ impl node_server::Node for Calls {
     }
 
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
-        let roster = Some(self.shared.with_boot(|boot, _| status::roster(self.team(), &boot.node))?);
-        Ok(proto::Status { roster, ..status::status(&self.shared.identity, self.shared.status()?) }.into())
+        let (roster, is_anonymous) = self
+            .shared
+            .with_boot(|boot, _| (Some(status::roster(self.team(), &boot.node)), boot.node.is_anonymous()))?;
+        Ok(proto::Status {
+            roster,
+            is_anonymous,
+            ..status::status(&self.shared.identity, self.shared.status()?)
+        }
+        .into())
     }
 }

@@ -178,6 +178,7 @@ pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
         Outcome::AlreadyCompleted { by } => (outcome::Kind::AlreadyCompleted, 0, Some(by)),
         Outcome::Revoked { from, fence } => (outcome::Kind::Revoked, fence, Some(from)),
         Outcome::Done => (outcome::Kind::Done, 0, None),
+        Outcome::Saved => (outcome::Kind::Saved, 0, None),
         Outcome::NotHolder => (outcome::Kind::NotHolder, 0, None),
         other => return Err(mismatch(other)),
     };

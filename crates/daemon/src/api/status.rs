@@ -44,6 +44,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         problems: status.problems,
         counters: Some(counters(status.counters)),
         roster: None,
+        is_anonymous: false,
     }
 }
 
@@ -148,7 +149,13 @@ fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
         Request::Retire(node) => ("retire", node_name(team, node)),
     };
     let waiting_for = pending.waiting_for.iter().map(|node| node_name(team, node)).collect();
-    proto::PendingClaim { request: request.to_owned(), subject, reason: pending.reason, waiting_for }
+    proto::PendingClaim {
+        request: request.to_owned(),
+        subject,
+        reason: pending.reason,
+        waiting_for,
+        is_saved: pending.is_saved,
+    }
 }
 
 fn counters(counters: Counters) -> proto::Counters {

@@ -1,8 +1,7 @@
-"""A task is never granted twice (P7).
+"""A clone that differs in nothing passes for a reboot, but never has its original's fencing number (P7).
 
 A rover is granted a task, and its virtual machine is then cloned with its addresses. The original drives out of range and goes on running.
-The clone has its disk and path on another boot of the kernel, and is granted the task. Both processes then say that they hold it.
---control: the clone has another directory.
+The clone has its disk and path on another boot of the kernel. It must get the task back unattended, under a higher number.
 """
 
 import signal
@@ -11,7 +10,7 @@ import subprocess
 import lab
 
 lab.own_mounts()
-from files_lab import CONTROL, Robot, Team, folder, made, need, verdict
+from files_lab import Robot, Team, folder, made, need, verdict
 
 subprocess.run(["mount", "--bind", made("cpuinfo", b"flags : hypervisor\n"), "/proc/cpuinfo"], check=True)
 team = Team("lander", "base", "rover")
@@ -20,12 +19,9 @@ need(lambda: original.call("claim", "site-7", "--timeout", "60s").returncode == 
 
 # The two have one address on the emulated radio, so the original stands still while the clone is in range.
 original.process.send_signal(signal.SIGSTOP)
-place = folder() / "rover" if CONTROL else original.dir
 aside = original.dir.rename(folder() / "rover")
-subprocess.run(["cp", "-a", aside, place], check=True)
-clone = Robot(place).start(new_boot=True)
+subprocess.run(["cp", "-a", aside, original.dir], check=True)
+clone = Robot(original.dir).start(new_boot=True)
 second = clone.json("claim", "site-7", "--timeout", "30s")
-team.groups(voters)
-original.process.send_signal(signal.SIGCONT)
-states = [node.json("claims").get("state") for node in (Robot(aside), clone)]
-verdict(second["outcome"] != "granted", f"the clone is answered {second}; the two show {states}")
+is_said = clone.json("status").get("anonymous")
+verdict(second.get("fence", 0) > 1 and is_said, f"the clone is answered {second}; status says so: {is_said}")
