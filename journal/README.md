@@ -38,6 +38,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [recalls](recalls.md) | What does a new disk get of pruned history? | All that a voter or member still holds, through the nodes that have pruned it. |
 | [drain](drain.md) | How long will a backlog take? | It is measured at the acknowledgements, for each origin and hop. |
 | [endings-and-renewals](endings-and-renewals.md) | How does a release outlast a restart, and what does an identical clone get? | It is saved with its grant. The clone gets a higher fencing number. |
+| [commands-and-their-callers](commands-and-their-callers.md) | How does a caller withdraw a command, even by dying? | It is released only while its caller waits. |
 | [fingerprints](fingerprints.md) | How is a clone told from a restore? | By its hardware and its path. |
 | [assumptions](assumptions.md) | What does the code assume of the kernel and its libraries? | |
 

@@ -37,7 +37,7 @@ On real processes, one run of 20 s each at a load of 40 to 60, every command ran
 | Three nodes, 50 kbps, 10% loss, backlogs | 0.05, 0.29 | 0.22, 0.56 |
 
 **What is left.** Two histories. In one, a command waits, and both machines restart. In the other, both disks are imaged while it waits, it runs unheard by others, and both images are put back unannounced.
-Disks and frames are the same, and the first must run the command. `a_command_does_not_come_again_when_both_disks_go_back_unnoticed` stays an expected failure.
+Disks and frames are the same, and the first must run the command. `a_command_does_not_come_again_when_both_disks_go_back_unnoticed` (since [replaced](commands-and-their-callers.md)) stayed an expected failure.
 Releasing an earlier boot's commands only while the calling program still waits would narrow that, but a caller's sleep would then drop them.
 
 **Tests.** `every_command_comes_through_random_restarts_outages_and_losses` demands every command, and `no_command_comes_twice_late_or_astray_under_random_faults` safety. Each passed 500 seeds. They use the new calls, so they were not run on the old code.

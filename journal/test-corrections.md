@@ -685,3 +685,11 @@ These need a second reader.
 [no design can promise](conflicts.md). They now demand that every node gives it as the conflict. The last is renamed to `the_later_write_of_a_group_that_has_missed_a_fault_is_reported`.
 | `newcomer_beside_pruned_finding` | Its set-up wrote bulk until a small record was pruned, which [no longer happens](history.md). It now runs the nodes out of room. Its tests demand the same. |
 | `a_full_node_gives_the_records_of_an_earlier_disk_first` | Stricter: it demands all records, in eight histories. |
+
+## Commands that are given up
+
+**Needs a second reader.**
+
+- `a_command_does_not_come_again_when_both_disks_go_back_unnoticed` was an expected failure. `a_command_is_marked_if_it_comes_again_after_both_disks_have_gone_back_unnoticed` demands [the honest answer](commands-and-their-callers.md) for the same history. Every other test still forbids any repeat.
+- The harness of `calls/commands.rs` now has each caller wait, and wait again after its node's restart, as clients do.
+- `slow-poller-misses-commands --held` was an expected failure that broke no promise: no command is lost or late, but one takes several polls. It now demands that all twelve are answered, given the time for those.

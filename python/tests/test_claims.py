@@ -73,7 +73,7 @@ def test_a_node_alone_lists_and_ends_its_tasks_across_restarts(team: list[Node])
     assert rover.client.complete("pit", wait=False, timeout=LONG) == rille.Saved()
     rover.restart()
     assert rover.client.complete("pit", wait=False, timeout=LONG) == rille.Saved()
-    words = ["release", "ridge", "--no-wait", "--json", "--node", rover.directory]
+    words = ["release", "ridge", "--no-wait", "--json", "--node", str(rover.directory)]
     assert json.loads(subprocess.check_output([BINARY, *words]))["outcome"] == "saved"
     with pytest.raises(TimeoutError, match=r"waiting for rover-1, rover-2.*stands"):
         rover.client.complete("rim", timeout=2)

@@ -62,7 +62,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn start(words: &[OsString], request: &Request) -> Result<Child> {
     program::start(words, &request.payload, |it| {
-        it.env("RILLE_CALLER", &request.caller).stdout(Stdio::piped())
+        it.env("RILLE_CALLER", &request.caller)
+            .env("RILLE_MAY_HAVE_RUN", u8::from(request.may_have_run).to_string())
+            .stdout(Stdio::piped())
     })
 }
 
@@ -87,11 +89,12 @@ async fn reply(request: Arc<Request>, program: Option<Child>, running: oneshot::
 
 impl Printable for Request {
     fn text(&self) -> String {
-        format!("{}  {}", text::safe(&self.caller), records::preview(&self.payload))
+        let doubt = if self.may_have_run { "  (may have run)" } else { "" };
+        format!("{}  {}{doubt}", text::safe(&self.caller), records::preview(&self.payload))
     }
 
     fn json(&self) -> Value {
-        let mut object = json!({"type": self.kind, "caller": self.caller});
+        let mut object = json!({"type": self.kind, "caller": self.caller, "may_have_run": self.may_have_run});
         records::add_payload(&mut object, &self.payload);
         object
     }

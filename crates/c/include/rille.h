@@ -105,6 +105,8 @@ typedef enum {
   RILLE_NOT_HOLDER = 5,
   // The grant `fence` of `node` has ended. That node believes otherwise until it is next in range.
   RILLE_REVOKED = 6,
+  // The release or completion is on the node's disk. The node repeats it, across restarts, until a majority has answered.
+  RILLE_SAVED = 7,
 } rille_outcome_kind;
 
 // Where a task stands.
@@ -178,6 +180,8 @@ typedef struct {
   const char *kind;
   // The key of the record that answers it.
   const char *reply_key;
+  // Both this node and the caller's have restarted since the call. If both were put back to images unannounced, it may have run before.
+  bool may_have_run;
 } rille_request;
 
 // How a file is sent. With all fields zero, it goes to every recipient, in turns with the node's other files.
@@ -617,7 +621,7 @@ rille_code rille_acknowledge(const rille_client *client,
 rille_code rille_delete_cursor(const rille_client *client, const char *cursor, int32_t timeout_ms);
 
 // Asks for a task, and returns `RILLE_OK` when a majority has answered, also with a refusal. After `RILLE_TIMED_OUT` the
-// claim stands: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
+// claim may still be granted: claim again to learn how it went. Free the outcome with `rille_free`. Any thread.
 rille_code rille_claim(const rille_client *client,
                        const char *task,
                        int32_t timeout_ms,
@@ -630,12 +634,24 @@ rille_code rille_release(const rille_client *client,
                          int32_t timeout_ms,
                          const rille_outcome **outcome);
 
+// Like `rille_release`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
+rille_code rille_release_no_wait(const rille_client *client,
+                                 const char *task,
+                                 int32_t timeout_ms,
+                                 const rille_outcome **outcome);
+
 // Finishes a task for good. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again. Free the outcome with
 // `rille_free`. Any thread.
 rille_code rille_complete(const rille_client *client,
                           const char *task,
                           int32_t timeout_ms,
                           const rille_outcome **outcome);
+
+// Like `rille_complete`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
+rille_code rille_complete_no_wait(const rille_client *client,
+                                  const char *task,
+                                  int32_t timeout_ms,
+                                  const rille_outcome **outcome);
 
 // Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
 // higher number than `*fence`. So it is safe to repeat. A NULL `fence` is `RILLE_INVALID`. Free the outcome with
@@ -649,6 +665,13 @@ rille_code rille_revoke(const rille_client *client,
 
 // Gives the tasks that this node holds, once a majority has confirmed them. Free them with `rille_free`. Any thread.
 rille_code rille_my_tasks(const rille_client *client, int32_t timeout_ms, const rille_tasks **tasks);
+
+// Gives the tasks that this node's disk has been granted and has not been asked to end. It needs no majority, and is no grant: a
+// task may have been taken away unheard. A node that knows that it may be behind, or a copy, is `RILLE_CATCHING_UP`. Free the
+// tasks with `rille_free`. Any thread.
+rille_code rille_held(const rille_client *client,
+                      int32_t timeout_ms,
+                      const rille_tasks **tasks);
 
 // Gives every task that this node has heard of, which may be out of date. Free them with `rille_free`. Any thread.
 rille_code rille_claims(const rille_client *client, int32_t timeout_ms, const rille_tasks **tasks);

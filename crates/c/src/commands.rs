@@ -26,6 +26,8 @@ pub struct Request {
     pub kind: *const c_char,
     /// The key of the record that answers it.
     pub reply_key: *const c_char,
+    /// Both this node and the caller's have restarted since the call. If both were put back to images unannounced, it may have run before.
+    pub may_have_run: bool,
 }
 
 /// The commands of one type for this node.
@@ -115,6 +117,7 @@ pub unsafe extern "C" fn rille_requests_next(
                 deadline_us: request.deadline.as_micros() as u64,
                 kind: storage.text(request.kind),
                 reply_key: storage.text(request.reply_key),
+                may_have_run: request.may_have_run,
             })
         })
     }

@@ -265,6 +265,12 @@ impl Claims {
         !self.has_caught_up() && (self.past.is_lost() || self.past == Past::First)
     }
 
+    /// The boot of a node's last message that has been read in its chain.
+    pub fn last_boot_of(&self, node: NodeId) -> Option<BootId> {
+        let head = self.peers.heads().find(|(other, _)| *other == node);
+        head.map(|(_, head)| head.position.boot).or((node == self.config.me).then_some(self.config.boot))
+    }
+
     /// The nodes that are known to be retired.
     pub fn retired(&self) -> NodeSet {
         self.retired

@@ -38,6 +38,7 @@ impl Client {
     ///
     /// It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout, the expiry is
     /// one. Silence is [`Error::OutcomeUnknown`]: the command may have been carried out, unless [`Error::is_not_run`].
+    /// Dropping the call withdraws the command, unless the node has released it to its addressee.
     pub async fn call(
         &self,
         kind: &str,
@@ -54,6 +55,7 @@ impl Client {
             timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
             called_us: called.as_micros() as u64,
             given_up_us: called.saturating_add(saving).as_micros().try_into().ok(),
+            will_wait: true,
             ..Default::default()
         };
         check_size(command)?;
@@ -214,6 +216,7 @@ impl Requests {
                     deadline: Duration::from_micros(command.deadline_us)
                         .saturating_sub(clock::missed_since(clock::suspended_by(command.suspended_us))),
                     caller: command.caller,
+                    may_have_run: command.may_have_run,
                     payload: command.payload,
                     kind,
                     reply_key: command.reply_key,
@@ -247,6 +250,8 @@ pub struct Request {
     pub payload: Bytes,
     /// The end of the caller's timeout or of the type's expiry, whichever is first, by [`clock::now`].
     pub deadline: Duration,
+    /// Both this node and the caller's have restarted since the call. If both were put back to images unannounced, it may have run before.
+    pub may_have_run: bool,
     /// Its type.
     pub kind: String,
     /// The key of the record that answers it.

@@ -24,6 +24,8 @@ pub struct Command {
     pub payload: Bytes,
     /// From this instant on, it must not be handed over.
     pub deadline: Time,
+    /// Both nodes have restarted since the call. If both disks have gone back unnoticed, it has perhaps been handed over before.
+    pub may_have_run: bool,
 }
 
 /// What an [`Inbox`] has.
@@ -110,8 +112,8 @@ impl Inbox {
             return Ok(Some(now));
         }
         for (origin, caller) in &mut self.callers {
-            if let Some((serial, released)) = node.take_release(self.kind, *origin) {
-                caller.hear(now, serial, released);
+            if let Some(release) = node.take_release(self.kind, *origin) {
+                caller.hear(node, now, release);
             }
             caller.skip_to_command(node, now, &mut self.token);
         }
@@ -148,7 +150,8 @@ impl Inbox {
         // The node has allowed for a slow clock over the whole expiry. Only the timeout's share of that counts.
         let [life, timeout] = [self.expiry, timeout].map(|span| span - span / DRIFT_DIVISOR as u32);
         let deadline = expires - life.saturating_sub(timeout);
-        let command = Command { id: record.id, payload: record.payload.clone(), deadline };
+        let command =
+            Command { id: record.id, payload: record.payload.clone(), deadline, may_have_run: false };
         Some(QueuedCommand { command, age: (now, life.saturating_sub(expires - now)), is_released: false })
     }
 }

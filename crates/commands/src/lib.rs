@@ -6,6 +6,7 @@
 //! Invariants:
 //! - A command is handed over only by its addressee, and only before its deadline.
 //! - Its caller has released it to that very boot, which has not given it back. The core keeps and carries that handshake.
+//! - Its caller was still waiting for it then.
 
 mod inbox;
 mod queue;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rille_core::{CommandRange, Event, Node, Question, SubscriptionId, Token};
+use rille_core::{CommandRange, Event, Node, Question, Release, SubscriptionId, Token};
 use rille_types::{BootId, Time};
 
 use crate::Command;
@@ -27,6 +27,8 @@ pub struct CallerQueue {
     /// While an answer is due: since when the caller has been silent or was last asked again, and how often that has been.
     silence: Option<(Time, u32)>,
     flood_until: Time,
+    /// The boot of the last command that was taken, when that was read, and its age then.
+    last_taken: Option<(BootId, Time, Duration)>,
     window: CommandWindow,
 }
 
@@ -48,6 +50,8 @@ struct Asked {
     /// The last command that it is for.
     boot: BootId,
     last: u64,
+    /// The last that its answer has covered, if that has stopped short.
+    covered: u64,
     /// Its number when it was first asked.
     serial: u64,
     /// When it is cut down to the window. [`Time::NEVER`] while it fits.
@@ -60,7 +64,12 @@ impl CallerQueue {
     }
 
     /// Takes an answer, and drops the commands that it rules out.
-    pub fn hear(&mut self, now: Time, serial: u64, released: CommandRange) {
+    pub fn hear(
+        &mut self,
+        node: &mut Node,
+        now: Time,
+        Release { serial, range: released, made_after }: Release,
+    ) {
         if serial < self.least_serial {
             return;
         }
@@ -68,14 +77,25 @@ impl CallerQueue {
             self.window.note_answer(now - since);
         }
         self.silence = self.asked.as_ref().filter(|it| serial < it.serial).map(|_| (now, 0));
+        if let Some(asked) = self.asked.as_mut().filter(|it| it.serial <= serial && it.boot == released.boot)
+        {
+            asked.covered = released.last.max(released.first.saturating_sub(1));
+        }
         for (_, slot) in &mut self.events {
             let Some(queued) = slot.as_mut().filter(|it| it.command.id.boot == released.boot) else {
                 continue;
             };
+            let age = queued.age_at(now);
             match queued.command.id.seq {
-                seq if seq < released.first => drop(slot.take_if(|it| !it.is_released)),
-                seq if seq <= released.last => queued.is_released = true,
-                _ => break,
+                _ if queued.is_released => {}
+                seq if seq < released.first => *slot = None,
+                seq if seq > released.last => break,
+                _ if made_after.is_some_and(|boot| node.may_have_forgotten(now, age, boot)) => *slot = None,
+                _ => {
+                    queued.is_released = true;
+                    queued.command.may_have_run =
+                        made_after.is_some_and(|boot| node.may_precede_boot(now, age, boot));
+                }
             }
         }
     }
@@ -107,6 +127,7 @@ impl CallerQueue {
     pub fn take(&mut self, node: &mut Node, now: Time, token: &mut Token) -> Command {
         let next = self.commands().next().filter(|it| it.is_released).expect("a command is ready");
         let command = next.command.clone();
+        self.last_taken = Some((command.id.boot, next.age.0, next.age.1));
         node.note_hand_over(command.id);
         self.window.note_take(now);
         self.skip_to_command(node, now, token);
@@ -134,7 +155,7 @@ impl CallerQueue {
     fn follow_window(&mut self, node: &mut Node, now: Time, appetite: Appetite, reader: SubscriptionId) {
         let standing = self.asked.take();
         let Some(next) = self.commands().next().map(|it| it.command.id) else { return };
-        let standing = standing.filter(|it| it.boot == next.boot && next.seq <= it.last);
+        let standing = standing.filter(|it| it.boot == next.boot && next.seq <= it.last.min(it.covered));
         let last = self.last_wanted(now, appetite).unwrap_or(next.seq - 1);
         self.asked = match standing {
             None if last < next.seq => None,
@@ -149,7 +170,13 @@ impl CallerQueue {
                 }
                 self.timed.get_or_insert((serial, now));
                 self.silence.get_or_insert((now, 0));
-                (next.seq <= last).then_some(Asked { boot: next.boot, last, serial, shrink_at: Time::NEVER })
+                (next.seq <= last).then_some(Asked {
+                    boot: next.boot,
+                    last,
+                    covered: last,
+                    serial,
+                    shrink_at: Time::NEVER,
+                })
             }
         };
     }
@@ -179,19 +206,19 @@ impl CallerQueue {
     }
 
     fn send(&self, node: &mut Node, now: Time, last: u64, reader: SubscriptionId) -> u64 {
-        let next = self.commands().next().expect("a command waits").command.id;
+        let queued = self.commands().next().expect("a command waits");
+        let next = queued.command.id;
         let range = CommandRange { boot: next.boot, first: next.seq, last };
-        let forgotten = node
-            .command_memory(now)
-            .and_then(|memory| self.commands().filter(|it| it.age_at(now) > memory).last());
-        let forgotten = forgotten.map_or(0, |it| it.command.id.seq);
+        let seems_later =
+            |&(boot, read, age): &_| boot != next.boot && age + (now - read) < queued.age_at(now);
+        let served = self.last_taken.filter(seems_later).map(|(boot, ..)| boot);
         let asked = self.commands().take_while(|it| it.command.id.seq <= range.last);
         let until = asked.map(|it| it.command.deadline).fold(now, Time::max);
         node.ask_for_commands(
             now,
             next.kind,
             next.origin,
-            Question { range, forgotten, until, is_flooded: now < self.flood_until, reader },
+            Question { range, served, until, is_flooded: now < self.flood_until, reader },
         )
     }
 

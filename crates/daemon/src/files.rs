@@ -9,8 +9,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// The log keeps up to 256 files open. The rest is for the radio, the metrics and connections that are turned away.
 const KEPT_FILES: u64 = 384;
-/// A connection whose client is slow to read has a second handle.
-const FILES_PER_CONNECTION: u64 = 2;
+/// A connection has a handle for its client's process, and a third if that is slow to read.
+const FILES_PER_CONNECTION: u64 = 3;
 /// An idle connection takes about 40 KB.
 const MAX_CONNECTIONS: u64 = 2048;
 

@@ -96,7 +96,9 @@ class Requests:
         """The next command, or None once this is closed. A `TimeoutError` loses none."""
         if (it := _finish(self._inner.next(timeout))) is None:
             return None
-        return Request(it.caller, it.payload, it.deadline, lambda payload: _finish(it.reply(payload)))
+        return Request(
+            it.caller, it.payload, it.deadline, lambda payload: _finish(it.reply(payload)), it.may_have_run
+        )
 
     def __iter__(self) -> "Requests":
         return self

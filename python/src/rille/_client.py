@@ -184,7 +184,8 @@ class AsyncClient:
         """Sends a command to the node `to`, as a record of a time-sensitive `all` type. Returns the reply.
 
         It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout,
-        the expiry is one. Silence raises `OutcomeUnknown`: the command may have been carried out.
+        the expiry is one. Silence raises `OutcomeUnknown`: the command may have been carried out. Giving up
+        in any way withdraws the command, unless the node has released it to its addressee.
         """
         return await _commands.call(self._connection, self._line, kind, to, payload, timeout)
 

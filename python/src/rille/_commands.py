@@ -41,6 +41,8 @@ class Request(Generic[Saved]):
     """The end of the caller's timeout or of the type's expiry, in seconds of `time.CLOCK_BOOTTIME`."""
     reply: Callable[[Payload], Saved] = field(repr=False, compare=False)
     """Saves the reply, as `write` does. With an `AsyncClient`, await it."""
+    may_have_run: bool = False
+    """Both nodes have restarted since the call. If both were restored unannounced, it may have run before."""
 
 
 class Line:
@@ -83,6 +85,7 @@ async def call(
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
+    command.will_wait = True
     if (limit := Deadline(timeout).left()) is not None:
         command.timeout_us = int(limit * 1e6)
     saving = Deadline(connection.patience + _SAVING if timeout is None else timeout).left()
@@ -134,7 +137,7 @@ class AsyncRequests:
             end = command.deadline_us / 1e6 - _clock.missed_since(_clock.suspended_by(command))
             if _clock.now() < end:
                 reply = partial(self._write, self._kind, command.reply_key)
-                return Request(command.caller, command.payload, end, reply)
+                return Request(command.caller, command.payload, end, reply, command.may_have_run)
             if deadline.left() == 0:
                 raise TimeoutError("no command has come in time")
 

@@ -87,7 +87,7 @@ fn claim_rows(pending: &[PendingClaim], mut claims: Vec<Task>, order: &TaskOrder
         let known =
             claims.iter().find(|task| task.name == pending.subject && task.state() != task::State::Free);
         let [_, _, node, fence] = known.map(tasks::row).unwrap_or_default();
-        let state = format!("pending {}: {}", pending.request, status::pending_reason(pending));
+        let state = format!("pending {}: {}", pending.request, pending.cause());
         row(true, [safe(&pending.subject), safe(state), node, fence])
     };
     let mut rows: Vec<_> = pending.iter().map(request).collect();

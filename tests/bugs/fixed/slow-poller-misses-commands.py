@@ -4,10 +4,9 @@
 A C program takes commands with a limit of 0 until that times out, once a second. Each command has 1.4 s, so the program asks at least once
 while it waits. That call only starts taking it, and by the next the command has expired.
 --python: a Python program does the same. --control: the limit is 50 ms.
---held: the node stands still during each of the C program's calls, so that these end before its answer.
+--held: the node stands still during each of the C program's calls, so that these end before its answer. A command then takes further polls, and gets 10 s.
 """
-# Variants: --python
-# Open variants: --held
+# Variants: --python, --held
 
 import subprocess
 import sys
@@ -49,6 +48,11 @@ time.sleep(4)
 replies = 0
 for _ in range(12):
     end = time.monotonic() + 3.27
-    replies += lander.call("call", "command", "n0", "stop", "--timeout", "1400ms").returncode == 0
+    replies += (
+        lander.call(
+            "call", "command", "n0", "stop", "--timeout", "1400ms" if held == "0" else "10s"
+        ).returncode
+        == 0
+    )
     time.sleep(max(0, end - time.monotonic()))
 lab.verdict(replies == 12, f"the program answered {replies} of 12 commands")

@@ -44,7 +44,7 @@ use rille_wire::schema::Schema;
 use self::admission::Admission;
 use self::claims::ClaimsHost;
 use self::commands::CommandState;
-pub use self::commands::Question;
+pub use self::commands::{Question, Release, SentCommand};
 use self::commit::Commits;
 use self::prompts::Prompts;
 use self::radio::RadioState;
@@ -357,7 +357,7 @@ impl Node {
         }
         self.watch_claims(now);
         self.count_unsent_claims();
-        self.commands.courier.sweep(now);
+        self.sweep_commands(now);
         self.follow_crowd(now);
         self.renew_bulletins(now);
         self.store.sweep_leads(TICK);

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rille_commands::{Appetite, Inbox, Next, command_key};
-use rille_core::{CallId, Node, Notice};
+use rille_core::{CallId, Node, Notice, SentCommand};
 use rille_log::SimDisk;
-use rille_types::{NodeId, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 
 use crate::false_alarms::{chown, copy_over};
 use crate::team::Script;
@@ -47,7 +47,14 @@ struct Serving {
     /// The caller, the addressee and the deadline of each command. Its payload is its place here.
     sent: Vec<(usize, usize, Time)>,
     last_call: Option<(usize, CallId)>,
+    /// By their places: the commands that have yet to be saved, and those whose callers wait.
+    unsaved: BTreeMap<usize, (CallId, BootId)>,
+    awaited: BTreeMap<usize, SentCommand>,
     handed: Vec<usize>,
+    /// Those that were marked as perhaps having run.
+    marked: Vec<usize>,
+    /// Only then may one come twice.
+    may_repeat_marked: bool,
     /// How far the wall clocks are ahead.
     clock_lead_ms: u64,
 }
@@ -82,15 +89,43 @@ impl Serving {
             backups,
             sent: Vec::new(),
             last_call: None,
+            unsaved: BTreeMap::new(),
+            awaited: BTreeMap::new(),
             handed: Vec::new(),
+            marked: Vec::new(),
+            may_repeat_marked: false,
             clock_lead_ms: 0,
         }
     }
 
     fn call(&mut self, from: usize, to: usize, timeout: Duration) {
         let (key, payload) = (command_key(&self.team.team.nodes[to], timeout), self.sent.len().to_le_bytes());
-        self.last_call = Some((from, self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap()));
+        let made_after = self.team.nodes[from].last_boot_of(NodeId(to as u8));
+        let call = self.team.call_write(from, self.kind, &[(&key, &payload)]).unwrap();
+        self.last_call = Some((from, call));
+        self.unsaved.insert(self.sent.len(), (call, made_after));
         self.sent.push((from, to, self.team.now + timeout.min(self.expiry)));
+    }
+
+    /// Has the callers of the commands that have been saved wait for them.
+    fn begin_waits(&mut self) {
+        self.unsaved.retain(|&number, &mut (call, made_after)| {
+            let (from, to, deadline) = self.sent[number];
+            let saved = self.team.notices[from].iter().rev().find_map(|it| match it {
+                Notice::Saved(saved, receipts) if *saved == call => Some(receipts[0].id),
+                _ => None,
+            });
+            let Some(id) = saved else { return true };
+            let command = SentCommand { id, robot: NodeId(to as u8), made_after, deadline };
+            self.team.nodes[from].begin_command_wait(self.team.now, command);
+            self.awaited.insert(number, command);
+            false
+        });
+    }
+
+    fn give_up(&mut self, number: usize) {
+        let command = self.awaited.remove(&number).expect("its caller waits");
+        self.team.nodes[self.sent[number].0].end_command_wait(self.team.now, command);
     }
 
     fn finish_saving(&mut self) {
@@ -108,6 +143,7 @@ impl Serving {
         while self.team.now < end {
             self.team.wall_ms = self.team.now.0 / 1_000 + self.clock_lead_ms;
             self.team.run_lossy(1, self.loss, self.team.now.0);
+            self.begin_waits();
             (0..self.team.nodes.len()).for_each(|node| self.serve(node));
         }
     }
@@ -123,7 +159,9 @@ impl Serving {
             let number = usize::from_le_bytes(command.payload[..].try_into().unwrap());
             let (caller, addressee, deadline) = self.sent[number];
             assert!(me == addressee && command.deadline <= deadline, "command {number} is astray or late");
-            assert!(!self.handed.contains(&number), "command {number} comes twice");
+            self.marked.extend(command.may_have_run.then_some(number));
+            let may_repeat = command.may_have_run && self.may_repeat_marked;
+            assert!(may_repeat || !self.handed.contains(&number), "command {number} comes twice");
             let is_later =
                 |other: &usize| *other > number && (self.sent[*other].0, self.sent[*other].1) == (caller, me);
             assert!(!self.handed.iter().any(is_later), "command {number} comes after a later one");
@@ -131,7 +169,16 @@ impl Serving {
         }
     }
 
+    /// The node's callers outlast the fault, and wait again.
     fn strike(&mut self, node: usize, fault: Fault) {
+        self.restart(node, fault);
+        self.unsaved.retain(|number, _| self.sent[*number].0 != node);
+        for (_, command) in self.awaited.iter().filter(|(number, _)| self.sent[**number].0 == node) {
+            self.team.nodes[node].begin_command_wait(self.team.now, *command);
+        }
+    }
+
+    fn restart(&mut self, node: usize, fault: Fault) {
         self.inboxes.remove(&node);
         let disk = match fault {
             Fault::Kill => return self.team.restart_process(node),
@@ -335,9 +382,106 @@ fn a_command_does_not_come_again_when_its_caller_has_forgotten_the_release() {
 }
 
 #[test]
-#[should_panic(expected = "comes twice")]
-fn a_command_does_not_come_again_when_both_disks_go_back_unnoticed() {
-    strike_both_after_hand_over(Fault::Unnoticed, Fault::Unnoticed);
+fn a_command_is_marked_only_if_both_nodes_have_restarted_since_its_call() {
+    for struck in [&[][..], &[0], &[1], &[0, 1]] {
+        let mut serving = Serving::new(3, EXPIRY);
+        serving.team.group(&[0, 2]);
+        serving.call(0, 1, EXPIRY);
+        serving.run(1_000);
+        struck.iter().for_each(|node| serving.strike(*node, Fault::Kill));
+        serving.team.group(&[0, 1, 2]);
+        serving.run(5_000);
+        assert_eq!((serving.handed.len(), serving.marked.len()), (1, struck.len() / 2), "{struck:?}");
+    }
+}
+
+#[test]
+fn a_command_is_marked_if_it_comes_again_after_both_disks_have_gone_back_unnoticed() {
+    let mut serving = after_hand_over();
+    serving.may_repeat_marked = true;
+    (0..2).for_each(|node| serving.strike(node, Fault::Unnoticed));
+    serving.team.group(&[0, 1, 2]);
+    serving.run(5_000);
+    assert_eq!(serving.marked.len(), serving.handed.len() - 1);
+}
+
+#[test]
+fn a_callers_old_image_releases_no_command_after_a_later_one_of_a_disk_between() {
+    let mut serving = Serving::new(3, EXPIRY);
+    serving.team.group(&[0]);
+    serving.call(0, 1, EXPIRY);
+    serving.run(1_000);
+    serving.backups[0] = serving.team.disks[0].snapshot();
+    serving.strike(0, Fault::Emptied);
+    serving.team.group(&[0, 1, 2]);
+    serving.run(2_000);
+    for _ in 0..2 {
+        serving.call(0, 1, EXPIRY);
+        serving.run(3_000);
+        serving.strike(0, Fault::Unnoticed);
+        serving.run(4_000);
+    }
+    assert_eq!(serving.handed, [1, 2]);
+}
+
+#[test]
+fn a_command_that_is_made_after_its_robots_disk_fault_outlasts_a_sleep_and_its_callers_restart() {
+    for fault in DISK_FAULTS {
+        let mut serving = Serving::new(2, LONG_EXPIRY);
+        serving.strike(1, fault);
+        serving.run(3_000);
+        serving.backups[1] = serving.team.disks[1].snapshot();
+        serving.team.group(&[]);
+        serving.call(0, 1, LONG_EXPIRY);
+        serving.run(1_000);
+        serving.strike(0, Fault::Kill);
+        serving.run(20_000);
+        // Its disk has not counted the time in which it was off.
+        serving.strike(1, Fault::Unnoticed);
+        serving.team.group(&[0, 1]);
+        serving.run(5_000);
+        assert_eq!(serving.handed, [0], "{fault:?}");
+    }
+}
+
+#[test]
+fn only_the_commands_come_whose_callers_still_wait() {
+    for (seed, restarts) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut serving, mut rng) = (Serving::new(3, LONG_EXPIRY), rand_pcg::Pcg64::seed_from_u64(seed));
+        serving.team.group(&[0, 2]);
+        (0..30).for_each(|_| serving.call(0, [1, 1, 2][rng.random_range(0..3)], LONG_EXPIRY));
+        serving.run(2_000);
+        let numbers = Vec::from_iter((0..30).filter(|number| serving.sent[*number].1 == 1));
+        let (awaited, given_up): (Vec<_>, Vec<_>) = numbers.into_iter().partition(|_| rng.random());
+        given_up.into_iter().for_each(|number| serving.give_up(number));
+        if restarts {
+            serving.strike(0, Fault::Kill);
+        }
+        serving.handed.clear();
+        serving.team.group(&[0, 1, 2]);
+        serving.run(10_000);
+        assert_eq!(serving.handed, awaited, "seed {seed}");
+    }
+}
+
+#[test]
+fn giving_up_at_any_moment_repeats_no_other_command_after_a_crash() {
+    for seed in 0..40 {
+        let (mut serving, mut rng) = (Serving::new(2, EXPIRY), rand_pcg::Pcg64::seed_from_u64(seed));
+        serving.loss = 20;
+        for _ in 0..150 {
+            serving.call(0, 1, EXPIRY);
+            serving.run(rng.random_range(5..30));
+            let recent = serving.awaited.keys().rev().nth(rng.random_range(0..12)).copied();
+            recent.into_iter().for_each(|number| serving.give_up(number));
+            if rng.random_ratio(1, 30) {
+                serving.strike(1, Fault::Kill);
+            }
+        }
+        serving.call(0, 1, EXPIRY);
+        serving.run(10_000);
+        assert_eq!(serving.handed.last(), Some(&150), "seed {seed}");
+    }
 }
 
 #[test]
@@ -379,7 +523,8 @@ fn a_backup_that_looks_like_chown_repeats_no_command() {
     }
 }
 
-fn strike_both_after_hand_over(callers: Fault, robots: Fault) {
+/// The caller's backup is from while the command waited, and the robot's from before.
+fn after_hand_over() -> Serving {
     let mut serving = Serving::new(3, EXPIRY);
     serving.team.group(&[0, 2]);
     serving.call(0, 1, EXPIRY);
@@ -387,6 +532,11 @@ fn strike_both_after_hand_over(callers: Fault, robots: Fault) {
     serving.backups[0] = serving.team.disks[0].snapshot();
     serving.team.group(&[0, 1]);
     serving.run(4_000);
+    serving
+}
+
+fn strike_both_after_hand_over(callers: Fault, robots: Fault) {
+    let mut serving = after_hand_over();
     serving.strike(0, callers);
     serving.strike(1, robots);
     serving.team.group(&[0, 1, 2]);

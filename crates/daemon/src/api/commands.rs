@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rille_client::{clock, proto};
 use rille_commands::{Appetite, Command, Inbox, Next};
-use rille_core::{Start, Subscribe};
+use rille_core::{SentCommand, Start, Subscribe};
 use rille_types::{BootId, Time, TypeId};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -63,6 +63,7 @@ impl Commands {
             called_us,
             given_up_us,
             sent_us,
+            will_wait,
             ..
         } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
@@ -83,7 +84,7 @@ impl Commands {
             ));
         }
         [me, addressee].into_iter().try_for_each(|party| roles::defer(&self.shared, party))?;
-        let after = self.shared.give_input(|boot, now| {
+        let present = self.shared.give_input(|boot, now| {
             if boot.node.retired().contains(me) {
                 return Err(rille_core::Refusal::Retired);
             }
@@ -93,9 +94,9 @@ impl Commands {
             let present = Subscribe { kinds: vec![kind], start: Start::Now, floors: Vec::new() };
             let (subscription, token) = boot.node.subscribe(now, present)?;
             boot.unsubscribe(subscription);
-            Ok(token)
+            Ok((token, boot.node.last_boot_of(addressee)))
         })?;
-        let after = Some(replies::token(team, after.map_err(replies::refusal)?));
+        let (after, made_after) = present.map_err(replies::refusal)?;
         let key = rille_commands::command_key(&to, limit.min(expiry));
         let records = vec![proto::NewRecord { kind: type_name, key, payload, after: 0 }];
         let write =
@@ -104,9 +105,12 @@ impl Commands {
         if !saved.as_ref().is_err_and(|refusal| refusal.code() == Code::AlreadyExists) {
             self.arrivals.note(called_us);
         }
-        let receipt = saved?.await?.receipts.pop();
         let deadline_us = called_us.saturating_add(limit.as_micros() as u64);
-        Ok(proto::SentCommand { receipt, to, deadline_us, after })
+        let (after, made_after) = (Some(replies::token(team, after)), made_after.to_u64());
+        let sent = proto::SentCommand { receipt: None, to, deadline_us, after, made_after };
+        let (answer, answered) = oneshot::channel();
+        tokio::spawn(announce(self.shared.clone(), saved?, sent, will_wait, answer));
+        answered.await.map_err(|_| self.shared.why_ended())?
     }
 
     pub async fn await_reply(
@@ -115,9 +119,9 @@ impl Commands {
         sent: proto::SentCommand,
     ) -> Result<proto::CommandReply> {
         let team = self.shared.team();
-        let command = requests::receipt(team, sent.receipt.unwrap_or_default())?.id;
-        rille_commands::expiry(team, command.kind).map_err(replies::refusal)?;
-        let (addressee, key) = (requests::node(team, &sent.to)?, rille_commands::reply_key(team, command));
+        let wait = Wait::begin(&self.shared, sent_command(&self.shared, &sent)?)?;
+        let SentCommand { id: command, robot: addressee, .. } = wait.command;
+        let key = rille_commands::reply_key(team, command);
         let start = Start::Token(requests::token(team, sent.after.unwrap_or_default())?);
         let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
         let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
@@ -160,14 +164,70 @@ impl Commands {
             _ => Appetite::Busy,
         };
         let (is_ready, command) = (request.peek && found.is_some(), found.and_then(|(command, _)| command));
-        let command = command.map(|Command { id, payload, deadline, .. }| proto::Command {
+        let command = command.map(|Command { id, payload, deadline, may_have_run }| proto::Command {
             caller: replies::node_name(team, id.origin),
             payload,
             deadline_us: self.shared.clock.expiry_on_host(deadline),
             suspended_us: Some(self.shared.clock.suspended().as_micros() as u64),
             reply_key: rille_commands::reply_key(team, id),
+            may_have_run,
         });
         Ok(proto::TakenCommand { command, is_ready })
+    }
+}
+
+/// Tells the node of a command once that is saved, and then its caller. It outlasts the call, to withdraw the command of one that has left.
+async fn announce(
+    shared: Arc<Shared>,
+    saved: impl Future<Output = Result<proto::WriteReply>>,
+    sent: proto::SentCommand,
+    will_wait: bool,
+    answer: oneshot::Sender<Result<proto::SentCommand>>,
+) {
+    let announced = saved.await.and_then(|mut saved| {
+        let sent = proto::SentCommand { receipt: saved.receipts.pop(), ..sent };
+        let command = sent_command(&shared, &sent)?;
+        // A later boot waits for the caller anyway.
+        let _ = shared.with_same_boot(command.id.boot, |boot, now| match answer.is_closed() {
+            true => boot.node.end_command_wait(now, command),
+            false if will_wait => boot.node.expect_command_wait(now, command),
+            false => {}
+        });
+        Ok(sent)
+    });
+    let _ = answer.send(announced);
+}
+
+fn sent_command(shared: &Shared, sent: &proto::SentCommand) -> Result<SentCommand> {
+    let team = shared.team();
+    let id = requests::receipt(team, sent.receipt.clone().unwrap_or_default())?.id;
+    let expiry = rille_commands::expiry(team, id.kind).map_err(replies::refusal)?;
+    let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
+    let (robot, made_after) = (requests::node(team, &sent.to)?, BootId::from_u64(sent.made_after));
+    Ok(SentCommand { id, robot, made_after, deadline: shared.clock.now() + left.min(expiry) })
+}
+
+/// Lets a command be released for as long as its caller waits.
+struct Wait<'a> {
+    shared: &'a Shared,
+    boot: BootId,
+    command: SentCommand,
+}
+
+impl<'a> Wait<'a> {
+    fn begin(shared: &'a Shared, command: SentCommand) -> Result<Self> {
+        Ok(shared.give_input(|boot, now| {
+            boot.node.begin_command_wait(now, command);
+            Self { shared, boot: boot.id, command }
+        })?)
+    }
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.shared.wake_driver();
+        let _ =
+            self.shared.with_same_boot(self.boot, |boot, now| boot.node.end_command_wait(now, self.command));
     }
 }
 

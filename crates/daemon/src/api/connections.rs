@@ -26,6 +26,7 @@ use tonic::codegen::Service;
 
 use super::calls::Calls;
 use super::inbox::{self, Inbox};
+use super::peer;
 use crate::files::ACCEPT_PAUSE;
 use crate::shared::Shared;
 use crate::transfers::Transfers;
@@ -96,14 +97,22 @@ impl Server {
 
     async fn accept(self: Arc<Self>, listener: UnixListener) {
         while let Ok(spare) = self.surplus.clone().acquire_owned().await {
-            let Ok(socket) = listener.accept().await.and_then(|(stream, _)| Socket::new(stream)) else {
+            let accepted = listener
+                .accept()
+                .await
+                .and_then(|(stream, _)| Ok((peer::exit_of(&stream), Socket::new(stream)?)));
+            let Ok((exit, socket)) = accepted else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
             let server = self.clone();
             match self.shared.connections.admit() {
                 Some(place) => self.connections.spawn(async move {
-                    server.serve(socket, true).await;
+                    tokio::select! {
+                        biased;
+                        () = exit => {}
+                        () = server.serve(socket, true) => {}
+                    }
                     drop(place);
                 }),
                 None => self.connections.spawn(async move {

@@ -14,6 +14,7 @@ mod long_errors;
 mod order;
 mod outbox;
 mod packing;
+mod peer;
 mod replies;
 mod requests;
 mod roles;

@@ -63,10 +63,11 @@ impl Writer {
         &self,
         request: WriteRequest,
         subject: Subject,
-    ) -> Result<impl Future<Output = Result<WriteReply>>> {
+    ) -> Result<impl Future<Output = Result<WriteReply>> + use<>> {
         let accepted =
             self.submit(self.shared.boot_id()?, request, Admission::default(), Some(subject)).await?;
-        Ok(self.saved(Ok(accepted)))
+        let writer = self.clone();
+        Ok(async move { writer.saved(Ok(accepted)).await })
     }
 
     /// Returns once the deletion is saved.

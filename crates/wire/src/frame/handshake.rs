@@ -35,6 +35,9 @@ pub struct Handshake {
     pub range: CommandRange,
     /// What the robot's disk knows. Only a question has it.
     pub past: Option<RobotsPast>,
+    /// Only in an answer about the commands of an earlier boot, whose releases the caller's disk may have forgotten: a boot of
+    /// the robot that had begun when they were made, or zero.
+    pub made_after: Option<BootId>,
     /// Whether distances are not to be trusted with it, since one has lately got no answer.
     pub is_flooded: bool,
 }
@@ -45,6 +48,8 @@ pub struct RobotsPast {
     pub doubted: u64,
     /// Earlier boots that have asked, and have stopped without handing over any of the range.
     pub stopped: Vec<BootId>,
+    /// Another boot of the caller, if a command of that has been handed over which seems to be later.
+    pub served: Option<BootId>,
 }
 
 impl Handshake {
@@ -67,7 +72,8 @@ pub struct HandshakeItem {
 
 impl HandshakeItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let Handshake { kind, caller, robot, asker, serial, range, past, is_flooded } = &self.handshake;
+        let Handshake { kind, caller, robot, asker, serial, range, past, made_after, is_flooded } =
+            &self.handshake;
         out.extend([ItemKind::Handshake.tag(&[past.is_some(), *is_flooded]), kind.0, caller.0, robot.0]);
         out.extend(asker.0.into_iter().chain(range.boot.0));
         for number in [*serial, range.first, range.last, self.life.as_secs()] {
@@ -75,7 +81,10 @@ impl HandshakeItem {
         }
         put_nodes(out, self.holders);
         put_nodes(out, self.takers);
-        if let Some(RobotsPast { doubted, stopped }) = past {
+        let boot = past.as_ref().map_or(*made_after, |past| past.served);
+        out.push(u8::from(boot.is_some()));
+        out.extend(boot.iter().flat_map(|boot| boot.0));
+        if let Some(RobotsPast { doubted, stopped, .. }) = past {
             out.put_varint(*doubted);
             out.push(stopped.len() as u8);
             out.extend(stopped.iter().flat_map(|boot| boot.0));
@@ -88,12 +97,13 @@ impl HandshakeItem {
         let range = CommandRange { boot, first: input.varint()?, last: input.varint()? };
         let life = Duration::from_secs(input.varint_of(35)?);
         let (holders, takers, mut past) = (take_nodes(input)?, take_nodes(input)?, None);
+        let mut made_after = if input.byte()? == 0 { None } else { Some(input.boot()?) };
         if is_question {
             let doubted = input.varint()?;
             let stopped = (0..input.byte()?).map(|_| input.boot()).collect::<Option<_>>()?;
-            past = Some(RobotsPast { doubted, stopped });
+            past = Some(RobotsPast { doubted, stopped, served: made_after.take() });
         }
-        let handshake = Handshake { kind, caller, robot, asker, serial, range, past, is_flooded };
+        let handshake = Handshake { kind, caller, robot, asker, serial, range, past, made_after, is_flooded };
         Some(Self { handshake, life, holders, takers })
     }
 }

@@ -10,11 +10,15 @@ use serde::{Deserialize, Serialize};
 use crate::{Node, RecordId};
 
 const KEY: &[u8] = &[0];
+/// Of a node that keeps restarting after a fault, so many boots are noted.
+const MOST_BOOTS: usize = 64;
 /// All that format 4 noted of a fault: its incarnation, and the uptime of a boot since.
 const OLD_UPTIME: &[u8] = &[];
 
 pub struct FaultWatch {
     last: Option<LastFault>,
+    /// This node's boots since that, oldest first. The disk has them behind it.
+    later_boots: Vec<BootId>,
     /// At the last look. `None` if the start has shown a fault that is yet to be noted.
     seen: Option<FaultSigns>,
 }
@@ -50,27 +54,49 @@ struct LastFault {
 
 impl FaultWatch {
     pub fn load(store: &mut Store) -> Self {
-        let (mut last, signs) = (store.load(Section::Commands, KEY), FaultSigns::of(store));
+        let saved: Option<(LastFault, Vec<BootId>)> = store.load_extended(Section::Commands, KEY);
+        let ((mut last, later_boots), signs) = (saved.unzip(), FaultSigns::of(store));
         let seen = match store.first_stage() {
             // As after `chown -R`, it lacks no question and no release, so the hold that begins now is no fault.
             Some(Stage::Behind) if store.has_last_lease() => {
-                store.save(Section::Commands, KEY, last.get_or_insert_with(LastFault::default));
+                store.save(
+                    Section::Commands,
+                    KEY,
+                    &(last.get_or_insert_with(LastFault::default), later_boots.clone().unwrap_or_default()),
+                );
                 Some(FaultSigns { is_held: true, ..signs })
             }
             Some(Stage::Behind) => None,
             _ => Some(signs),
         };
-        Self { last, seen }
+        Self { last, later_boots: later_boots.unwrap_or_default(), seen }
     }
 }
 
 impl Node {
-    /// For how far back this disk knows its hand-overs, if a command may be older than that.
-    pub fn command_memory(&mut self, now: Time) -> Option<Duration> {
+    /// Whether this disk may have lost the hand-over of a command so old, which was made after this node's boot `made_after` had begun.
+    pub fn may_have_forgotten(&mut self, now: Time, age: Duration, made_after: BootId) -> bool {
+        self.command_memory(now).is_some_and(|memory| age > memory)
+            && !self.commands.faults.later_boots.contains(&made_after)
+    }
+
+    /// The same for an earlier boot, whose hand-over a disk that has gone back unnoticed would not show.
+    pub fn may_precede_boot(&self, now: Time, age: Duration, made_after: BootId) -> bool {
+        age >= now - self.links.born && made_after != self.store.boot
+    }
+
+    /// For how far back this disk knows its hand-overs, if a command may be older than that. Only running time counts.
+    pub(super) fn command_memory(&mut self, now: Time) -> Option<Duration> {
         self.watch_command_faults(now);
-        let LastFault { ends, span, .. } = self.commands.faults.last.as_ref()?;
-        let left = self.urgent.boots.time_left(now, *ends);
-        (!left.is_zero()).then(|| span.saturating_sub(left))
+        let FaultWatch { last, later_boots, .. } = &mut self.commands.faults;
+        let fault @ LastFault { ends, span, .. } = last.as_ref()?;
+        let left = Some(self.urgent.boots.time_left(now, *ends)).filter(|left| !left.is_zero())?;
+        if later_boots.last() != Some(&self.store.boot) {
+            later_boots.drain(..later_boots.len().saturating_sub(MOST_BOOTS - 1));
+            later_boots.push(self.store.boot);
+            self.store.save(Section::Commands, KEY, &(fault, later_boots));
+        }
+        Some(span.saturating_sub(left))
     }
 
     /// Whether a neighbour has yet to say if this disk has lost the time of a command so old.
@@ -114,5 +140,6 @@ impl Node {
             LastFault { ends: self.urgent.boots.deadline(now, span.saturating_sub(ago)), span, boots };
         self.store.save(Section::Commands, KEY, &fault);
         self.commands.faults.last = Some(fault);
+        self.commands.faults.later_boots.clear();
     }
 }

@@ -4,6 +4,7 @@
 //!
 //! Invariant: a question or an answer leaves only after the commit that has its effect on the disk, and has outdated every backup.
 
+mod callers;
 mod courier;
 mod faults;
 mod questions;
@@ -16,6 +17,8 @@ use rille_store::{Section, Store};
 use rille_types::{BootId, NodeId, Time, TypeId};
 use rille_wire::{CommandRange, Handshake, HandshakeItem, RobotsPast};
 
+use self::callers::Callers;
+pub use self::callers::SentCommand;
 use self::courier::Courier;
 use self::faults::FaultWatch;
 use self::questions::QuestionLog;
@@ -30,8 +33,8 @@ const SPARE_LIFE: Duration = Duration::from_secs(30);
 pub struct Question {
     /// The commands that this boot wants. It hands over no earlier one from now on.
     pub range: CommandRange,
-    /// The last command that is older than [this disk's memory](Node::command_memory), or 0.
-    pub forgotten: u64,
+    /// Another boot of the caller, if a command of that has been handed over which seems to be later than these.
+    pub served: Option<BootId>,
     /// When the answer is of no more use.
     pub until: Time,
     /// Whether it goes to a distant caller by every way.
@@ -40,10 +43,23 @@ pub struct Question {
     pub reader: SubscriptionId,
 }
 
+/// A caller's answer.
+pub struct Release {
+    /// The number of its question.
+    pub serial: u64,
+    /// The commands that this boot may hand over. No more of those before them will be released, and those after them need another question.
+    pub range: CommandRange,
+    /// Set if the caller has restarted since it made them, and so may have forgotten an earlier release: a boot of this node that had begun by then.
+    pub made_after: Option<BootId>,
+}
+
 pub struct CommandState {
     pub courier: Courier,
     faults: FaultWatch,
     callers: BTreeMap<(TypeId, NodeId), AskedCaller>,
+    waiting: Callers,
+    /// The questions whose next command has a caller that is yet to come, each with the end of its life.
+    deferred: BTreeMap<(TypeId, NodeId), (Handshake, Time)>,
     /// What waits for the next commit, and for the running one, each with the end of its life.
     staged: Vec<(Handshake, Time)>,
     committing: Vec<(Handshake, Time)>,
@@ -55,7 +71,7 @@ struct AskedCaller {
     questions: QuestionLog,
     serial: u64,
     reader: SubscriptionId,
-    answer: Option<(u64, CommandRange)>,
+    answer: Option<Release>,
 }
 
 impl CommandState {
@@ -64,6 +80,8 @@ impl CommandState {
             courier: Courier::default(),
             faults: FaultWatch::load(store),
             callers: BTreeMap::new(),
+            waiting: Callers::default(),
+            deferred: BTreeMap::new(),
             staged: Vec::new(),
             committing: Vec::new(),
             is_stopping: false,
@@ -75,7 +93,7 @@ impl Node {
     /// Asks a caller for commands. Returns the question's number, which rises.
     pub fn ask_for_commands(&mut self, now: Time, kind: TypeId, caller: NodeId, question: Question) -> u64 {
         assert!(!self.commands.is_stopping, "a boot that has noted its stop asks for commands");
-        let Question { range, forgotten, until, is_flooded, reader } = question;
+        let Question { range, served, until, is_flooded, reader } = question;
         let asked = self.commands.callers.entry((kind, caller)).or_insert_with(|| AskedCaller {
             questions: saved_questions(&self.store, kind, caller).inherited(),
             serial: 0,
@@ -83,18 +101,18 @@ impl Node {
             answer: None,
         });
         asked.serial += 1;
-        let (serial, mut past) = (asked.serial, asked.questions.note_question(range.boot, range.last));
-        past.doubted = past.doubted.max(forgotten);
+        let (serial, past) =
+            (asked.serial, RobotsPast { served, ..asked.questions.note_question(range.boot, range.last) });
         self.store.save(Section::Commands, &questions_key(&self.store, kind, caller), &asked.questions);
         let (robot, asker, past) = (self.store.me, self.store.boot, Some(past));
-        let question = Handshake { kind, caller, robot, asker, serial, range, past, is_flooded };
+        let question =
+            Handshake { kind, caller, robot, asker, serial, range, past, made_after: None, is_flooded };
         self.send_after_commit(now, question, until + SPARE_LIFE);
         serial
     }
 
-    /// Takes a caller's latest answer: its question's number, and the commands that this boot may hand over. No more of those
-    /// before them will be released.
-    pub fn take_release(&mut self, kind: TypeId, caller: NodeId) -> Option<(u64, CommandRange)> {
+    /// Takes a caller's latest answer.
+    pub fn take_release(&mut self, kind: TypeId, caller: NodeId) -> Option<Release> {
         self.commands.callers.get_mut(&(kind, caller))?.answer.take()
     }
 
@@ -145,6 +163,7 @@ impl Node {
     }
 
     pub(super) fn finish_commands_commit(&mut self, now: Time) {
+        self.commands.waiting.note_commit(now);
         for (handshake, until) in std::mem::take(&mut self.commands.committing) {
             if handshake.addressee() == self.store.me {
                 self.follow_handshake(now, handshake, until);
@@ -166,11 +185,30 @@ impl Node {
         }
     }
 
-    fn follow_handshake(&mut self, now: Time, mut handshake: Handshake, until: Time) {
-        let Handshake { kind, caller, asker, serial, range, .. } = handshake;
-        if let Some(past) = handshake.past.take() {
-            if let Some(range) = self.release(now, &handshake, &past) {
-                self.send_after_commit(now, Handshake { range, ..handshake }, until + SPARE_LIFE);
+    /// Forgets the calls that are over, and stops waiting for callers that have not come.
+    pub(super) fn sweep_commands(&mut self, now: Time) {
+        self.commands.courier.sweep(now);
+        self.commands.waiting.sweep(now);
+        self.answer_deferred_questions(now);
+    }
+
+    fn answer_deferred_questions(&mut self, now: Time) {
+        for (question, until) in std::mem::take(&mut self.commands.deferred).into_values() {
+            if now < until {
+                self.follow_handshake(now, question, until);
+            }
+        }
+    }
+
+    fn follow_handshake(&mut self, now: Time, handshake: Handshake, until: Time) {
+        let Handshake { kind, caller, asker, serial, range, made_after, .. } = handshake;
+        if let Some(past) = &handshake.past {
+            if let Some((range, made_after)) = self.release(now, &handshake, past, until) {
+                self.send_after_commit(
+                    now,
+                    Handshake { range, past: None, made_after, ..handshake },
+                    until + SPARE_LIFE,
+                );
             }
         } else if asker == self.store.boot
             && let Some(asked) = self.commands.callers.get_mut(&(kind, caller))
@@ -178,13 +216,19 @@ impl Node {
             if range.first <= range.last {
                 asked.questions.note_release();
             }
-            asked.answer = Some((serial, range));
+            asked.answer = Some(Release { serial, range, made_after });
             self.notices.push_back(Notice::Readable(asked.reader));
         }
     }
 
-    /// Stages the answer to a question, unless that is out of date.
-    fn release(&mut self, now: Time, question: &Handshake, past: &RobotsPast) -> Option<CommandRange> {
+    /// Stages the answer to a question, unless that is out of date or must wait for a caller.
+    fn release(
+        &mut self,
+        now: Time,
+        question: &Handshake,
+        past: &RobotsPast,
+        until: Time,
+    ) -> Option<(CommandRange, Option<BootId>)> {
         let (key, boot) = (released_key(&self.store, question.kind, question.robot), question.range.boot);
         let last: Option<Released> = self.store.load(Section::Commands, &key);
         if last.as_ref().is_some_and(|last| last.has_overtaken(question)) {
@@ -192,13 +236,26 @@ impl Node {
         }
         let boots = self.releasing_boots(now, question.kind);
         let place = |boot| boots.iter().position(|each| *each == boot);
-        if place(boot).is_none() || place(boot) < last.as_ref().and_then(|last| place(last.boot)) {
-            return Some(CommandRange { first: CommandRange::END, ..question.range });
+        let is_own_boot = boot == self.store.boot;
+        // A boot that this disk does not know has come after it.
+        let is_overtaken = !is_own_boot && past.served.is_some_and(|served| place(served).is_none());
+        if place(boot).is_none()
+            || place(boot) < last.as_ref().and_then(|last| place(last.boot))
+            || is_overtaken
+        {
+            return Some((CommandRange { first: CommandRange::END, ..question.range }, None));
         }
         let mut released = last.filter(|it| it.boot == boot).unwrap_or_else(|| Released::nothing(question));
-        let range = released.answer(question, past, boot == self.store.boot);
+        let (first, topic) =
+            (released.first_for(question, past, is_own_boot), (question.kind, question.robot));
+        let Some(awaited) = self.commands.waiting.awaited(now, question, first, is_own_boot) else {
+            self.commands.deferred.insert(topic, (question.clone(), until));
+            return None;
+        };
+        self.commands.deferred.remove(&topic);
+        let range = released.answer(question, past, awaited.numbers);
         self.store.save(Section::Commands, &key, &released);
-        Some(range)
+        Some((range, awaited.made_after))
     }
 
     fn send_after_commit(&mut self, now: Time, handshake: Handshake, until: Time) {

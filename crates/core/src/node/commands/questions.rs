@@ -40,7 +40,7 @@ impl QuestionLog {
         let known = known.unwrap_or(AskedBoot { boot, passed: 0, asked: 0, doubted: 0 });
         self.boots.insert(0, AskedBoot { asked: known.asked.max(last), ..known });
         self.boots.truncate(MOST_BOOTS);
-        RobotsPast { doubted: known.doubted, stopped: self.stopped.clone() }
+        RobotsPast { doubted: known.doubted, stopped: self.stopped.clone(), served: None }
     }
 
     /// Notes that the running boot has taken its predecessors' place at the caller.
