@@ -32,6 +32,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [version-limits](version-limits.md) | How does `chown -R` after a crash start no epoch? | The disk notes limits for its versions, under a file's birth time. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
 | [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. An old value that is later than a new one is copied above it. |
+| [durable records](durable-records.md) | Who saves a time-sensitive record? | Every voter and member, if it lives over 10 s. Nobody asks again after a fault. |
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |

@@ -693,3 +693,16 @@ These need a second reader.
 - `a_command_does_not_come_again_when_both_disks_go_back_unnoticed` was an expected failure. `a_command_is_marked_if_it_comes_again_after_both_disks_have_gone_back_unnoticed` demands [the honest answer](commands-and-their-callers.md) for the same history. Every other test still forbids any repeat.
 - The harness of `calls/commands.rs` now has each caller wait, and wait again after its node's restart, as clients do.
 - `slow-poller-misses-commands --held` was an expected failure that broke no promise: no command is lost or late, but one takes several polls. It now demands that all twelve are answered, given the time for those.
+## Nodes forget no lasting record
+
+**Needs a second reader.** These tests made their holes by restarting a node, which now [keeps what it has taken](durable-records.md).
+
+| test | now |
+| --- | --- |
+| `a_record_that_follows_a_token_does_not_wait_…`, `behind_a_hole` (two tests), `a_hole_waits_for_an_absent_teammate_…` | The node first runs on a clock without a name, so that it cannot date its copies. The demands are unchanged. |
+| `a_new_record_does_not_wait_for_undated_ones_…` | The holder leaves before it can give the record back. The demands are unchanged. |
+| `a_confirmed_value_does_not_follow_the_successor_…`, `no_read_goes_back_to_a_value_whose_successor_…` | The node crashes as soon as it has shown the successor, before its sweep. The demands are unchanged. |
+| `unconfirmed_values_still_come_from_their_origin` | The holder is an observer, which logs only when asked. |
+| `a_wait_for_a_survivor_ends_…` | It looks at the disk in the step in which the wait ends, and not 3 s later. Stricter. |
+| `a_new_disks_records_outlive_restarts` | It demands the lost disk's record too. Stricter. |
+| `a_new_disks_survivors_come_with_…` | A replay must have the lost disk's record first on every node. It had to be last on some. |

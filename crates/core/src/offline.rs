@@ -1,18 +1,22 @@
 //! Reads all that a stopped node's log holds, without changing it.
 
+mod boots;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rille_log::{Disk, FramePlace, Log, RunNo};
-use rille_store::record::{is_obsolete, take_placement, unnumbered_key};
+use rille_store::record::{Content, is_obsolete, take_placement, unnumbered_key};
 use rille_store::runs::reader::{Reader, Step};
 use rille_store::{Store, StoreEvent};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
-use rille_wire::RunName;
+use rille_urgent::boots_of_copy;
 use rille_wire::schema::Schema;
+use rille_wire::{Ancestry, RunName};
 
+use self::boots::{Logged, NamedBoots, Source, order_boots};
 use crate::{Deletion, OpenError, Record, RecordId};
 
 /// How far commit times are looked up in one go, which spares small records a read each.
@@ -72,26 +76,19 @@ pub struct Archive {
     /// Each run that has had its turn, with the time of its head if it has one.
     started: BTreeMap<RunNo, Option<u64>>,
     damaged: bool,
-    /// Each time-sensitive record of a teammate so far, with its key. A node logs the living ones again after a restart, and
-    /// when they come again under higher versions.
+    /// Each record so far of the streams with copies, with its key. A node may have logged it several times.
     copies: BTreeSet<(RunName, UrgentIdentity, String)>,
+    /// The time-sensitive types of which teammates have given this node own records back.
+    taken_back: BTreeSet<TypeId>,
+    named: NamedBoots,
 }
 
-/// What tells a teammate's time-sensitive record from the others of its boot.
+/// What tells a time-sensitive record from the others of its boot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum UrgentIdentity {
-    /// Values have no number, and versions up to 0.4.0 logged none.
+    /// Values and own records have no number, and versions up to 0.4.0 logged none.
     Version(u64),
     Number(u64),
-}
-
-/// A teammate's time-sensitive record, as far as its place in the stream goes.
-#[derive(Clone, Copy)]
-struct Logged {
-    boot: BootId,
-    number: Option<u64>,
-    version: u64,
-    saved_ms: u64,
 }
 
 /// A place in one run.
@@ -101,7 +98,7 @@ struct Cursor {
     offset: u64,
     reader: Reader,
     times: VecDeque<(Range<u64>, u64, FramePlace)>,
-    /// Where the last step started, and the last record if it is a teammate's time-sensitive one.
+    /// Where the last step started, and the last record if its stream has copies.
     start: u64,
     last: Option<Logged>,
     /// Where the other steps start, in a stream that is not read in the log's order.
@@ -123,7 +120,11 @@ impl Archive {
         let damaged = damaged || store.opened_damaged() || !store.take_undecodable().is_empty();
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();
+        let proxies =
+            store.runs().filter(|(_, run)| run.name.origin == me && run.ancestry == Ancestry::Proxy);
         let mut archive = Self {
+            taken_back: proxies.map(|(_, run)| run.name.kind).collect(),
+            named: NamedBoots::new(),
             store,
             heads: BTreeMap::new(),
             started: BTreeMap::new(),
@@ -157,26 +158,30 @@ impl Archive {
         Ok(())
     }
 
-    /// Puts a teammate's time-sensitive `all` stream in order, from its first run on. Records that were logged again lie
-    /// behind later ones, and pruning may have taken their first copies.
+    /// Whether a run is of a time-sensitive stream that may have copies: a teammate's, or an own one that has been taken back.
+    fn has_copies(&self, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = self.store[no].name;
+        self.store.schema.is_urgent(kind) && (origin != self.store.me || self.taken_back.contains(&kind))
+    }
+
+    /// Puts such an `all` stream in order, as the plan of its first run. Copies may lie behind later records, and pruning may have
+    /// taken the first of several.
     fn plan(&mut self, first: RunNo) -> io::Result<Option<std::vec::IntoIter<(RunNo, u64)>>> {
         let RunName { kind, origin, .. } = self.store[first].name;
-        if !self.store.schema.is_urgent(kind) || !self.store.is_ordered(first) || origin == self.store.me {
+        if !self.has_copies(first) || !self.store.is_ordered(first) {
             return Ok(None);
         }
-        let (mut runs, mut boots, mut steps) = (BTreeSet::from([first]), Vec::new(), Vec::new());
-        while let Some(no) = runs.pop_first() {
+        let (runs, mut steps) = (BTreeSet::from_iter(self.store.stream(kind, origin)), Vec::new());
+        let is_first = runs.iter().find(|no| self.store[**no].parent.is_none()) == Some(&first);
+        for no in runs.into_iter().filter(|_| is_first) {
             self.skip_holes(no);
             let mut cursor = Cursor { no, ..Cursor::default() };
             while self.read(&mut cursor)?.is_some() {
                 steps.push((cursor.last, (no, cursor.start)));
             }
-            let run = &self.store[no];
-            boots.extend((0..run.span_count()).map(|index| run.span(index).name.boot));
-            runs.extend(&run.children);
         }
         let records: Vec<_> = steps.iter().filter_map(|(record, _)| *record).collect();
-        let turns = order_boots(boots, &records);
+        let turns = order_boots(&records, &self.named);
         let unnumbered: BTreeSet<_> =
             records.iter().filter(|record| record.number.is_none()).map(|record| record.boot).collect();
         steps.sort_by_key(|(record, _)| {
@@ -209,13 +214,13 @@ impl Archive {
             }
             match (self.read(cursor)?, cursor.last) {
                 (Some(Archived::Record { record, .. }), Some(last))
-                    if self.is_repeat(&record, last.number) => {}
+                    if self.is_repeat(&record, last.number) && last.source != Source::Written => {}
                 (step, _) => return Ok(step),
             }
         }
     }
 
-    /// Notes a teammate's time-sensitive record. Returns whether it has come before.
+    /// Notes a record of a stream with copies. Returns whether it has come before.
     fn is_repeat(&mut self, record: &Record, number: Option<u64>) -> bool {
         let copy = |label| (RunName::from(record.id), label, record.key.clone());
         let unnumbered = copy(UrgentIdentity::Version(record.version));
@@ -291,14 +296,10 @@ impl Archive {
                 }
                 Step::Record { mut content, end } => {
                     cursor.offset = end;
-                    let id = self.store[no].id_at(end);
+                    let mut id = self.store[no].id_at(end);
                     let (saved_ms, place) = self.saved(cursor, start..end)?;
-                    if self.store.schema.is_urgent(id.kind) && id.origin != self.store.me {
-                        take_placement(&mut content);
-                        let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
-                        cursor.last =
-                            Some(Logged { boot: id.boot, number, version: content.version, saved_ms });
-                        content.key.truncate(unnumbered_key(&content.key).len());
+                    if self.has_copies(no) {
+                        cursor.last = Some(self.unwrap_copy(no, &mut id, &mut content, saved_ms));
                     }
                     return Ok(Some(match content.into_record(id) {
                         Some(record) if let Some(deletion) = Deletion::of(&record) => {
@@ -327,6 +328,24 @@ impl Archive {
         }
     }
 
+    /// Gives a record of a stream with copies the boot, the key and the payload that its origin gave it.
+    fn unwrap_copy(&mut self, no: RunNo, id: &mut RecordId, content: &mut Content, saved_ms: u64) -> Logged {
+        let source = match self.store[no].ancestry {
+            _ if id.origin != self.store.me => Source::Teammate,
+            Ancestry::Proxy => Source::TakenBack,
+            _ => Source::Written,
+        };
+        let placement = (source != Source::Written).then(|| take_placement(content)).flatten();
+        let is_latest = self.store.schema.is_urgent_latest(id.kind);
+        if let Some((boot, earlier)) = placement.and_then(|it| boots_of_copy(&it, *id, is_latest)) {
+            id.boot = boot;
+            self.named.entry(boot).or_default().extend(earlier.iter().map(|(boot, _)| *boot));
+        }
+        let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());
+        content.key.truncate(unnumbered_key(&content.key).len());
+        Logged { boot: id.boot, source, number, version: content.version, saved_ms }
+    }
+
     /// The latest time at which a part of `record` was committed, and that part's place.
     fn saved(&mut self, cursor: &mut Cursor, record: Range<u64>) -> io::Result<(u64, FramePlace)> {
         let Cursor { no, times, .. } = cursor;
@@ -342,31 +361,6 @@ impl Archive {
         let parts = times.iter().take_while(|(part, ..)| part.start < record.end);
         Ok(parts.map(|&(_, wall_ms, place)| (wall_ms, place)).max().unwrap_or_default())
     }
-}
-
-/// Gives each boot that has any of a stream's `records` its turn. Both lists are in the log's order.
-///
-/// That is the order of the boots, since versions can fall with a lost disk. The exception is a boot that was first logged
-/// in one commit with a higher version, which brought it along as a survivor. It goes by its versions.
-fn order_boots(boots: Vec<BootId>, records: &[Logged]) -> BTreeMap<BootId, usize> {
-    // Each boot's first record and highest version.
-    let mut extents = BTreeMap::new();
-    for (index, record) in records.iter().enumerate() {
-        let (_, top) = extents.entry(record.boot).or_insert((index, 0));
-        *top = record.version.max(*top);
-    }
-    let mut order: Vec<(BootId, u64)> = Vec::new();
-    for boot in boots {
-        let Some((first, top)) = extents.remove(&boot) else { continue };
-        let mut commit =
-            records[first..].iter().take_while(|record| record.saved_ms == records[first].saved_ms);
-        let later = match commit.any(|record| record.version > top) {
-            true => order.iter().rev().take_while(|(_, other)| *other > top).count(),
-            false => 0,
-        };
-        order.insert(order.len() - later, (boot, top));
-    }
-    order.into_iter().enumerate().map(|(turn, (boot, _))| (boot, turn)).collect()
 }
 
 impl Iterator for Archive {

@@ -136,6 +136,11 @@ impl Store {
         self.cast.roster.present_guests - (self.demoted() - self.handed_over())
     }
 
+    /// The teammates that may be the only second disk of a replicated record.
+    pub fn holders(&self) -> NodeSet {
+        self.keeping_teammates() | (self.teammates() & (self.demoted() - self.handed_over()))
+    }
+
     pub fn roster_number(&self) -> u32 {
         self.cast.roster.number
     }

@@ -14,6 +14,21 @@ use super::{EarlierBoots, MOST_BOOTS, coding};
 
 /// Added to twice the length of an `all` record's key, if the boots that it names follow.
 const HAS_BOOTS: u64 = 512;
+/// Added to the count of those boots, for each kind of [`UnsentPast`].
+const AFTER_LOST: u8 = 0x40;
+const AFTER_UNDATED: u8 = 0x80;
+
+/// Why the records just before one of a lasting stream may live, and not be in its feed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum UnsentPast {
+    /// It may be the first after a disk fault.
+    Lost,
+    /// They are [undated](super::undated), and may live for this long after its birth.
+    Undated(Duration),
+}
+
+/// What a stream's record says of those before it.
+type Past<'a> = (Option<&'a EarlierBoots>, Option<UnsentPast>);
 
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
@@ -27,6 +42,7 @@ pub(super) struct Whole {
     pub record: Record,
     /// The boots that an `all` record names.
     pub earlier: Option<EarlierBoots>,
+    pub unsent: Option<UnsentPast>,
     /// The age that a survivor had when the feed's boot began.
     pub age_millis: u64,
     /// Whether a survivor is [doubted](super::doubts).
@@ -40,28 +56,28 @@ pub(super) struct Whole {
 pub struct Coders(Vec<Coder>);
 
 impl Coder {
-    pub fn new(def: &TypeDef, record: &Record, earlier: Option<&EarlierBoots>, is_ahead: bool) -> Self {
-        Self::behind(Vec::new(), def, record, earlier, is_ahead)
+    pub(super) fn new(def: &TypeDef, record: &Record, past: Past, is_ahead: bool) -> Self {
+        Self::behind(Vec::new(), def, record, past, is_ahead)
     }
 
     /// For a record of an earlier boot, which was `age` old when this boot began.
-    pub fn of_survivor(
+    pub(super) fn of_survivor(
         def: &TypeDef,
         record: &Record,
-        earlier: Option<&EarlierBoots>,
+        past: Past,
         age: Duration,
         is_doubted: bool,
     ) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
         head.put_varint(age.as_millis() as u64 * 2 + u64::from(is_doubted));
-        Self::behind(head, def, record, earlier, true)
+        Self::behind(head, def, record, past, true)
     }
 
     fn behind(
         mut plain: Vec<u8>,
         def: &TypeDef,
         record: &Record,
-        earlier: Option<&EarlierBoots>,
+        (earlier, unsent): Past,
         is_ahead: bool,
     ) -> Self {
         plain.reserve(record.key.len() + record.payload.len() + 16);
@@ -75,11 +91,20 @@ impl Coder {
         plain.put_varint(millis * 2 + u64::from(counter > 0));
         // A byte of its own would shift the payload against the base of its delta.
         let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
-        if def.policy == Policy::All && earlier.is_none_or(|earlier| !earlier.is_empty()) {
-            // A count of 0 so stands for a record whose boots are not known.
+        if def.policy == Policy::All
+            && (unsent.is_some() || earlier.is_none_or(|earlier| !earlier.is_empty()))
+        {
+            // A count of 0 alone so stands for a record whose boots are not known.
             let earlier = earlier.map_or(&[][..], |earlier| earlier);
             plain.put_varint(length + HAS_BOOTS);
-            plain.push(earlier.len() as u8);
+            match unsent {
+                None => plain.push(earlier.len() as u8),
+                Some(UnsentPast::Lost) => plain.push(earlier.len() as u8 + AFTER_LOST),
+                Some(UnsentPast::Undated(life)) => {
+                    plain.push(earlier.len() as u8 + AFTER_UNDATED);
+                    plain.put_varint(life.as_millis() as u64);
+                }
+            }
             for (boot, last) in earlier {
                 plain.extend(boot.0);
                 plain.put_varint(*last);
@@ -124,11 +149,17 @@ impl Whole {
             (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
         }
         let (seq, length) = (seq.unwrap_or(version), word.checked_sub(HAS_BOOTS).unwrap_or(word));
-        let mut earlier = (!is_latest).then(EarlierBoots::default);
+        let (mut earlier, mut unsent) = ((!is_latest).then(EarlierBoots::default), None);
         if word >= HAS_BOOTS {
-            let count = input.byte().filter(|count| usize::from(*count) <= MOST_BOOTS)?;
+            let byte = input.byte()?;
+            let count = Some(byte % AFTER_LOST).filter(|count| usize::from(*count) <= MOST_BOOTS)?;
+            unsent = match byte - count {
+                0 => None,
+                AFTER_LOST => Some(UnsentPast::Lost),
+                _ => Some(UnsentPast::Undated(Duration::from_millis(input.varint()?))),
+            };
             let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
-            earlier = (count > 0).then_some(boots);
+            earlier = (byte > 0).then_some(boots);
         }
         let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
         let id = RecordId { boot, seq, ..id };
@@ -136,6 +167,7 @@ impl Whole {
         (seq > 0).then_some(Self {
             record,
             earlier,
+            unsent,
             age_millis: age / 2,
             is_doubted: age % 2 == 1,
             is_ahead: length % 2 == 1,

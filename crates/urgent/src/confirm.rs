@@ -1,13 +1,14 @@
 //! Replication of time-sensitive records (P2).
 //!
-//! Listeners do not normally write these records to disk: that would cost a commit for each pose. An origin whose
-//! application waits for replication asks them to.
+//! An origin whose application waits for replication asks its listeners whether they have [logged](logging) the record. They log
+//! a brief one only then, or each pose would cost a commit.
 
 mod copies;
 mod far;
+mod handover;
 mod lapsed;
+mod logging;
 mod placement;
-mod refill;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
@@ -16,19 +17,18 @@ use std::time::Duration;
 use rille_link::Links;
 use rille_log::work::counted;
 use rille_store::Store;
-use rille_store::record::{MOST_OVERHEAD_BYTES, numbered_key, with_placement};
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
-use rille_wire::intervals::{Class, ms};
-use rille_wire::schema::BRIEF;
-use rille_wire::{CallId, Draft, Envelope, Item, Notice, Receipt, Record, RecordId, RunName};
+use rille_wire::intervals::ms;
+use rille_wire::{CallId, Draft, Envelope, Item, Notice, Receipt};
 
-pub use self::copies::ConfirmedCopies;
+pub use self::copies::LoggedCopies;
 use self::far::FarQuestion;
+pub use self::handover::{CopyHandovers, LoggedHandovers};
 use self::lapsed::LapsedRecords;
-use self::placement::{OpenParts, Placement};
-use super::feed::{Feed, Held};
-use super::sweep::Sweeper;
-use super::{Urgent, Whole, assemble};
+use self::logging::LoggedRecords;
+pub use self::placement::boots_of_copy;
+use super::Urgent;
+use super::feed::Held;
 
 /// How long an answer may take before the question is put again.
 const ASK_GAP: Duration = ms(100);
@@ -38,8 +38,6 @@ const FIRST_ASKED: usize = 2;
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 /// After this long a question goes by every radio, this often. The best one may have failed, which takes seconds to show.
 const DETOUR_GAP: Duration = ms(400);
-/// Records that have had no room are not measured again for this long.
-const ROOM_PAUSE: Duration = ms(1000);
 /// A version that has left is sought so many parts before the newest. A key that is further apart is not busy.
 const OLDER_VERSION_PARTS: usize = 1024;
 
@@ -58,27 +56,8 @@ pub struct Confirmations {
     pub(super) staged: Vec<Save>,
     /// Not yet reported, each with the time at which it became durable.
     pub(super) saved: Vec<(Save, Time)>,
-    /// The last record that was logged of each boot's stream, or of each key of a `latest` type.
-    logged: BTreeMap<(TypeId, NodeId, BootId, String), LoggedPart>,
-    sweeper: Sweeper<(TypeId, NodeId, BootId, String)>,
+    logged: LoggedRecords,
     pub(super) lapsed: LapsedRecords,
-}
-
-#[derive(Default)]
-struct LoggedPart {
-    rank: (u64, u64),
-    /// The boot of the feed that it was taken from.
-    feed: Option<BootId>,
-    /// By when it has expired, with a margin for the doubt about its age.
-    until: Time,
-}
-
-/// A record that has yet to be logged.
-struct UnsavedCopy {
-    /// The indices of its feed and its first part.
-    part: (usize, usize),
-    record: Record,
-    placement: Vec<u8>,
 }
 
 #[derive(PartialEq)]
@@ -113,10 +92,17 @@ impl Confirmations {
         self.waits.values().rev().any(|wait| !wait.is_over)
     }
 
+    /// Lets no answer count that is about the old parts of a stream which is sent anew, behind records that its sender may lack.
+    pub(super) fn forget_questions(&mut self, kind: TypeId) {
+        for wait in self.waits.values_mut().filter(|wait| wait.receipt.id.kind == kind) {
+            (wait.asked, wait.far) = Default::default();
+        }
+    }
+
     pub(super) fn sweep(&mut self, now: Time, store: &Store) {
         self.keepers = store.keeping_teammates();
         self.lapsed.sweep(now);
-        self.sweeper.retain(&mut self.logged, |_, logged| now < logged.until);
+        self.logged.sweep(now);
         self.saved.retain(|(save, at)| save.detour.is_none() || now < *at + DETOUR_GAP * 2);
     }
 
@@ -307,110 +293,6 @@ impl Urgent {
         }
     }
 
-    /// Logs a feed's record that starts with part `seq`, and for `all` the living records before it. Returns false if any is lacking,
-    /// or if they have no room.
-    fn log_asked(&mut self, now: Time, store: &mut Store, index: usize, seq: u64) -> bool {
-        if now < self.feeds[index].roomless_until {
-            return false;
-        }
-        let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
-        let Some(whole) = assemble(feed, seq) else { return false };
-        let Whole { record: asked, earlier, .. } = &whole;
-        let boots =
-            earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)).chain([asked.id.boot]);
-        let place = |record: &Record| (boots.clone().position(|boot| boot == record.id.boot), record.id.seq);
-        let mut records = Vec::new();
-        if !feed.is_latest && feed.frontier() <= seq {
-            if feed.waiting.contains_key(&seq) || !self.board.streams.has_reached(asked.id) {
-                return false;
-            }
-            // It has not waited for the survivors, which are in the feeds of earlier boots.
-            let precedes = |record: &Record| place(record).0.is_some() && place(record) < place(asked);
-            for (index, other) in
-                self.feeds.iter().enumerate().filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin))
-            {
-                if other.boot != boot {
-                    records
-                        .extend(unsaved(now, (index, other), u64::MAX).filter(|copy| precedes(&copy.record)));
-                }
-            }
-        }
-        // Lasting copies cannot be pruned for long, so they leave the room that this node's own writes and the transit need.
-        let kept =
-            if feed.is_lasting { store.room_kept_from(Class::Key) } else { store.room_kept_from_urgent() };
-        let (part, has_earlier) = ((index, feed.position(seq)), !records.is_empty());
-        if !feed.is_latest {
-            records.extend(unsaved(now, (index, feed), seq + 1));
-        } else if !feed.parts[part.1].saved {
-            records.push(UnsavedCopy {
-                part,
-                record: asked.clone(),
-                placement: self.place_value(part, &whole).encode(),
-            });
-        }
-        if has_earlier {
-            records.sort_by_key(|copy| place(&copy.record));
-        }
-        let size = |UnsavedCopy { record, placement, .. }: &UnsavedCopy| {
-            record.key.len() + placement.len() + record.payload.len() + MOST_OVERHEAD_BYTES
-        };
-        let bytes: usize = records.iter().map(size).sum();
-        if bytes as u64 > store.disk_room().saturating_sub(kept) {
-            self.feeds[index].roomless_until = now + ROOM_PAUSE;
-            return false;
-        }
-        records.into_iter().for_each(|copy| self.log_once(now, store, copy));
-        let feed = &mut self.feeds[index];
-        if !feed.is_latest && feed.frontier() <= seq {
-            feed.logged_early.get_or_insert(seq);
-        }
-        true
-    }
-
-    /// Logs a record again once the survivors ahead of it have come. A restart would otherwise leave a hole of unknown age there.
-    pub(super) fn place_early_copies(&mut self, now: Time, store: &mut Store) {
-        for index in 0..self.feeds.len() {
-            let feed = &mut self.feeds[index];
-            let frontier = feed.frontier();
-            if let Some(seq) = feed.logged_early.take_if(|seq| *seq < frontier)
-                && let Some(parts) = feed.record_at(seq)
-            {
-                feed.parts[parts.start].saved = false;
-                self.log_asked(now, store, index, seq);
-            }
-        }
-    }
-
-    /// Logs a record, unless it has been from another feed. One that a feed has anew is logged again, since its old parts are dead.
-    fn log_once(
-        &mut self,
-        now: Time,
-        store: &mut Store,
-        UnsavedCopy { part, record, placement }: UnsavedCopy,
-    ) {
-        let (RecordId { kind, origin, boot, .. }, feed) = (record.id, &mut self.feeds[part.0]);
-        feed.parts[part.1].saved = true;
-        let key = if feed.is_latest { &record.key[..] } else { "" };
-        let logged = self.confirmations.logged.entry((kind, origin, boot, key.to_owned())).or_default();
-        // It shows what the feed's next record follows, which after a disk fault that one's number does not.
-        let is_last_survivor = feed.parts[part.1].seq + feed.parts[part.1].count == feed.survivors_end;
-        let is_repeat = match feed.is_latest {
-            true => logged.rank == rank(&record),
-            false => logged.rank >= rank(&record) && logged.feed != Some(feed.boot) && !is_last_survivor,
-        };
-        if !is_repeat {
-            // A copy behind a hole does not say when that is dead, so it spares no later one.
-            if feed.is_latest || feed.parts[part.1].seq < feed.frontier() {
-                (logged.rank, logged.feed) = (rank(&record), Some(feed.boot));
-            }
-            logged.until = logged.until.max(record.expires.unwrap_or(Time::ZERO) + BRIEF);
-            let key = if feed.is_latest { record.key } else { numbered_key(&record.key, record.id.seq) };
-            let (run, expiry) = (store.guest_run(RunName { kind, origin, boot }), self.limits(kind).expiry);
-            self.copies.note(now, &mut self.boots, store, run, expiry);
-            store.append(run, &with_placement(&key, record.version, &placement, &record.payload));
-        }
-    }
-
     /// Takes a listener's word that it has fsynced the own record that starts with part `seq`.
     pub fn saved(
         &mut self,
@@ -430,22 +312,4 @@ impl Urgent {
             !answered
         });
     }
-}
-
-/// Orders the records of a boot.
-fn rank(record: &Record) -> (u64, u64) {
-    (record.version, record.id.seq)
-}
-
-/// The whole records of a stream's feed before part `end` that are not marked as saved.
-fn unsaved(now: Time, (index, feed): (usize, &Feed), end: u64) -> impl Iterator<Item = UnsavedCopy> {
-    let mut open = OpenParts::default();
-    feed.parts.range(..feed.position(end)).enumerate().filter_map(move |(position, part)| {
-        let copy = (!part.saved).then(|| assemble(feed, part.seq)).flatten().and_then(|whole| {
-            let placement = Placement::in_stream(feed, position, &whole, &open)?.encode();
-            Some(UnsavedCopy { part: (index, position), record: whole.record, placement })
-        });
-        open.pass(now, feed, part);
-        copy
-    })
 }

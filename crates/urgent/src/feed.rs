@@ -56,6 +56,8 @@ pub struct Feed {
     pub has_ended: bool,
     /// The earlier boots whose survivors have come in it, or that its records name.
     pub follows: BTreeSet<BootId>,
+    /// Whether any of its records has said that it may follow a disk fault.
+    pub follows_fault: bool,
     /// Its type's limit of [hops](super::hops), and how many of them its newest part had left here.
     pub hops: Option<u8>,
     pub hops_left: u8,
@@ -73,10 +75,8 @@ pub struct Feed {
     newest: BTreeMap<String, (u64, u64)>,
     sweeper: Sweeper<String>,
     pub bases: Bases,
-    /// Until when none of its records is logged, since the last had no room.
-    pub roomless_until: Time,
-    /// The first part of a record that was logged before the survivors ahead of it had all come.
-    pub logged_early: Option<u64>,
+    /// The first parts of the records that were logged just behind a hole.
+    pub logged_early: BTreeSet<u64>,
     /// The first parts of the [restored copies](super::confirm) behind a hole, each with the time by which all before it is dead.
     pub dying_holes: BTreeMap<u64, Time>,
     /// The first part after the [survivors](super::survivors) that are here.
@@ -189,6 +189,7 @@ impl Feed {
             drained: NodeSet::EMPTY,
             has_ended: false,
             follows: BTreeSet::new(),
+            follows_fault: false,
             hops: def.limits.and_then(|limits| limits.hops),
             hops_left: 0,
             expiry_margin: def.limits.map_or(Duration::ZERO, |limits| limits.expiry / EXPIRY_MARGIN_DIVISOR),
@@ -200,8 +201,7 @@ impl Feed {
             newest: BTreeMap::new(),
             sweeper: Sweeper::default(),
             bases: Bases::default(),
-            roomless_until: Time::ZERO,
-            logged_early: None,
+            logged_early: BTreeSet::new(),
             dying_holes: BTreeMap::new(),
             survivors_end: 0,
             youngest: i64::MIN,
@@ -246,7 +246,7 @@ impl Feed {
         (self.is_current || self.is_latest || self.is_lasting) && !self.parts.is_empty()
     }
 
-    /// Whether its boot is not the origin's, but that of a node which has [confirmed](super::confirm) these values. It is never current.
+    /// Whether its boot is not the origin's, but stands for that of a node which has [logged](super::confirm) these values. It is never current.
     pub fn is_copied(&self) -> bool {
         self.top() >= FIRST_COPIED_PART
     }
@@ -614,6 +614,7 @@ impl Feed {
         self.bounds = self.find_bounds();
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
+        self.logged_early = self.logged_early.split_off(&oldest);
         self.unshown.retain(|first| *first >= oldest);
         self.sweeper.retain(&mut self.newest, |_, (_, first)| *first >= oldest);
     }

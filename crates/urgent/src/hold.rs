@@ -142,6 +142,10 @@ impl ValueHold {
         self.names.begin(store, None);
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        self.stage == ValueStage::Ended
+    }
+
     fn save(&self, store: &mut Store) {
         store.save(Section::UrgentHold, &[], &self.first_version);
         self.finals.iter().for_each(|(key, floor)| store.save(Section::UrgentHold, key, floor));

@@ -5,6 +5,8 @@
 //! - A node whose living records wait behind a hole asks who is *drained*. A neighbour answers once the asker has all that it can
 //!   send, with itself and the nodes that it has been told of. The records follow a gap only when those include a later boot of their
 //!   origin, and every voter and member. A timeout would lose those before them whenever a holder is out of range.
+//!   The same goes for [undated](super::undated) records.
+//! - While a demoted node hands over, neighbours say how far its records have [spread](super::confirm).
 //!
 //! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
 
@@ -80,8 +82,10 @@ impl Urgent {
 
     fn begin_rounds(&mut self, now: Time, store: &Store, links: &Links) {
         if now >= self.inquiries.holes_at {
-            let holes = self.holes(now, links).map(PastItem::Hole).collect();
-            self.inquiries.holes_at = now + self.inquire(links, holes).max(HOLE_PAUSE);
+            let holes = self.holes(now, links).map(|name| (name, 0)).chain(self.undated_questions());
+            let holes = holes.map(|(name, hops)| PastItem::Hole(name, hops));
+            let items = holes.chain(self.handover_items(now, links)).collect();
+            self.inquiries.holes_at = now + self.inquire(links, items).max(HOLE_PAUSE);
         }
         let last = self.inquiries.dates_asked_at;
         let is_due = |node| now - last >= (last - links.session(node).opened_at).min(LONGEST_DATE_PAUSE);
@@ -113,7 +117,9 @@ impl Urgent {
             |feed: &Feed| links.heard.contains(feed.origin) && links.session(feed.origin).boot == feed.boot;
         let feeds = self.active_feeds().map(|(_, feed)| feed);
         feeds
-            .filter(move |feed| feed.is_stuck(now) && !feed.has_ended && !is_running(feed))
+            .filter(move |feed| {
+                feed.is_stuck(now) && !feed.has_ended && !feed.has_survived && !is_running(feed)
+            })
             .map(|&Feed { kind, origin, boot, .. }| FeedName { kind, origin, boot })
     }
 
@@ -139,7 +145,9 @@ impl Urgent {
                 self.dating.learn(boot, date.then(self.dating.of_session(from, session)));
             }
             PastItem::Clock(_) => {}
-            PastItem::Hole(feed) => {
+            PastItem::Handover(state) => self.take_handover(now, links, from, state),
+            PastItem::Hole(feed, hops) => {
+                ours(feed).into_iter().for_each(|feed| self.undated_records.pass_on(now, feed, hops));
                 // A node that has just met its teammates may yet date what is missing.
                 let has_met = now > session.heard_since + PATIENCE;
                 if let Some(feed) = ours(feed).filter(|_| has_met)
@@ -151,10 +159,11 @@ impl Urgent {
                 }
             }
             PastItem::Drained { feed, node, nodes } => {
-                if let Some(FeedName { kind, origin, boot }) = ours(feed).filter(|_| node == self.me)
-                    && let Ok(index) = self.find_feed(kind, origin, boot)
-                {
-                    self.feeds[index].drained |= nodes;
+                if let Some(name @ FeedName { kind, origin, boot }) = ours(feed).filter(|_| node == self.me) {
+                    self.undated_records.take_drained(name, nodes);
+                    if let Ok(index) = self.find_feed(kind, origin, boot) {
+                        self.feeds[index].drained |= nodes;
+                    }
                 }
             }
         }
@@ -165,18 +174,24 @@ impl Urgent {
         &self,
         now: Time,
         links: &Links,
-        FeedName { kind, origin, boot }: FeedName,
+        name @ FeedName { kind, origin, boot }: FeedName,
         node: NodeId,
     ) -> Option<NodeSet> {
-        let told =
-            self.find_feed(kind, origin, boot).map_or(NodeSet::EMPTY, |index| self.feeds[index].drained);
+        let told = match self.find_feed(kind, origin, boot) {
+            // No teammate has a living record that an origin which can date them does not send.
+            _ if origin == self.me && self.undated_records.has_dated(kind, boot) => {
+                self.schema.team.everyone()
+            }
+            Ok(index) => self.feeds[index].drained,
+            Err(_) => NodeSet::EMPTY,
+        };
         let of_stream = self
             .active_feeds()
             .filter(|(_, feed)| (feed.kind, feed.origin) == (kind, origin) && feed.is_of_use_to(links, node));
         let has_all =
             of_stream.flat_map(|(_, feed)| feed.owed(now, node, 0)).all(|(_, part)| part.is_young(now));
         (has_all && boot != self.boot && !self.revivals.has(kind) && !self.revivals.has_copies)
-            .then(|| told | NodeSet::of(self.me))
+            .then(|| told | self.undated_records.drained(name) | NodeSet::of(self.me))
     }
 
     fn tell_date(&mut self, boot: BootId, node: NodeId) {

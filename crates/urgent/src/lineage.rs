@@ -45,6 +45,7 @@ pub struct OwnBoots {
     /// For each type, oldest first.
     writers: BTreeMap<TypeId, Vec<WritingBoot>>,
     unsaved: BTreeSet<TypeId>,
+    has_had_fault: bool,
     /// Those that have been listed for their survivors' sake.
     adopted: BTreeSet<(TypeId, BootId)>,
     /// When this boot began, and the running time then.
@@ -86,6 +87,7 @@ impl OwnBoots {
             last_deadline: writers.values().flatten().map(|it| it.expired_by).max().unwrap_or_default(),
             writers,
             unsaved: BTreeSet::new(),
+            has_had_fault: store.load(Section::UrgentBoots, HAD_FAULT) == Some(true),
             adopted: BTreeSet::new(),
             start: (now, running_time),
             saved_running_time: running_time,
@@ -103,9 +105,14 @@ impl OwnBoots {
     pub fn first_count(&self, store: &Store, kind: TypeId) -> u64 {
         match store.load_extended::<Vec<WritingBoot>, bool>(Section::UrgentBoots, &store.type_prefix(kind)) {
             Some((writers, has_fault)) => u64::from(has_fault || writers.is_empty()),
-            None if store.load(Section::UrgentBoots, HAD_FAULT) == Some(true) => 1,
+            None if self.has_had_fault => 1,
             None => old_numbers::first_count(store, kind),
         }
+    }
+
+    /// Whether an own record may be the first after a disk fault.
+    pub(super) fn may_follow_fault(&self, id: RecordId) -> bool {
+        self.has_had_fault && id.seq == 2
     }
 
     /// How long this boot must wait to write a type, if that would make too many boots with living records.

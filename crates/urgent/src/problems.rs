@@ -40,6 +40,16 @@ impl Urgent {
                 Sign::ExpiredHere => format!("Records of {kind:?} expire on their way from {nodes}. {too_short}"),
             }
         });
-        thinned.chain(refused).chain(late)
+        let handover = self.handovers.awaited().map(|nodes| {
+            let until = match nodes.is_empty() {
+                true => "they have expired".to_owned(),
+                false => format!("they are on the disks of {}", self.schema.names(nodes)),
+            };
+            format!(
+                "This node is no voter or member any more, but may have the only second copy of time-sensitive \
+                 records. Keep it running and in range until {until}."
+            )
+        });
+        thinned.chain(refused).chain(late).chain(handover)
     }
 }

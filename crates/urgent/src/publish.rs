@@ -167,6 +167,13 @@ impl Urgent {
         }
     }
 
+    /// Prepares a new record of this node's for its feed.
+    pub fn coder(&self, now: Time, record: &Record, is_ahead: bool) -> Coder {
+        let earlier = self.boots.before(now, record.id);
+        let past = (earlier.as_ref(), self.unsent_past(record, earlier.as_ref()));
+        Coder::new(&self.schema[record.id.kind], record, past, is_ahead)
+    }
+
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
     pub fn publish(&mut self, now: Time, mut record: Record, coder: Option<Coder>, mut born: Time) {
         if self.suspends.follow(born) {

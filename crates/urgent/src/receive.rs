@@ -9,6 +9,7 @@ use rille_store::values::clock::Stamp;
 use rille_types::{Policy, Time};
 use rille_wire::{Coding, Envelope, Part, Record};
 
+use super::coder::UnsentPast;
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
 use super::{DEADLINE, Post, Urgent, Whole, assemble, coding};
@@ -104,10 +105,12 @@ impl Urgent {
         is_from_origin: bool,
     ) {
         let feed = &mut self.feeds[index];
-        if let Some(Whole { record, age_millis, earlier, .. }) = &whole {
+        if let Some(whole @ Whole { record, age_millis, earlier, unsent, .. }) = &whole {
             let Held { born, count, .. } = feed.parts[feed.position(first)];
             feed.youngest = feed.youngest.max(born.saturating_add_unsigned(age_millis.saturating_mul(1000)));
             feed.follows.extend(earlier.iter().flat_map(|earlier| earlier.iter().map(|(boot, _)| *boot)));
+            feed.follows_fault |= *unsent == Some(UnsentPast::Lost);
+            self.note_undated(whole, born);
             self.choose_current(index, is_from_origin);
             self.feeds[index].identify(first, record.id);
             if record.id.boot != self.feeds[index].boot {

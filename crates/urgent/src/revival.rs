@@ -32,7 +32,7 @@ const STEP_GAP: Duration = ms(8);
 #[derive(Default)]
 pub struct Revivals {
     types: BTreeMap<TypeId, Revival>,
-    /// Whether [confirmed copies](super::confirm) of teammates' records may be ready for a step.
+    /// Whether [copies](super::confirm) from the log may be ready for a step.
     pub(super) has_copies: bool,
     next_step: Time,
 }
@@ -100,6 +100,7 @@ impl Urgent {
             revival.is_outdated = true;
             return;
         }
+        self.undated_records.forget_own(kind);
         let unread = store.find_survivors(now, kind, |clock, time| self.dating.earliest(clock, time));
         if !unread.is_empty() {
             self.level.forget_questions();
@@ -107,7 +108,7 @@ impl Urgent {
         }
     }
 
-    /// Has the next step look for confirmed copies that have become ready.
+    /// Has the next step look for logged copies that have become ready.
     pub(super) fn begin_restoring(&mut self) {
         self.revivals.has_copies = !self.copies.unread_kinds().is_empty();
         if self.revivals.has_copies {
@@ -176,7 +177,8 @@ impl Urgent {
                 revival.next_part = part.seq + 1;
                 let whole = assemble(own, part.seq).filter(|_| part.is_live(now));
                 let Some(Whole { record, earlier, is_ahead, .. }) = whole else { return Some(0) };
-                let coder = Coder::new(&self.schema[kind], &record, earlier.as_ref(), is_ahead);
+                let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));
+                let coder = Coder::new(&self.schema[kind], &record, past, is_ahead);
                 let bytes = record.payload.len();
                 revival.taken_back.push_back((
                     part.arrived,
@@ -208,6 +210,7 @@ impl Urgent {
                     own.bury(0..own.top());
                     own.sweep(now);
                 }
+                self.confirmations.forget_questions(kind);
                 RevivalStage::Publishing
             }
             RevivalStage::Publishing | RevivalStage::Done => RevivalStage::Done,
@@ -245,6 +248,8 @@ impl Urgent {
             }
             revival.has_new |= self.is_unsent(revival, &record);
             revival.living.push_back((record, born));
+        } else if self.schema[kind].policy == Policy::All && age != SurvivorAge::Expired {
+            self.undated_records.note_own(&record);
         }
         Some(bytes)
     }
@@ -274,8 +279,8 @@ impl Urgent {
         let earlier = self.boots.before(now, record.id);
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
             let age = Duration::from_micros((self.born.0 as i64 - born).max(0) as u64);
-            let coder =
-                Coder::of_survivor(def, &record, earlier.as_ref(), age, self.doubts.covers(record.id));
+            let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));
+            let coder = Coder::of_survivor(def, &record, past, age, self.doubts.covers(record.id));
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.
             self.add_to_feed(now - DEADLINE, Outgoing { record: record.clone(), coder, born, since });

@@ -66,6 +66,12 @@ impl StreamIndex {
         self.lasts.get(&(id.kind, id.origin, id.boot)).is_some_and(|(last, _)| last.seq >= id.seq)
     }
 
+    /// The boots of a stream that have had a record posted in order.
+    pub fn boots(&self, kind: TypeId, origin: NodeId) -> impl Iterator<Item = BootId> {
+        let [first, last] = [[0; 6], [u8::MAX; 6]].map(|boot| (kind, origin, BootId(boot)));
+        counted(self.lasts.range(first..=last)).map(|((.., boot), _)| *boot)
+    }
+
     /// The last boot of each stream.
     pub fn heads(&self) -> impl Iterator<Item = (TypeId, NodeId, BootId)> {
         self.heads.iter().map(|(&(kind, origin), boot)| (kind, origin, *boot))

@@ -12,3 +12,7 @@ Waiting without that word also delayed a record whose predecessor had only expir
 **Cost.** Such records come 1.5 s after the last of the earlier ones. A fresh record ends the wait, and so still comes first.
 
 **Test.** `a_returning_node_gets_the_records_that_their_origin_has_lost_before_its_later_ones`, and the script of this name.
+
+**That fix was incomplete.** Without broadcast the first record came before any word of the other feed, so a refilled node gave 1, 0, 2. A replay kept that order for good.
+A record now says itself that it may be the first after a fault, and the neighbours' word is gone. A subscriber that begins a boot first gets the older records of boots that nobody names.
+The test is `no_history_of_lost_disks_and_restarts_loses_a_record`, whose seed 2 failed.

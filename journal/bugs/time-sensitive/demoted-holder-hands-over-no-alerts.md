@@ -6,8 +6,10 @@
 
 **Cause.** A handover counts only bulk runs, and a copy is logged only when a wait asks for it.
 
-**Fix.** None tried. The demoted node would have to ask a voter or member to log its copies, and hand over only then.
+**Fix.** [Every voter and member logs every lasting record](../../durable-records.md), and the handover waits for their word.
 
-**Cost.** None.
+**New on the wire.** The item `Handover`. A feed's acknowledgements mean memory and reach only neighbours, and a probe names one record of the asker's own.
 
-**Test.** `demoted-holder-hands-over-no-alerts`, which is expected to fail.
+**Cost.** About 6 bytes every 2 s for each open handover, and one commit on each voter and member.
+
+**Tests.** `urgent/air/handovers.rs`, and the script of this name.

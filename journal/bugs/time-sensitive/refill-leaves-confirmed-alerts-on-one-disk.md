@@ -8,8 +8,10 @@
 
 **Fix.** A voter or member that starts on a faulty disk logs its teammates' lasting records from before that boot, while it has room to spare.
 
-**Still open.** An origin logs none of its own. A run under its name is taken for what its disk has written, so it needs another place for them. Nor does a later boot go on logging: after a power cut it cannot tell which records are from before the fault.
+**Replaced** by [one rule for all lasting records](../../durable-records.md), which closes the following.
+
+**What had stayed open.** An origin logs none of its own. A run under its name is taken for what its disk has written, so it needs another place for them. Nor does a later boot go on logging: after a power cut it cannot tell which records are from before the fault.
 
 **Cost.** After a fault or a false alarm, the room of those records until they expire. They show in an export, and the values cross once more after the next restart.
 
-**Test.** `a_refilled_holder_has_its_copies_on_its_disk_again`, and the script of this name. `a_refilled_origin_has_its_confirmed_records_on_its_disk_again` is expected to fail.
+**Test.** `a_refilled_holder_has_its_copies_on_its_disk_again`, and the script of this name.

@@ -59,6 +59,18 @@ class Node(lab.Node):
     def status(self) -> dict:
         return json.loads(self.call("status", "--json").stdout or "{}")
 
+    def export(self) -> list[str]:
+        """The payloads and gaps on the stopped node's disk."""
+        return [
+            json.loads(line).get("text", "gap")
+            for line in subprocess.check_output([RILLE, "export", self.dir]).splitlines()
+        ]
+
+
+def texts(subscription, quiet: float = 2.0) -> list[str]:
+    """The payloads and gaps that come until there is none for `quiet` seconds."""
+    return [getattr(event, "payload", b"gap").decode() for event in lab.drain(subscription, quiet)]
+
 
 def kind(name: str, policy: str, urgency: str, **more: object) -> str:
     return f'[[type]]\nname = "{name}"\npolicy = "{policy}"\nurgency = "{urgency}"\n' + "".join(

@@ -14,7 +14,7 @@ use rille_types::{NodeSet, Time};
 use rille_wire::{Draft, Item};
 
 use super::gossip::Untold;
-use crate::Context;
+use crate::{Bulk, Context};
 
 /// A team with demoted nodes repeats its handovers this often, in four bytes or so.
 const GAP: Duration = Duration::from_secs(4);
@@ -27,14 +27,21 @@ pub struct Handovers {
     repeat_at: Time,
 }
 
+impl Bulk {
+    /// `has_last_copies`: whether this node may still be the only second disk of a time-sensitive record.
+    pub fn tend_handovers(&mut self, cx: &mut Context, has_last_copies: bool) {
+        self.handovers.tend(cx, has_last_copies);
+    }
+}
+
 impl Handovers {
-    pub fn tend(&mut self, cx: &mut Context) {
+    fn tend(&mut self, cx: &mut Context, has_last_copies: bool) {
         let (me, store) = (NodeSet::of(cx.store.me), &mut *cx.store);
         let roster = store.roster_number();
         if (store.demoted() - store.handed_over()).covers(me) {
             self.own.take_if(|(number, _)| *number != roster);
             let (_, had) = self.own.get_or_insert_with(|| (roster, second_copies(store)));
-            if had.iter().all(|&(no, end)| is_kept_twice(store, no, end)) {
+            if !has_last_copies && had.iter().all(|&(no, end)| is_kept_twice(store, no, end)) {
                 store.note_handovers(roster, me);
                 self.repeat_at = cx.now;
             }

@@ -372,7 +372,9 @@ impl Node {
             self.urgent.reports.set_waiting(now, &owed);
             self.bulk.measure_progress(now, &self.store, &self.links, |node| owed[node] != [0; 2]);
         }
+        let has_last_copies = self.urgent.has_last_copies();
         let (bulk, mut cx) = self.bulk(now);
+        bulk.tend_handovers(&mut cx, has_last_copies);
         bulk.tick(&mut cx);
         self.place_waits();
         self.retry_wants();

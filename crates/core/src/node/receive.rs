@@ -139,7 +139,6 @@ impl Node {
             self.take_greeting(now, from, echo.greeting);
             self.urgent.take_echo(from, self.links[radio].session(from));
         }
-        self.urgent.note_near_feeds(self.links[radio].session(from), items);
         let mut full = None;
         for item in items {
             match item {

@@ -426,8 +426,7 @@ impl Node {
         let (id, (no, place)) = (*id, write.places.back().expect("the record's place"));
         self.store.note_birth(now, id, (*no, place.end - size), born);
         record.expires = Some(self.urgent.expires(id.kind, born.0 as i64));
-        let earlier = self.urgent.boots.before(now, id);
-        let coder = stamp.map(|stamp| Coder::new(def, &record, earlier.as_ref(), stamp.is_ahead));
+        let coder = stamp.map(|stamp| self.urgent.coder(now, &record, stamp.is_ahead));
         write.urgent.push((record, coder, born));
         id
     }

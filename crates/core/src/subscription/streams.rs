@@ -4,7 +4,7 @@
 //! lives and is beyond its boot's mark.
 //!
 //! Invariants:
-//! - No record is given while a due one precedes it. A lost disk's records are not named, and may come after later ones. They say so.
+//! - No record is given while a due one precedes it. A lost disk's records go by their ages, and say so if they come after later ones.
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
@@ -45,12 +45,8 @@ impl StreamCursor {
 
     /// The next event on the way to a post. `None` if the subscriber is past it, or must wait.
     pub fn next(&mut self, now: Time, board: &Board, dead: &mut DeadMarks, goal: &Post) -> Option<Event> {
-        let mut post = self.first_due(now, board, goal.record.id)?;
-        // No honest record names a later boot, and a bound keeps any other from making a circle.
-        for _ in 0..MOST_LIVING_BOOTS {
-            let Some(earlier) = named(post).find_map(|end| self.first_due(now, board, end)) else { break };
-            post = earlier;
-        }
+        let post = self.first_named(now, board, self.first_due(now, board, goal.record.id)?);
+        let post = self.first_of_earlier_disk(now, board, post).unwrap_or(post);
         let id = post.record.id;
         let event = match self.gap_before(board, post) {
             Some(_) if post.is_early && goal.is_early => {
@@ -72,6 +68,26 @@ impl StreamCursor {
         self.dropped.drain(..self.dropped.len().saturating_sub(MOST_DROPPED));
         self.marks.advance(&event);
         Some(event)
+    }
+
+    /// The first due record among a post and those of the boots that it follows.
+    fn first_named<'a>(&self, now: Time, board: &'a Board, mut post: &'a Post) -> &'a Post {
+        // No honest record names a later boot, and a bound keeps any other from making a circle.
+        for _ in 0..MOST_LIVING_BOOTS {
+            let Some(earlier) = named(post).find_map(|end| self.first_due(now, board, end)) else { break };
+            post = earlier;
+        }
+        post
+    }
+
+    /// The due record to give before a boot's first, if an older one is here that has come later. No record names a lost disk's boots.
+    fn first_of_earlier_disk<'a>(&self, now: Time, board: &'a Board, post: &Post) -> Option<&'a Post> {
+        let id = Some(post.record.id).filter(|id| self.seq(*id).is_none())?;
+        let others = board.streams.boots(id.kind, id.origin).filter(|boot| *boot != id.boot);
+        let firsts =
+            others.filter_map(|boot| self.first_due(now, board, RecordId { boot, seq: u64::MAX, ..id }));
+        let oldest = firsts.filter(|other| !other.is_early).min_by_key(|other| other.record.expires)?;
+        Some(self.first_named(now, board, oldest)).filter(|other| other.record.expires < post.record.expires)
     }
 
     /// The next event for an early record that no gap keeps back any more.

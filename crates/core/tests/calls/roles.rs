@@ -14,7 +14,7 @@ use crate::deltas::{noise, versions};
 use crate::team::*;
 
 /// A team that has met, with a budget for every node.
-fn team_of(roles: &[Role], disk_budget: Option<u64>) -> Script {
+pub fn team_of(roles: &[Role], disk_budget: Option<u64>) -> Script {
     let mut team = Script::new(roles.len(), disk_budget);
     team.team.roles = roles.iter().copied().collect();
     for node in 0..roles.len() {
@@ -33,7 +33,7 @@ fn give_budget(team: &mut Script, node: usize) {
     team.run(3);
 }
 
-fn give_role(team: &mut Script, node: u8, role: Role) {
+pub fn give_role(team: &mut Script, node: u8, role: Role) {
     let change = Change { roles: vec![(NodeId(node), role)], ..Change::default() };
     assert_eq!(answer(team, 0, Request::Change(change)), Some(Outcome::Done));
 }

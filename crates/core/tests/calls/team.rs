@@ -173,17 +173,23 @@ impl Script {
         self.restart(node);
     }
 
-    /// Flips a bit where `bytes` first stand on a node's disk.
-    pub fn damage_first(&self, node: usize, bytes: &[u8]) {
-        let disk = &self.disks[node];
-        let find = |name: String| {
+    /// The files and positions at which `bytes` stand on a node's disk.
+    pub fn find_on_disk(&self, node: usize, bytes: &[u8]) -> Vec<(String, u64)> {
+        let (disk, mut found) = (&self.disks[node], Vec::new());
+        for name in disk.list().unwrap() {
             let file = disk.open(&name).unwrap();
             let mut content = vec![0; file.size().unwrap() as usize];
             file.read_at(0, &mut content).unwrap();
-            Some((name, content.windows(bytes.len()).position(|window| window == bytes)?))
-        };
-        let (name, position) = disk.list().unwrap().into_iter().find_map(find).unwrap();
-        disk.flip_bits(&name, position as u64, 1).unwrap();
+            let places = (0..).zip(content.windows(bytes.len())).filter(|(_, window)| *window == bytes);
+            found.extend(places.map(|(position, _)| (name.clone(), position)));
+        }
+        found
+    }
+
+    /// Flips a bit where `bytes` first stand on a node's disk.
+    pub fn damage_first(&self, node: usize, bytes: &[u8]) {
+        let (name, position) = &self.find_on_disk(node, bytes)[0];
+        self.disks[node].flip_bits(name, *position, 1).unwrap();
     }
 
     /// Makes reads of these bytes fail in each of a node's segments, until they are mended.

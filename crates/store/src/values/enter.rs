@@ -251,8 +251,13 @@ impl Store {
     }
 
     /// Names this boot's proxy runs. Under its own name, a copy of an own value would pass for a new write.
-    fn proxy_boot(&self) -> BootId {
+    pub fn proxy_boot(&self) -> BootId {
         BootId(self.boot.0.map(|byte| !byte))
+    }
+
+    /// This boot's proxy run in a stream.
+    pub fn proxy_run(&mut self, kind: TypeId, origin: NodeId) -> RunNo {
+        self.meet(RunName { kind, origin, boot: self.proxy_boot() }, Ancestry::Proxy)
     }
 
     /// Appends a record to this boot's proxy run in the stream of run `of`.
@@ -261,7 +266,7 @@ impl Store {
     }
 
     pub(super) fn append_to_proxy_of(&mut self, kind: TypeId, origin: NodeId, content: &Content) -> Current {
-        let no = self.meet(RunName { kind, origin, boot: self.proxy_boot() }, Ancestry::Proxy);
+        let no = self.proxy_run(kind, origin);
         let start = self[no].end;
         self.append(no, content);
         Current { version: content.version.into(), run: no, start, end: self[no].end }

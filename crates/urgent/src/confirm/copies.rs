@@ -1,4 +1,4 @@
-//! Lets the confirmed copies of teammates' records outlast a restart (P2).
+//! Lets the copies that a node has [logged](super::logging) outlast a restart (P2).
 //!
 //! Each copy is logged with its [placement](super::placement), and a note says on which clock that counts. The next boot puts the
 //! copies back into their feeds, after a power cut once that clock is [dated](crate::dating). Until then their ages are
@@ -14,8 +14,9 @@ use rille_link::clock::SUSPEND_ERROR;
 use rille_log::{RunNo, work};
 use rille_store::record::take_placement;
 use rille_store::runs::reader::{Reader, Step};
-use rille_store::{Section, Stage, Store};
+use rille_store::{Section, Store};
 use rille_types::{NodeId, Time, TypeId};
+use rille_wire::schema::BRIEF;
 use serde::{Deserialize, Serialize};
 
 use super::placement::Placement;
@@ -29,15 +30,13 @@ const KEY: &[u8] = &[3];
 /// The copies that are logged within this share of a lifetime have one note.
 const SLICES: u32 = 4;
 
-pub struct ConfirmedCopies {
+pub struct LoggedCopies {
     clock: Option<u64>,
     /// Oldest first.
     notes: Vec<CopyNote>,
     reader: Reader,
     /// The number of the next part in this boot's [feeds of copies](crate::feed::Feed::is_copied).
     pub(super) next_part: u64,
-    /// Whether this boot has begun on a disk that is behind.
-    pub(super) may_be_lost: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +60,7 @@ struct UnreadCopies {
     bytes: Range<u64>,
 }
 
-impl ConfirmedCopies {
+impl LoggedCopies {
     /// Must come before the clocks are loaded. A damaged disk dates no copy, since a note could cover those of a lost one.
     pub fn load(store: &mut Store, clock: Option<u64>) -> Self {
         let mut notes: Vec<CopyNote> = store.load(Section::UrgentBoots, KEY).unwrap_or_default();
@@ -76,9 +75,7 @@ impl ConfirmedCopies {
                 note.unread = Some(UnreadCopies { kind: run.name.kind, origin: run.name.origin, bytes });
             }
         }
-        let may_be_lost = store.first_stage() == Some(Stage::Behind);
-        let copies =
-            Self { clock, notes, reader: Reader::default(), next_part: FIRST_COPIED_PART, may_be_lost };
+        let copies = Self { clock, notes, reader: Reader::default(), next_part: FIRST_COPIED_PART };
         copies.save(store);
         copies
     }
@@ -94,6 +91,11 @@ impl ConfirmedCopies {
     /// The types of which earlier boots' copies have yet to be read.
     pub fn unread_kinds(&self) -> BTreeSet<TypeId> {
         self.notes.iter().filter_map(|note| Some(note.unread.as_ref()?.kind)).collect()
+    }
+
+    /// Whether any copy of a lasting record may still live.
+    pub fn has_lasting(&self) -> bool {
+        self.notes.iter().any(|note| note.life > BRIEF)
     }
 
     /// Stages that a copy which lives for `life` is about to be added to a run.

@@ -1,8 +1,8 @@
-//! Says where a [confirmed copy](super::copies) belongs, and puts it there after a restart.
+//! Says where a [copy](super::copies) belongs, and puts it there after a restart.
 //!
 //! A stream's record goes back to its parts in its origin's feed, so that it keeps its order, and no node that has it is sent it again.
-//! Values are confirmed one by one, and would leave holes between them that nobody can fill. So they go to a
-//! [feed of copies](Feed::is_copied) under the holder's boot.
+//! Values are logged one by one, and would leave holes between them that nobody can fill. So they go to a
+//! [feed of copies](Feed::is_copied) under the holder's proxy boot, since they may be its own.
 //!
 //! Invariant: a part that is put back has the bytes that every other holder has, and none that may live is called dead.
 
@@ -11,12 +11,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rille_store::Store;
 use rille_types::{BootId, NodeId, Time, TypeId};
-use rille_wire::Coding;
+use rille_wire::{Coding, RecordId};
 use serde::{Deserialize, Serialize};
 
 use crate::feed::{Feed, Held};
 use crate::receive::Word;
-use crate::{Coder, Urgent, Whole, assemble, coding};
+use crate::{Coder, EarlierBoots, Urgent, Whole, assemble, coding};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Placement {
@@ -36,6 +36,9 @@ pub(super) struct Placement {
     pub is_coded: bool,
     /// If it has several parts, their size and the checksum of them all.
     pub cut: Option<(usize, u32)>,
+    /// Whether no part that may live lies between it and a hole.
+    #[serde(skip)]
+    pub follows_hole: bool,
 }
 
 /// Follows a stream's parts from the oldest, to tell which before each are dead.
@@ -63,8 +66,8 @@ impl Placement {
         // What lies in a hole is unknown. So is what precedes the old copy of a record that has been sent anew.
         let known_from = if head.superseded { first } else { feed.known_from(first) };
         let (oldest, newest, youngest) = open.seen.map_or((first, 0, born), |(a, b, born)| (a, b + 1, born));
-        let (oldest, youngest) =
-            if known_from > 0 { (0, youngest.max(born + doubt as i64)) } else { (oldest, youngest) };
+        let (oldest, follows_hole) = (if known_from > 0 { 0 } else { oldest }, known_from >= newest.max(1));
+        let youngest = if follows_hole { youngest.max(born + doubt as i64) } else { youngest };
         let mut checksum = crc32fast::Hasher::new();
         feed.parts.range(parts.clone()).for_each(|part| checksum.update(&part.bytes));
         Some(Self {
@@ -78,6 +81,7 @@ impl Placement {
             around: whole.around_payload(&feed.open(parts)?),
             is_coded: head.coding != Coding::Plain,
             cut: (head.count > 1).then(|| (head.bytes.len(), checksum.finalize())),
+            follows_hole: follows_hole && !head.superseded,
         })
     }
 
@@ -90,17 +94,34 @@ impl Placement {
     }
 }
 
+/// The boot that wrote a copy with this `placement` in the run of `id`, and the boots that it names.
+pub fn boots_of_copy(placement: &[u8], id: RecordId, is_latest: bool) -> Option<(BootId, EarlierBoots)> {
+    let Placement { boot, around, .. } = Placement::decode(placement)?;
+    let whole = Whole::decode(&around.concat().into(), RecordId { boot, ..id }, is_latest, None)?;
+    Some((whole.record.id.boot, whole.earlier.unwrap_or_default()))
+}
+
 impl Urgent {
     /// Gives a value the next place in this boot's feed of copies. Its first part is at `index` of a feed.
-    pub(super) fn place_value(&mut self, (feed, index): (usize, usize), whole: &Whole) -> Placement {
+    pub(super) fn place_value(
+        &mut self,
+        store: &Store,
+        (feed, index): (usize, usize),
+        whole: &Whole,
+    ) -> Placement {
         let (kind, head) = (whole.record.id.kind, &self.feeds[feed].parts[index]);
-        let plain =
-            Coder::of_survivor(&self.schema[kind], &whole.record, None, Duration::ZERO, whole.is_doubted)
-                .plain;
+        let plain = Coder::of_survivor(
+            &self.schema[kind],
+            &whole.record,
+            (None, None),
+            Duration::ZERO,
+            whole.is_doubted,
+        )
+        .plain;
         let (first, size) = (self.copies.next_part, self.cut_bytes(kind, plain.len()));
         self.copies.next_part += plain.len().div_ceil(size) as u64;
         Placement {
-            boot: self.boot,
+            boot: store.proxy_boot(),
             first,
             born: head.born,
             doubt: head.doubt.as_micros() as u64,
@@ -110,6 +131,7 @@ impl Urgent {
             around: whole.around_payload(&plain),
             is_coded: false,
             cut: (plain.len() > size).then(|| (size, crc32fast::hash(&plain))),
+            follows_hole: false,
         }
     }
 
@@ -141,6 +163,7 @@ impl Urgent {
         let size = placement.cut.map_or(bytes.len(), |(size, _)| size);
         let (count, index) =
             (bytes.len().div_ceil(size) as u64, self.open_feed(kind, origin, placement.boot));
+        let margin = self.date_margin(kind);
         let (record, feed) = (self.for_deltas(kind, &plain).filter(|_| count == 1), &mut self.feeds[index]);
         let mut is_new = false;
         for (index, slice) in (0..).zip(bytes.chunks(size)) {
@@ -178,7 +201,16 @@ impl Urgent {
             let dead_at = feed.dying_holes.entry(first).or_insert(alone_at);
             *dead_at = alone_at.min(*dead_at);
         }
-        let whole = is_new.then(|| assemble(feed, first)).flatten();
-        self.take_record(now, store, (index, first), whole, Word::Relayed, false);
+        match placement.open == first && feed.known_from(first) == (first - placement.dead).max(1) {
+            true => feed.logged_early.insert(first),
+            false => feed.logged_early.remove(&first),
+        };
+        let whole = assemble(feed, first);
+        if let Some(Whole { record, .. }) = &whole {
+            self.confirmations.logged.note(feed, record, expires);
+            let head = feed.position(first);
+            feed.parts[head].saved |= feed.parts[head].expires <= expires + margin;
+        }
+        self.take_record(now, store, (index, first), whole.filter(|_| is_new), Word::Relayed, false);
     }
 }

@@ -359,9 +359,11 @@ impl<'a> Item<'a> {
                 boot: input.boot()?,
                 seq: input.varint()?,
             },
-            ItemKind::Hole | ItemKind::Date | ItemKind::AskDate | ItemKind::ClockState => {
-                Self::Past(PastItem::decode(input, kind, flags[0])?)
-            }
+            ItemKind::Hole
+            | ItemKind::Date
+            | ItemKind::AskDate
+            | ItemKind::Handover
+            | ItemKind::ClockState => Self::Past(PastItem::decode(input, kind, flags[0])?),
             ItemKind::Summary => Self::Summary(Summary::decode(input, said, flags)?),
             ItemKind::Mix => Self::Mix(Mix::decode(input, said, usize::from(number) + 1)?),
             ItemKind::Dropped => {

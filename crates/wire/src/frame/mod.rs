@@ -32,7 +32,7 @@ pub use introduction::Introduction;
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use nodes::extra_set_bytes;
-pub use past::{ClockState, FeedName, PastItem};
+pub use past::{ClockState, FeedName, HandoverState, PastItem};
 pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use recall::RecallItem;

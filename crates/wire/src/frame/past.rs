@@ -1,4 +1,4 @@
-//! The items by which neighbours ask each other about boots that have ended.
+//! The items by which neighbours ask each other about boots that have ended, and about the records of demoted nodes.
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
@@ -24,11 +24,23 @@ pub enum PastItem {
         node: NodeId,
         nodes: NodeSet,
     },
-    /// The sender has parts of a feed behind a hole that nobody fills.
-    Hole(FeedName),
+    /// The sender has parts of a feed behind a hole that nobody fills, or waits for a boot's undated records. With the number of
+    /// times that it may yet be passed on.
+    Hole(FeedName, u8),
     /// With the number of times that it may yet be passed on.
     AskDate(BootId, u8),
+    Handover(HandoverState),
     Clock(ClockState),
+}
+
+/// How far the lasting records have spread that a demoted `node` had under a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HandoverState {
+    pub roster: u32,
+    pub node: NodeId,
+    /// The sender's neighbours that have them all, and the voters and members that have logged them.
+    pub reached: NodeSet,
+    pub logged: NodeSet,
 }
 
 /// What the stamp of this frame is worth after its boot's end. A frame without one means the default.
@@ -78,9 +90,15 @@ impl PastItem {
                 feed.encode(out);
                 put_nodes(out, nodes);
             }
-            Self::Hole(feed) => {
+            Self::Handover(HandoverState { roster, node, reached, logged }) => {
+                out.extend([ItemKind::Handover.tag(&[]), node.0]);
+                out.put_varint(roster.into());
+                [reached, logged].into_iter().for_each(|nodes| put_nodes(out, nodes));
+            }
+            Self::Hole(feed, hops) => {
                 out.push(ItemKind::Hole.tag(&[false]));
                 feed.encode(out);
+                out.push(hops);
             }
             Self::AskDate(boot, hops) => {
                 out.push(ItemKind::AskDate.tag(&[]));
@@ -103,12 +121,18 @@ impl PastItem {
                 let word = input.varint()?;
                 Self::Clock(ClockState { is_unsaved: word % 2 == 1, suspends: (word / 2).try_into().ok()? })
             }
+            ItemKind::Handover => Self::Handover(HandoverState {
+                node: take_node(input)?,
+                roster: input.varint()?.try_into().ok()?,
+                reached: take_nodes(input)?,
+                logged: take_nodes(input)?,
+            }),
             ItemKind::Hole if flag => Self::Drained {
                 node: take_node(input)?,
                 feed: FeedName::decode(input)?,
                 nodes: take_nodes(input)?,
             },
-            ItemKind::Hole => Self::Hole(FeedName::decode(input)?),
+            ItemKind::Hole => Self::Hole(FeedName::decode(input)?, input.byte()?),
             _ => Self::AskDate(input.boot()?, input.byte()?),
         })
     }

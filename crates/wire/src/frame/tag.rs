@@ -65,6 +65,7 @@ kinds! {
     Hole = 0x66, flags: 1;
     Date = 0x68, flags: 1;
     AskDate = 0x6a, flags: 0;
+    Handover = 0x6b, flags: 0;
     ClockState = 0x65, flags: 0;
     Forward = 0x6c, flags: 1;
 

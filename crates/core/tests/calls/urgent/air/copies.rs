@@ -3,12 +3,13 @@
 use rand::Rng;
 use rille_core::{Keys, Notice, Start, Token};
 use rille_log::SimDisk;
+use rille_types::{NodeId, Role};
 
 use super::*;
 use crate::team::records;
 
 /// Has node 0 write a record, and waits until that is replicated.
-fn confirm(team: &mut Script, kind: TypeId, key: &str, payload: &[u8]) {
+pub fn confirm(team: &mut Script, kind: TypeId, key: &str, payload: &[u8]) {
     let receipt = team.write(0, kind, key, payload);
     let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
     let end = team.now + Duration::from_secs(8);
@@ -19,7 +20,7 @@ fn confirm(team: &mut Script, kind: TypeId, key: &str, payload: &[u8]) {
     (0..100).for_each(|_| team.step());
 }
 
-fn meet(team: &mut Script, nodes: &[usize]) {
+pub fn meet(team: &mut Script, nodes: &[usize]) {
     team.group(nodes);
     team.run(8);
 }
@@ -172,9 +173,7 @@ fn a_refilled_holder_has_its_copies_on_its_disk_again() {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "only the holder's disk had it")]
 fn a_refilled_origin_has_its_confirmed_records_on_its_disk_again() {
     let (mut team, kind) = team(2, true, Policy::All, 600);
     confirm(&mut team, kind, "", b"rockfall");
@@ -188,11 +187,17 @@ fn a_refilled_origin_has_its_confirmed_records_on_its_disk_again() {
 
 #[test]
 fn unconfirmed_values_still_come_from_their_origin() {
-    let (mut team, kind) = team(3, true, Policy::Latest, 600);
+    // An observer logs only what it is asked to.
+    let mut team = crate::roles::team_of(&[Role::Voter, Role::Observer, Role::Member], None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(600));
+    team.run(3);
     meet(&mut team, &[0, 1]);
     for number in 0..20 {
         team.write(0, kind, &format!("plain {number}"), b"on");
-        confirm(&mut team, kind, &format!("confirmed {number}"), b"on");
+        let receipt = team.write(0, kind, &format!("confirmed {number}"), b"on");
+        let call = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
+        team.run(1);
+        assert!(team.notices[0].contains(&Notice::Replicated(call)));
     }
     team.restart_process(1);
     meet(&mut team, &[1, 2]);
@@ -209,7 +214,7 @@ fn a_confirmed_value_does_not_follow_the_successor_that_its_holder_has_shown() {
         meet(&mut team, &[0, 1]);
         confirm(&mut team, kind, "mode", b"driving");
         team.write(0, kind, "mode", b"stuck");
-        team.run(1);
+        run_until_read(&mut team, 1, (kind, "mode"), b"stuck");
         team.group(&[]);
         if is_clean {
             team.stop_and_start(1)

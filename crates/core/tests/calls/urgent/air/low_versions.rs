@@ -134,14 +134,9 @@ fn a_new_disks_survivors_come_with_the_records_that_follow_them() {
         assert_eq!(payloads(&mut team, 1, kind), records(["old", "first", "second"]), "{broadcast}");
         meet(&mut team, &[0, 2]);
         for node in [0, 2] {
-            let gets_all_at_once = node == 2 && !is_met_early;
             assert_eq!(
                 payloads(&mut team, node, kind),
-                records(if gets_all_at_once {
-                    ["old", "first", "second"]
-                } else {
-                    ["first", "second", "old"]
-                }),
+                records(["old", "first", "second"]),
                 "{broadcast} {node}"
             );
         }
@@ -268,7 +263,10 @@ fn a_new_disks_records_outlive_restarts() {
         }
         team.write(0, kind, "", b"fourth");
         let all = records(["first", "second", "third", "fourth"]);
-        assert_eq!(read_on(&mut team, 0, kind, &mut Token::default()), all);
+        assert_eq!(
+            read_on(&mut team, 0, kind, &mut Token::default()),
+            [&records(["old"]), &all[..]].concat()
+        );
         meet(&mut team, &[0, 2]);
         assert_eq!(read_on(&mut team, 2, kind, &mut tokens[2]), all);
         meet(&mut team, &[0, 1, 2]);

@@ -78,6 +78,7 @@ fn a_made_up_mark_makes_no_other_token_repeat_a_record() {
 #[test]
 fn a_record_that_follows_a_token_does_not_wait_for_those_that_its_restarted_node_lacks() {
     let ((mut team, kind), mut token) = (team(2, true, Policy::All, 600), Token::default());
+    team.restart_undated(1);
     for seed in 0..400 {
         team.write(0, kind, "", &noise(seed, 1000));
         play(&mut team, 100, everybody);
@@ -216,7 +217,7 @@ fn a_token_that_has_read_a_boot_which_an_old_image_lacks_gets_a_gap() {
 fn behind_a_hole(size: usize, broadcast: bool) -> (Script, TypeId) {
     let (mut team, kind) = team(size, broadcast, Policy::All, 600);
     let pair = |from, to, _: &[u8]| from + to == 1;
-    team.restart_undated(0);
+    (0..2).for_each(|node| team.restart_undated(node));
     for seed in 0..400 {
         team.call_write(0, kind, &[("", &noise(seed, 1000))]).unwrap();
         play(&mut team, 100, pair);
@@ -263,6 +264,7 @@ fn a_record_waits_for_those_of_an_origin_that_is_out_of_range() {
 fn a_hole_waits_for_an_absent_teammate_that_may_fill_it_until_the_records_behind_it_would_expire() {
     for comes_back in [true, false] {
         let (mut team, kind) = team(3, true, Policy::All, 120);
+        team.restart_undated(1);
         for seed in 0..400 {
             team.call_write(0, kind, &[("", &noise(seed, 1000))]).unwrap();
             play(&mut team, 100, everybody);

@@ -10,15 +10,16 @@ mod expiries;
 mod feedback;
 mod floors;
 mod freezes;
+mod handovers;
 mod holds;
 mod hops;
 mod level;
+mod logging;
 mod low_versions;
 mod marks;
 mod memory;
 mod nonces;
 mod one_way;
-mod open;
 mod own_values;
 mod places;
 mod recordings;
@@ -32,6 +33,7 @@ mod survivors;
 mod suspends;
 mod total;
 mod type_tables;
+mod undated;
 mod upgrades;
 mod value_histories;
 mod versions;
@@ -74,6 +76,15 @@ fn play(team: &mut Script, millis: u64, mut hears: impl FnMut(usize, usize, &[u8
             }
             notices[from].extend(std::iter::from_fn(|| nodes[from].poll_notice()));
         }
+    }
+}
+
+/// Runs until a node reads a value. Its next sweep has yet to log that.
+fn run_until_read(team: &mut Script, node: usize, (kind, key): (TypeId, &str), payload: &[u8]) {
+    let end = team.now + Duration::from_secs(1);
+    while team.get(node, kind, key).as_deref() != Some(payload) {
+        assert!(team.now < end, "node {node} does not read it");
+        team.step();
     }
 }
 

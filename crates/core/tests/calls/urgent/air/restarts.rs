@@ -143,9 +143,17 @@ fn boots_that_wait_in_vain_for_an_expired_record_come_in_their_order() {
 #[test]
 fn a_new_record_does_not_wait_for_undated_ones_from_before_a_power_cut_and_they_never_follow_it() {
     for broadcast in [false, true] {
-        let (mut team, kind, all) = after_a_power_cut(broadcast, 1, false);
+        let (mut team, kind) = team(3, broadcast, Policy::All, 60);
+        let all = [0, 1].map(|record| Some(noise(record, 400)));
+        team.restart_undated(0);
+        team.group(&[0, 1]);
+        team.write(0, kind, "", &noise(0, 400));
+        team.run(1);
+        team.group(&[]);
+        team.restart(0);
+        team.write(0, kind, "", &noise(1, 400));
+        team.run(1);
         team.group(&[0, 2]);
-        // It forgets the record that node 1 has given back.
         team.restart_process(0);
         team.call_write(0, kind, &[("", b"new")]).unwrap();
         (0..250).for_each(|_| team.step());

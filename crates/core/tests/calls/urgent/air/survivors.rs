@@ -109,7 +109,10 @@ fn a_wait_for_a_survivor_ends_when_a_teammate_has_saved_it() {
         team.run(2);
         assert!(team.notices[0].is_empty());
         team.group(&[0, 1]);
-        team.run(3);
+        let end = team.now + Duration::from_secs(3);
+        while team.notices[0].is_empty() && team.now < end {
+            team.step();
+        }
         assert!(matches!(team.notices[0][..], [Notice::Replicated(done)] if done == call));
         assert_eq!(team.export(1, kind), records(["steep"]));
     }
@@ -149,10 +152,10 @@ fn pruning_spares_survivors() {
 fn no_read_goes_back_to_a_value_whose_successor_a_restart_has_taken() {
     for (expiry, restarted) in [(8, 0), (8, 1), (60, 0), (60, 1)] {
         let (mut team, kind) = team(2, true, Policy::Latest, expiry);
-        for (node, payload) in [(0, "go"), (1, "stop")] {
-            team.write(node, kind, "drill", payload.as_bytes());
-            team.run(1);
-        }
+        team.write(0, kind, "drill", b"go");
+        team.run(1);
+        team.write(1, kind, "drill", b"stop");
+        run_until_read(&mut team, 0, (kind, "drill"), b"stop");
         assert_eq!(team.get(restarted, kind, "drill").unwrap(), b"stop");
         if restarted == 0 {
             team.group(&[]);
