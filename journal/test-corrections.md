@@ -706,3 +706,13 @@ These need a second reader.
 | `a_wait_for_a_survivor_ends_…` | It looks at the disk in the step in which the wait ends, and not 3 s later. Stricter. |
 | `a_new_disks_records_outlive_restarts` | It demands the lost disk's record too. Stricter. |
 | `a_new_disks_survivors_come_with_…` | A replay must have the lost disk's record first on every node. It had to be last on some. |
+## Leads of the version clock
+
+**Needs a second reader.**
+
+| test | now |
+| --- | --- |
+| The simulated disk's `chown` | Its signs go with the next write, as real ones do. Each later restart had counted as a suspected restore. |
+| `a_sleepers_later_write_wins_after_a_clock_has_been_a_day_ahead` | It is a case of `the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead`, beside a frozen and a stopped node. |
+| `a_quick_restart_gives_a_brief_value_no_lead` | It is `quick_restarts_…`, with two restarts, and the later write follows by 50 ms in place of 1 s. |
+| The new check that the last write wins or is reported | It allows for the lead after a power cut of under 4 s, which is an assumption with [two histories](bugs/time-sensitive/restart-gives-brief-value-a-lead.md). |

@@ -51,4 +51,4 @@ A node's clock is an hour ahead. It writes, crashes, gets `chown -R` and meets B
 2. It was `chown -R`. C writes the key a minute from now.
 
 The version must be above the hour in the first, and below the minute in the second. An epoch in place of the bound fails the second too. So this is the choice of the real faults again, and
-`a_clock_that_is_put_right_after_chown_leaves_no_lead` stays open. Dropping the bound once the node has been level with every teammate would narrow it, and was not built.
+`a_clock_that_is_put_right_after_chown_leaves_no_lead` stayed open. It is [narrowed and reported](bugs/restores/bound-gives-lead-after-clock-is-put-right.md) since.

@@ -116,7 +116,8 @@ impl Archive {
         let log = Log::open_read_only(disk)?;
         // Even a new log has a table.
         let damaged = log.opened_damaged() || log.entries_from(&[]).next().is_none();
-        let mut store = Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0))?;
+        let mut store =
+            Store::open(log, Arc::new(Schema::new(team)), me, BootId::from_u64(0), Default::default())?;
         let damaged = damaged || store.opened_damaged() || !store.take_undecodable().is_empty();
         let firsts = store.runs().filter(|(_, run)| run.parent.is_none() && kinds.contains(&run.name.kind));
         let firsts = firsts.map(|(no, _)| no).collect();

@@ -144,7 +144,7 @@ impl Store {
         self.review_bound(wall_ms);
         table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);
-        self.ceiling.begin_commit(&mut self.log, self.versions.at(wall_ms));
+        self.ceiling.begin_commit(&mut self.log, self.now, self.versions.at(wall_ms));
         self.renew_limits();
         self.begin_hold_commit();
         self.values.begin_commit();

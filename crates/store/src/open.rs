@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rille_log::Log;
-use rille_types::{BootId, NodeId, NodeSet, Roles, Team, TypeDef, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Roles, Team, Time, TypeDef, TypeId};
 use rille_wire::OpenError;
 use rille_wire::schema::Schema;
 
@@ -33,7 +33,14 @@ fn save_identity(log: &mut Log, team: &Team, me: NodeId, roles: Option<Roles>) {
 }
 
 impl Store {
-    pub fn open(mut log: Log, schema: Arc<Schema>, me: NodeId, boot: BootId) -> Result<Self, OpenError> {
+    /// `clock` names the kernel's clock, on which it is `now`.
+    pub fn open(
+        mut log: Log,
+        schema: Arc<Schema>,
+        me: NodeId,
+        boot: BootId,
+        (clock, now): (Option<u64>, Time),
+    ) -> Result<Self, OpenError> {
         let stored_format = check_identity(&log, &schema.team, me)?;
         if log.get(&[table::UNDECODABLE]).is_some() {
             log.delete_damaged(&[table::UNDECODABLE]);
@@ -45,17 +52,19 @@ impl Store {
         let (damaged, restored) = (log.opened_damaged(), restore::is_restored(&log)?);
         let size = schema.team.nodes.len();
         super::runs::unfinished::discard(&mut log);
-        let ceiling = Ceiling::load(&log, &schema);
+        let ceiling = Ceiling::load(&log, &schema, clock);
         let mut store = Self {
             type_numbers: number_types(&mut log, &schema)?,
             clock: VersionClock::start(
                 table::load_with(&log, &[table::CLOCK], |it| {
-                    Some((it.take()?, it.take_later()?, it.take_later()?))
+                    Some((it.take()?, it.take_later()?, it.take_later()?, it.take_later()?))
                 })
                 .unwrap_or_default(),
-                ceiling.durable(),
+                ceiling.at_start(now),
+                clock,
             ),
             ceiling,
+            now,
             wall_ms: 0,
             runs: Runs::new(&log, &schema),
             room: Room::load(&log),

@@ -29,7 +29,7 @@ pub fn store_with_run() -> (Store, RunNo) {
     let (schema, boot) = (Arc::new(Schema::new(Arc::new(team))), BootId::from_u64(1));
     let name = RunName { kind: schema.claims, origin: NodeId(1), boot };
     let log = Log::open(Arc::new(SimDisk::new(1)), None).unwrap();
-    let mut store = Store::open(log, schema, NodeId(0), boot).unwrap();
+    let mut store = Store::open(log, schema, NodeId(0), boot, Default::default()).unwrap();
     let no = store.meet(name, Ancestry::First);
     (store, no)
 }

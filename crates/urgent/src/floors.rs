@@ -219,7 +219,7 @@ impl Urgent {
         for (kind, key, first) in
             slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
         {
-            let version = store.restamp_urgent(kind, &key, self.hold.was_misled).version;
+            let version = store.restamp_urgent(kind, &key, first, self.hold.was_misled).version;
             self.save_floor(now, store, (kind, &key, self.me), version);
             if with_values && self.has_floors(kind) && store.has_room(Class::MissionCritical) {
                 store.raise_survivor(kind, &key, first, version);

@@ -216,7 +216,8 @@ impl Urgent {
         word: Word,
     ) {
         let stamp = Stamp { version: record.version, is_ahead };
-        let is_below_ceiling = store.hear_urgent(record.id.kind, &record.key, stamp);
+        let is_below_ceiling =
+            store.hear_urgent((now, self.born_at(now, &record)), record.id.kind, &record.key, stamp);
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.hold.names.take_value(store, record.id.origin, self.feeds[feed].boot);
         self.feeds[feed].note_version(&record, first);

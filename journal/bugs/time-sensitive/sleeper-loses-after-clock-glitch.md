@@ -1,4 +1,4 @@
-# After a clock has been far ahead, a sleeper's later write loses (open)
+# After a clock has been far ahead, a sleeper's later write lost
 
 **Found by** the author of [the fix](stalled-clock-lets-earlier-write-win.md) that caused it. Reading then showed the same for a frozen process.
 
@@ -17,4 +17,9 @@ Twenty other seeds of that case were clean with and without the change. Before a
 Or it was 50 s slow, has been set during 10 s without power, and the team is at the wall clock. Its disk and its clocks are the same. That comes from the half speed, and is no limit of every design.
 A far slower pace would shrink it, but a restart's headroom of 4 s would then stand for many minutes.
 
-**Tests.** `a_sleepers_later_write_wins_after_a_clock_has_been_a_day_ahead` and `sleeper-loses-after-clock-glitch`.
+**Fix.** That design, built again. While the clock is far ahead, each commit adds its reading and both times to the clock's entry, which is about 40 bytes. It replaces the count of ticks.
+
+**Two histories that stay.** The one above is now an assumption: with a lead of 50 s, a sleep of 60 s and a clock that is set by 50 s during a sleep of 10 s leave the same disk and clocks. The wall clock's move counts if it is at most
+half of the lead, and at most a day. Otherwise the node goes on from its reading, which beats all that it has seen, and can lose to a write that was made earlier in that sleep. Reads cannot report that, since the versions are of one epoch.
+
+**Tests.** `the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead`, for a node that is frozen, stopped or off, and `sleeper-loses-after-clock-glitch`, also with `--pause`.

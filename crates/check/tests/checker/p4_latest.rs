@@ -292,3 +292,19 @@ fn with_right_clocks_the_last_write_wins_or_is_reported() {
         }
     }
 }
+
+#[test]
+fn only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead() {
+    let cases = [(NodeChange::PowerOff, 9.0, 0), (NodeChange::PowerOff, 6.5, 1), (NodeChange::Stop, 9.0, 1)];
+    for (end, at, violations) in cases {
+        let mut story = Story::with(Setup { clocks_are_right: true, ..setup() });
+        story.at(at).change(A, end);
+        story.at(9.5).change(A, NodeChange::PowerOn);
+        let earlier = Record { version: 900, ..story.at(10.5).call(A, POSE) };
+        story.save(&earlier);
+        let later = Record { version: 500, ..story.at(10.7).call(B, POSE) };
+        story.save(&later);
+        story.at(10.8).read(B, POSE, false, &[&earlier]);
+        assert_eq!(story.checker.violation_count(), violations, "{end:?} at {at} s");
+    }
+}

@@ -105,6 +105,7 @@ impl Node {
         if self.commits.due() > now {
             return None;
         }
+        self.store.run_clock(now, wall_ms);
         self.note_subscribed();
         self.stamp_roster();
         self.begin_commands_commit(now);

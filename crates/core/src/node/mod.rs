@@ -172,7 +172,7 @@ impl Node {
     fn load(config: Config, log: Log, now: Time) -> Result<Self, OpenError> {
         let Config { team, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
-        let mut store = Store::open(log, schema.clone(), me, boot)?;
+        let mut store = Store::open(log, schema.clone(), me, boot, (clock, now))?;
         cursors::drop_unwanted_disputes(&mut store);
         let links = AllLinks::new(&schema, me, boot, now);
         let radios = RadioState::all(&schema, &keys, &links, me);
@@ -360,7 +360,7 @@ impl Node {
         self.sweep_commands(now);
         self.follow_crowd(now);
         self.renew_bulletins(now);
-        self.store.sweep_leads(TICK);
+        self.store.sweep_leads(now, TICK);
         self.urgent.sweep(now, &mut self.store);
         let readers = self.store.teammates() & self.store.roles().readers();
         self.urgent.expire_waits(now, readers, |notice| self.notices.push_back(notice));
@@ -383,6 +383,7 @@ impl Node {
         self.check_all_waits();
         self.copy_held_values(now);
         self.note_missed_types();
+        self.drop_needless_bound(now);
         self.store.refresh_room();
         let tight = self.store.make_room(self.writer.refused_bytes);
         if tight || self.ticks.is_multiple_of(SLOW_TICKS) {

@@ -148,6 +148,21 @@ impl Node {
         }
     }
 
+    /// Drops the bound on a lost past once the table has all of that which any teammate has.
+    pub(super) fn drop_needless_bound(&mut self, now: Time) {
+        let is_level = |kind| {
+            let nodes: NodeSet = self.bulk.level.ages(now, kind).into_iter().map(|(node, _)| node).collect();
+            nodes.covers(self.store.teammates())
+        };
+        if self.store.is_past_bounded()
+            && self.store.hold_stage().is_none()
+            && self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind)).all(is_level)
+        {
+            self.store.unbound_past();
+            self.commits.within(now, Duration::ZERO);
+        }
+    }
+
     /// Keeps readers from going back, now that damage has taken current values for good.
     pub(super) fn bar_older_values(&mut self) {
         for (key, value) in self.store.take_lost_values() {

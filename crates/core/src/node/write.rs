@@ -361,6 +361,7 @@ impl Node {
     }
 
     pub(super) fn accept(&mut self, now: Time, wall_ms: u64, call: CallId, batch: Batch) {
+        self.store.run_clock(now, wall_ms);
         let born = now - batch.age;
         let mut write = Accepted::new(Some(call));
         write.receipts.reserve_exact(batch.records().len());
@@ -452,7 +453,7 @@ impl Node {
         for value in values {
             let (kind, born, before) = (value.id.kind, self.urgent.born_at(now, &value), write.encoded.len());
             let stamp @ Stamp { version, .. } =
-                self.store.restamp_urgent(kind, &value.key, self.urgent.hold.was_misled);
+                self.store.restamp_urgent(kind, &value.key, value.version, self.urgent.hold.was_misled);
             let content =
                 Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
             let id = write.add(&mut self.store, kind, &content, None, None);

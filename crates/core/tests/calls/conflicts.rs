@@ -210,3 +210,20 @@ fn with_right_clocks_the_last_write_wins_or_is_reported() {
         }
     }
 }
+
+#[test]
+fn a_held_write_keeps_its_time() {
+    for is_restarted in [false, true] {
+        let (mut team, kinds) = met(3);
+        team.group(&[]);
+        team.replace_disk(0, SimDisk::new(9));
+        for (node, payload) in [(0, "earlier"), (1, "later")] {
+            kinds.into_iter().for_each(|kind| drop(put(&mut team, node, kind, payload)));
+        }
+        if is_restarted {
+            team.restart_process(0);
+        }
+        meet(&mut team);
+        kinds.into_iter().for_each(|kind| assert_outcome(&mut team, kind, "earlier", Some("later")));
+    }
+}

@@ -8,6 +8,7 @@ use rille_core::{Node, Receipt, Write};
 use rille_log::{Disk, SimDisk};
 use rille_types::{NodeId, Policy, TypeId, epoch_of};
 
+use crate::conflicts::assert_outcome;
 use crate::team::*;
 
 const TODAY_MS: u64 = 1_800_000_000_000;
@@ -270,20 +271,46 @@ fn a_newcomers_second_log_beats_its_first_after_chown() {
     assert_all_read(&mut team, kinds, "new");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "on node 0")]
 fn a_clock_that_is_put_right_after_chown_leaves_no_lead() {
-    let (mut team, _) = met(2);
-    team.wall_ms += HOUR_MS;
-    team.write(0, LATEST, "other", b"");
-    chown(&mut team, 0);
-    pass(&mut team, 5);
-    team.group(&[]);
-    team.wall_ms -= HOUR_MS;
-    team.restart(0);
-    team.write(0, LATEST, "key", b"earlier");
-    pass(&mut team, 5);
-    team.write(1, LATEST, "key", b"later");
-    assert_all_read(&mut team, [LATEST; 2], "later");
+    for has_met_all in [true, false] {
+        let (mut team, _) = met(3);
+        team.in_range[2] = has_met_all;
+        team.wall_ms += HOUR_MS;
+        team.write(0, LATEST, "other", b"");
+        chown(&mut team, 0);
+        pass(&mut team, 5);
+        team.group(&[]);
+        team.wall_ms -= HOUR_MS;
+        team.restart(0);
+        team.write(0, LATEST, "key", b"earlier");
+        pass(&mut team, 5);
+        team.write(1, LATEST, "key", b"later");
+        // The absent node may have a lost write from that hour, which the new one must beat.
+        let (winner, conflict) = if has_met_all { ("later", None) } else { ("earlier", Some("later")) };
+        assert_all_read(&mut team, [LATEST; 2], winner);
+        assert_outcome(&mut team, LATEST, winner, conflict);
+    }
+}
+
+#[test]
+fn a_write_beats_the_lost_past_of_a_clock_that_was_put_right() {
+    for has_met_all in [true, false] {
+        let (mut team, _) = met(3);
+        team.group(&[0, 2]);
+        team.wall_ms += HOUR_MS;
+        team.write(0, LATEST, "other", b"");
+        team.run(1);
+        let backup = team.disks[0].snapshot();
+        team.write(0, LATEST, "key", b"lost");
+        team.run(1);
+        team.group(if has_met_all { &[0, 1, 2] } else { &[0, 1] });
+        copy_over(&mut team, 0, &backup);
+        pass(&mut team, 5);
+        team.group(&[]);
+        team.wall_ms -= HOUR_MS;
+        team.restart(0);
+        team.write(0, LATEST, "key", b"new");
+        assert_all_read(&mut team, [LATEST; 2], "new");
+    }
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rille_core::{Notice, Receipt, Write};
+use rille_core::{Keys, Notice, Receipt, Write};
 use rille_log::SimDisk;
-use rille_types::{Policy, TypeId};
+use rille_types::{Policy, TypeId, Version};
 
 use crate::conflicts::assert_outcome;
 use crate::team::*;
@@ -147,47 +147,104 @@ fn a_quick_restart_gives_a_time_sensitive_write_no_lead() {
     assert_all_read(&mut team, kind, "later");
 }
 
-/// A clock has been a day ahead. The later writer may have slept since.
-fn write_after_a_glitch(sleeps: bool) {
-    let (mut team, kind) = met_with_urgent_type(3);
-    let glitch = Write { kind, key: "other".into(), payload: "".into(), after: 0 };
-    team.nodes[2].write(team.now, TODAY_MS + 24 * HOUR_MS, vec![glitch]).unwrap();
-    team.run(5);
-    team.group(&[]);
-    let asleep = team.disks[1].snapshot();
-    team.run(60);
-    (0..10).for_each(|_| drop(team.write(0, kind, "other", b"")));
-    write_at(&mut team, 0, kind, 65_000, "earlier");
-    team.run(5);
-    team.wall_ms += 6000;
-    if sleeps {
-        team.replace_disk(1, asleep);
-    }
-    write_at(&mut team, 1, kind, 71_000, "later");
-    assert_all_read(&mut team, kind, "later");
+/// How the later writer has spent the time since it last met its teammates.
+#[derive(Clone, Copy, Debug)]
+enum Rest {
+    Awake,
+    Frozen,
+    Stopped,
+    Off,
 }
 
 #[test]
 fn the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead() {
-    write_after_a_glitch(false);
+    for rest in [Rest::Awake, Rest::Frozen, Rest::Stopped, Rest::Off] {
+        let (mut team, kind) = met_with_urgent_type(3);
+        let glitch = Write { kind, key: "other".into(), payload: "".into(), after: 0 };
+        team.nodes[2].write(team.now, TODAY_MS + 24 * HOUR_MS, vec![glitch]).unwrap();
+        team.run(5);
+        team.group(&[]);
+        let asleep = team.disks[1].snapshot();
+        let frozen = matches!(rest, Rest::Frozen).then(|| {
+            let disk = std::mem::replace(&mut team.disks[1], asleep.snapshot());
+            let stand_in = team.open(1);
+            (std::mem::replace(&mut team.nodes[1], stand_in), disk)
+        });
+        team.run(60);
+        (0..10).for_each(|_| drop(team.write(0, kind, "other", b"")));
+        write_at(&mut team, 0, kind, 65_000, "earlier");
+        team.run(5);
+        team.wall_ms += 6000;
+        match rest {
+            Rest::Awake => {}
+            Rest::Frozen => (team.nodes[1], team.disks[1]) = frozen.unwrap(),
+            Rest::Stopped => {
+                team.disks[1] = asleep;
+                team.restart_process(1);
+            }
+            Rest::Off => team.replace_disk(1, asleep),
+        }
+        let later = write_at(&mut team, 1, kind, 71_000, "later");
+        team.run(2);
+        assert_all_read(&mut team, kind, "later");
+        team.group(&[]);
+        let last = write_at(&mut team, 0, kind, 95_000, "last");
+        let lead = Version::from(last.version).wall_ms() - Version::from(later.version).wall_ms();
+        assert!(lead.abs_diff(11_500) < 3000, "{rest:?}: 23 s have counted as {lead} ms");
+    }
 }
 
-#[test]
-#[should_panic(expected = "on node 0")]
-fn a_sleepers_later_write_wins_after_a_clock_has_been_a_day_ahead() {
-    write_after_a_glitch(true);
-}
-
-#[test]
-#[should_panic(expected = "the earlier write has won")]
-fn a_quick_restart_gives_a_brief_value_no_lead() {
+fn met_with_brief_type() -> (Script, TypeId) {
     let mut team = met(2);
     let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(8));
     team.run(7);
+    (team, kind)
+}
+
+#[test]
+fn quick_restarts_give_a_brief_value_no_lead() {
+    let (mut team, kind) = met_with_brief_type();
+    write_at(&mut team, 1, kind, 60_000, "seen");
     team.group(&[]);
-    write_at(&mut team, 0, LATEST, 60_000, "commit");
-    team.restart_process(0);
-    let earlier = write_at(&mut team, 0, kind, 61_000, "earlier");
-    let later = write_at(&mut team, 1, kind, 62_000, "later");
-    assert!(later.version > earlier.version, "the earlier write has won");
+    for after_ms in [61_000, 62_000] {
+        team.restart_process(0);
+        team.wall_ms = TODAY_MS + after_ms;
+        let earlier = team.write(0, kind, "key", b"earlier");
+        let later = write_at(&mut team, 1, kind, after_ms + 50, "later");
+        assert!(later.version > earlier.version, "the earlier write has won");
+    }
+}
+
+#[test]
+fn after_a_restart_a_brief_value_beats_what_was_shown_of_a_faster_clock() {
+    for (lead_ms, is_power_cut) in
+        [10, 20, 40, 500, 2500, 6000].into_iter().flat_map(|ms| [(ms, false), (ms, true)])
+    {
+        let (mut team, kind) = met_with_brief_type();
+        let (began, mut seen) = (team.now, 0);
+        for lead_ms in [0, 0, 0, lead_ms] {
+            team.run(1);
+            team.wall_ms = TODAY_MS + 60_000 + (team.now - began).as_millis() as u64;
+            team.write(0, LATEST, "commit", b"");
+            let write = Write { kind, key: "key".into(), payload: "seen".into(), after: 0 };
+            team.nodes[1].write(team.now, team.wall_ms + lead_ms, vec![write]).unwrap();
+            let deadline = team.now + Duration::from_millis(500);
+            while Version::from(seen).wall_ms() < team.wall_ms + lead_ms {
+                assert!(team.now < deadline, "the value is late");
+                team.step();
+                seen = team.read(0, kind, Keys::One("key".into())).records.pop().map_or(0, |it| it.version);
+            }
+        }
+        team.group(&[]);
+        if is_power_cut {
+            team.restart(0)
+        } else {
+            team.restart_process(0)
+        }
+        team.wall_ms -= HOUR_MS;
+        assert!(
+            team.write(0, kind, "key", b"reply").version > seen,
+            "{lead_ms} ms, power cut {is_power_cut}"
+        );
+    }
 }

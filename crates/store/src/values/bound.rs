@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - A commit that has an own version above the limits ends their lease. So does one before a teammate's such value is shown.
-//! - While the past is bounded, every new version is above the limits that bound it. It ceases to be only where an epoch follows.
+//! - While the past is bounded, every new version is above the limits that bound it. It ceases to be only where an epoch follows,
+//!   or once the node has all that any teammate has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -158,8 +159,8 @@ impl Store {
         }
     }
 
-    /// The caller must see to it that an epoch follows.
-    pub(super) fn unbound_past(&mut self) {
+    /// The caller must see to it that an epoch follows, unless the node has been level with every teammate.
+    pub fn unbound_past(&mut self) {
         if self.bounds.past.take().is_some() {
             self.log.delete(&table::BOUND);
         }
@@ -174,18 +175,30 @@ impl Store {
     /// goes if another log of this node may have run, as a team in a later epoch suggests, or one that has met a new log's node.
     pub(crate) fn review_bound(&mut self, wall_ms: u64) {
         let (Some(past), standing) = (self.bounds.past, self.versions.standing()) else { return };
-        let has_gone_back = past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS;
         let may_have_twin =
             if past.is_new { standing.met.contains(self.me) } else { epoch_of(past.top) < standing.epoch };
         match self.hold_stage() {
-            Some(Stage::Behind) if has_gone_back || may_have_twin => self.unbound_past(),
-            // A boot that has met nobody leaves that until it can tell of the epoch.
-            None | Some(Stage::Ending) if has_gone_back && self.roles().readers().contains(self.me) => {
-                self.unbound_past();
-                self.versions.start_epoch(self.me);
-            }
+            Some(Stage::Behind) if self.is_below_bound(wall_ms) || may_have_twin => self.unbound_past(),
+            None | Some(Stage::Ending) => self.leave_bound_if_below(wall_ms),
             _ => {}
         }
+    }
+
+    /// The same before a write. A boot that has met nobody leaves the epoch until then, as its clock may yet be set.
+    pub(super) fn review_bound_for_write(&mut self, wall_ms: u64) {
+        self.review_bound(wall_ms);
+        self.leave_bound_if_below(wall_ms);
+    }
+
+    fn leave_bound_if_below(&mut self, wall_ms: u64) {
+        if self.is_below_bound(wall_ms) && self.roles().readers().contains(self.me) {
+            self.unbound_past();
+            self.versions.start_epoch(self.me);
+        }
+    }
+
+    fn is_below_bound(&self, wall_ms: u64) -> bool {
+        self.bounds.past.is_some_and(|past| past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS)
     }
 
     /// The lowest version that a bulk write may get.

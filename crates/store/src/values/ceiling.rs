@@ -5,22 +5,26 @@
 //!
 //! A key that is far ahead of the clock has a ceiling of its own, so that a restart gives its lead to no other key.
 //!
-//! Invariant: no such value is shown while its version is above the durable ceiling, and a boot's versions start there.
+//! Invariant: no such value is shown while its version is above the durable ceiling, or above [its slope](slope). A boot's versions
+//! start at the lower of the two.
+
+mod slope;
 
 use std::time::Duration;
 
 use rille_log::Log;
-use rille_types::{TypeId, VERSIONS_PER_MS};
+use rille_types::{Time, TypeId, VERSIONS_PER_MS};
 use rille_wire::intervals::Class;
 use rille_wire::schema::Schema;
 use rustc_hash::FxHashMap;
 
+use self::slope::Slopes;
 use super::clock::Stamp;
 use super::digest::key_hash;
 use crate::{Store, table};
 
 /// How far a commit puts the ceiling ahead of the clock. A node that only listens commits this often,
-/// and a boot that follows sooner starts with versions that are up to this far ahead.
+/// and a boot that follows sooner on another kernel clock starts with versions that are up to this far ahead.
 pub(super) const HEADROOM_TIME: Duration = Duration::from_secs(4);
 pub(super) const HEADROOM: u64 = HEADROOM_TIME.as_millis() as u64 * VERSIONS_PER_MS;
 /// The same above a version that is ahead, in versions. Those rise by one for each write, and not with the time. It stands for
@@ -44,6 +48,7 @@ pub struct Ceiling {
     /// The highest [`heights`] of the versions that have come in.
     least: u64,
     wanted: u64,
+    slopes: Slopes,
     /// The ceilings of single keys, by their types and hashes.
     keys: FxHashMap<(TypeId, u64), KeyCeiling>,
     /// Those that have been raised since the last commit began, and those in the running commit, each with its height.
@@ -58,47 +63,54 @@ struct KeyCeiling {
 }
 
 impl Ceiling {
-    pub(crate) fn load(log: &Log, schema: &Schema) -> Self {
+    pub(crate) fn load(log: &Log, schema: &Schema, clock: Option<u64>) -> Self {
         let is_needed = schema.urgent_latest().next().is_some();
-        let durable = table::load(log, &[table::CEILING]).unwrap_or(0);
+        let (durable, slope) = table::load_extended(log, &[table::CEILING]).unwrap_or_default();
+        let slopes = Slopes::new(slope, clock);
         let (keys, raised, raising) = Default::default();
-        Self { is_needed, durable, committing: durable, least: 0, wanted: 0, keys, raised, raising }
+        Self { is_needed, durable, committing: durable, least: 0, wanted: 0, slopes, keys, raised, raising }
     }
 
-    pub(crate) fn durable(&self) -> u64 {
-        self.durable
+    /// No earlier boot has shown a higher version, but of the keys that have ceilings of their own.
+    pub(crate) fn at_start(&self, now: Time) -> u64 {
+        self.slopes.durable.map_or(self.durable, |slope| slope.at(now).min(self.durable))
     }
 
     /// Notes a version that has come in. Returns whether it may be shown at once. If not, it may after the next commit.
-    fn admit(&mut self, Stamp { version, is_ahead }: Stamp) -> bool {
+    fn admit(&mut self, (now, born): (Time, Time), stamp @ Stamp { version, is_ahead }: Stamp) -> bool {
         let (least, wanted) = heights(version, if is_ahead { LEAD_HEADROOM } else { HEADROOM });
         (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
-        version <= self.durable
+        self.slopes.admit(now, born, stamp) && version <= self.durable
     }
 
     /// Whether a commit must start now, so that values need not wait for one.
     pub fn is_low(&self) -> bool {
-        self.least > self.committing || !self.raised.is_empty()
+        self.least > self.committing || self.slopes.is_low() || !self.raised.is_empty()
     }
 
     /// Whether the commit that has begun raises it, or that of a key.
     pub(super) fn is_rising(&self) -> bool {
-        self.committing > self.durable || !self.raising.is_empty()
+        self.committing > self.durable || self.slopes.is_changing() || !self.raising.is_empty()
     }
 
-    /// `now` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
+    /// `wall` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
     /// other commits.
-    pub(crate) fn begin_commit(&mut self, log: &mut Log, now: u64) {
+    pub(crate) fn begin_commit(&mut self, log: &mut Log, now: Time, wall: u64) {
         self.raising = std::mem::take(&mut self.raised);
-        let wanted = self.wanted.max(heights(now, HEADROOM).1);
-        if self.is_needed && wanted > self.committing {
+        if !self.is_needed {
+            return;
+        }
+        let wanted = self.wanted.max(heights(wall, HEADROOM).1).max(self.committing);
+        let slope = self.slopes.begin_commit(now, wall);
+        if wanted > self.committing || self.slopes.is_changing() {
             self.committing = wanted;
-            table::save(log, &[table::CEILING], &wanted);
+            table::save(log, &[table::CEILING], &(wanted, slope));
         }
     }
 
     pub(crate) fn finish_commit(&mut self) {
         self.durable = self.committing;
+        self.slopes.finish_commit();
         for (key, height) in std::mem::take(&mut self.raising) {
             self.keys.entry(key).and_modify(|ceiling| ceiling.durable = height);
         }
@@ -106,15 +118,15 @@ impl Ceiling {
 }
 
 impl Store {
-    /// Notes a teammate's time-sensitive value. Returns whether it may be shown at once. If not, it may after the next commit.
-    pub fn hear_urgent(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> bool {
+    /// Notes a teammate's time-sensitive value, written at `born` or later. Returns whether it may be shown at once. If not, it may after the next commit.
+    pub fn hear_urgent(&mut self, (now, born): (Time, Time), kind: TypeId, key: &str, stamp: Stamp) -> bool {
         self.clock.hear(kind, key, stamp);
         if self.has_floors(kind) {
             self.clock.note_floored(stamp.version);
         }
         match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
             true => self.admit_lead(kind, key, stamp.version),
-            false => self.ceiling.admit(stamp),
+            false => self.ceiling.admit((now, born), stamp),
         }
     }
 
@@ -124,7 +136,7 @@ impl Store {
         // No pruning frees a ceiling, so a new one stays out of the room that poses and the transit rely on.
         if !self.ceiling.keys.contains_key(&key) && !self.has_room(Class::MissionCritical) {
             self.clock.outrank(version);
-            return self.ceiling.admit(Stamp { version, is_ahead: true });
+            return self.ceiling.admit((self.now, self.now), Stamp { version, is_ahead: true });
         }
         let entry = self.key_ceiling_entry(key);
         let ceiling = self.ceiling.keys.entry(key).or_default();
@@ -154,14 +166,21 @@ impl Store {
         self.ceiling.keys.values().map(|ceiling| ceiling.durable).fold(self.clock.top(), u64::max)
     }
 
+    /// Brings the version clock up to date. Each write and commit must follow that.
+    pub fn run_clock(&mut self, now: Time, wall_ms: u64) {
+        self.now = now;
+        self.clock.run_on(now, self.versions.at(wall_ms));
+    }
+
     /// Forgets the leads that the clock has passed, with their ceilings, `elapsed` after the last call.
-    pub fn sweep_leads(&mut self, elapsed: Duration) {
+    pub fn sweep_leads(&mut self, now: Time, elapsed: Duration) {
         if self.wall_ms > 0 {
-            self.clock.run_on(elapsed, self.versions.at(self.wall_ms));
+            self.run_clock(now, self.wall_ms);
         }
         self.clock.sweep(elapsed);
-        let Ceiling { keys, committing, .. } = &mut self.ceiling;
-        let passed = keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= *committing);
+        let ceiling = self.ceiling.slopes.lowest(now).min(self.ceiling.committing);
+        let passed =
+            self.ceiling.keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= ceiling);
         let mut passed: Vec<_> = passed.map(|(key, _)| key).collect();
         passed.sort_unstable();
         passed.into_iter().for_each(|key| self.log.delete(&self.key_ceiling_entry(key)));

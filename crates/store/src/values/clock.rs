@@ -2,7 +2,7 @@
 //!
 //! The clock follows the fastest that the node has heard of, and counts on at each write. A version is *ahead* of it if its key has
 //! had a higher one. That moves no clock, here or on a listener, so the lead stays with the key.
-//! Far ahead of the wall clock it runs at half speed. Later writes then still win, and the wall clock catches up with it.
+//! Far ahead of the wall clock it runs at half the kernel's speed, through sleeps too. Later writes then still win, and the wall clock catches up with it.
 //!
 //! Invariants:
 //! - No two records of one type and boot have the same version, which is a value's identity.
@@ -10,15 +10,16 @@
 //! - That holds across restarts. A boot's versions start above the leads that are near, and a key that is far ahead has a
 //!   [ceiling](super::ceiling) of its own. So a wrong floor moves no other key.
 //! - No restart moves a clock. A boot's first versions count as ahead, until the ceiling's headroom has passed in real time.
-//!   A type with floors gets none of that lead, since a commit saves the clock before any of its values is shown.
+//!   A type with floors gets none of that lead, since a commit saves the clock before any of its values is shown. Nor does an `all` type.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use rille_types::{TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, epoch_of};
+use rille_types::{Time, TypeId, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, epoch_of};
 use rille_wire::LAST_EPOCH;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::ceiling::{HEADROOM, HEADROOM_TIME, LEAD_HEADROOM};
 use super::coarse::refined;
@@ -27,7 +28,42 @@ use super::digest::key_hash;
 /// With more leads than this in one type, the clock passes them all.
 const MOST_LEADS: usize = 1 << 18;
 
-type SavedClock = (u64, Option<u64>, Option<u64>);
+/// A wall clock that has moved further during a power cut has probably been set.
+const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
+
+type SavedClock = (u64, Option<u64>, Option<u64>, Option<Sighting>);
+
+/// The reading at some time, with the kernel's clock and the wall clock then.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Sighting {
+    reading: u64,
+    clock: Option<u64>,
+    micros: u64,
+    wall: u64,
+}
+
+impl Sighting {
+    /// Whether the reading is further ahead of the wall clock than a restart can put it.
+    fn is_far_ahead(self) -> bool {
+        Version::from(self.reading).time() > Version::from(self.wall).time() + 2 * HEADROOM
+            && epoch_of(self.reading) < LAST_EPOCH
+    }
+
+    /// The time until a `later` one, in versions.
+    fn until(self, later: Self, is_same_clock: bool) -> u64 {
+        if is_same_clock {
+            return versions_in(Time(later.micros) - Time(self.micros));
+        }
+        // A slow clock that is set makes up most of the lead, and a sleep seldom does.
+        let [reading, then, now] = [self.reading, self.wall, later.wall].map(|it| Version::from(it).time());
+        let most = reading.saturating_sub(now).min(versions_in(LONGEST_SLEEP));
+        now.checked_sub(then).filter(|moved| *moved <= most).unwrap_or(0)
+    }
+}
+
+pub(super) fn versions_in(time: Duration) -> u64 {
+    (time.as_micros() * u128::from(VERSIONS_PER_MS) / 1000) as u64
+}
 
 pub struct VersionClock {
     /// The highest version given out or seen. Every commit saves it.
@@ -43,8 +79,11 @@ pub struct VersionClock {
     /// The highest version given out, or heard in those types. Every commit saves it too.
     floored_top: u64,
     leads: BTreeMap<TypeId, Leads>,
-    /// The reading when it last [ran on](Self::run_on).
-    last_reading: u64,
+    /// When it last [ran on](Self::run_on), in this boot or an earlier one.
+    last: Sighting,
+    /// This boot's kernel clock, and whether that is the last sighting's.
+    kernel: Option<u64>,
+    is_same_clock: bool,
 }
 
 /// What the clock has yet to pass in one type.
@@ -64,7 +103,11 @@ pub struct Stamp {
 
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
-    pub(crate) fn start((top, near_top, floored_top): SavedClock, ceiling: u64) -> Self {
+    pub(crate) fn start(
+        (top, near_top, floored_top, last): SavedClock,
+        ceiling: u64,
+        kernel: Option<u64>,
+    ) -> Self {
         let near_top = refined(near_top.unwrap_or(top)).max(refined(ceiling));
         let mut clock = Self {
             top,
@@ -73,16 +116,23 @@ impl VersionClock {
             common_lead: Default::default(),
             floored_lead: 0,
             floored_top: 0,
-            last_reading: 0,
+            last: last.unwrap_or_default(),
+            kernel,
+            is_same_clock: kernel.is_some() && last.is_some_and(|last| last.clock == kernel),
             leads: BTreeMap::new(),
         };
         clock.outrank(near_top);
         let floored_top = refined(floored_top.unwrap_or(top));
-        Self { floored_top, floored_lead: floored_top.min(near_top), last_reading: clock.reading, ..clock }
+        Self { floored_top, floored_lead: floored_top.min(near_top), ..clock }
     }
 
     pub(crate) fn saved(&self) -> SavedClock {
-        (self.top, Some(self.near_top), Some(self.floored_top))
+        (
+            self.top,
+            Some(self.near_top),
+            Some(self.floored_top),
+            Some(self.last).filter(|last| last.is_far_ahead()),
+        )
     }
 
     /// Has the next boot start the types with floors above `version`.
@@ -176,18 +226,28 @@ impl VersionClock {
         stamp
     }
 
-    /// Whether it is further ahead of the `wall` clock than a restart can put it.
-    pub(super) fn is_far_ahead(&self, wall: u64) -> bool {
-        Version::from(self.reading).time() > Version::from(wall).time() + 2 * HEADROOM
-            && epoch_of(self.reading) < LAST_EPOCH
+    /// Stamps the copy of a held value, under a `version` that stands for the time of its writing.
+    pub(super) fn stamp_copy(&mut self, kind: TypeId, key: &str, version: u64, wall: u64) -> Stamp {
+        self.reading = self.reading.max(wall);
+        let given = &mut self.leads.entry(kind).or_default().given;
+        let version = given.get(&version).map_or(version, |taken| taken.end);
+        given.insert(version..version + 1);
+        // It says nothing of the clock, and its original may have had a lead.
+        let stamp = Stamp { version, is_ahead: true };
+        self.note_floored(version);
+        self.hear(kind, key, stamp);
+        stamp
     }
 
-    /// If it is, moves it on by half of the time that has `elapsed` since the last call. That never takes it past a clock that it follows.
-    pub(super) fn run_on(&mut self, elapsed: Duration, wall: u64) {
-        if self.is_far_ahead(wall) {
-            self.raise(self.last_reading + elapsed.as_millis() as u64 / 2 * VERSIONS_PER_MS - 1);
+    /// If it was far ahead at the last call, moves it on by half of the time since. That never takes it past a clock that it follows.
+    pub(super) fn run_on(&mut self, now: Time, wall: u64) {
+        let present = Sighting { reading: 0, clock: self.kernel, micros: now.0, wall };
+        if self.last.is_far_ahead() {
+            self.raise(
+                self.last.reading.saturating_add(self.last.until(present, self.is_same_clock) / 2) - 1,
+            );
         }
-        self.last_reading = self.reading;
+        (self.last, self.is_same_clock) = (Sighting { reading: self.reading, ..present }, true);
     }
 
     /// Forgets the leads that it has passed, `elapsed` after the last call.
@@ -213,7 +273,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_reaches_a_lead_gives_none_of_its_versions_again() {
-        let mut clock = VersionClock::start((0, None, None), 0);
+        let mut clock = VersionClock::start(SavedClock::default(), 0, None);
         let mut stamp = |key, after, wall| {
             clock.sweep(Duration::ZERO);
             clock.stamp((TypeId(0), false), key, after, wall).version
@@ -226,7 +286,7 @@ mod tests {
     #[test]
     fn a_boot_s_lead_becomes_its_clock_once_that_much_time_has_passed() {
         let ceiling = rille_types::version_at(0, 60_000);
-        let mut clock = VersionClock::start((0, None, None), ceiling);
+        let mut clock = VersionClock::start(SavedClock::default(), ceiling, None);
         for second in 1..=6 {
             let Stamp { version, is_ahead } = clock.stamp((TypeId(0), false), &second.to_string(), 0, 0);
             assert_eq!((version, is_ahead), (ceiling + second, second < 6));
@@ -236,7 +296,7 @@ mod tests {
 
     #[test]
     fn it_passes_the_leads_that_it_has_no_room_for() {
-        let mut clock = VersionClock::start((0, None, None), 0);
+        let mut clock = VersionClock::start(SavedClock::default(), 0, None);
         for number in 0..=MOST_LEADS {
             clock.hear(TypeId(0), &number.to_string(), Stamp { version: 1000, is_ahead: true });
         }

@@ -20,7 +20,7 @@ use crate::table::{self, Current};
 
 /// What the table has of a new record's key.
 #[derive(Default)]
-struct Rivals {
+struct KeyEntries {
     /// The entry of its key and origin.
     old: Option<Current>,
     /// For a value, its origin's tombstone.
@@ -102,7 +102,7 @@ impl Store {
     fn try_enter(&mut self, content: &Content, new: Current, again: &mut Vec<Content>) -> bool {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);
         // One search of the table finds all of these.
-        let (mut rivals, mut has_coarse) = (Rivals::default(), new.version.is_coarse());
+        let (mut rivals, mut has_coarse) = (KeyEntries::default(), new.version.is_coarse());
         for (other, value) in self.entries_of_key(kind, plain_key(key)) {
             match self[value.run].name.origin == origin {
                 true if other == key => rivals.old = Some(value),
@@ -124,7 +124,7 @@ impl Store {
         &mut self,
         content: &Content,
         new: Current,
-        Rivals { old, undone, deleter }: Rivals,
+        KeyEntries { old, undone, deleter }: KeyEntries,
         again: &mut Vec<Content>,
     ) {
         let (RunName { kind, origin, .. }, key) = (self[new.run].name, &content.key);

@@ -303,13 +303,18 @@ impl Store {
     fn start_epoch(&mut self) -> u64 {
         // A relay has no write to put above its past, and one with no lasting disk would use up the epochs.
         let writes = self.roles().readers().contains(self.me);
-        let hold = self.hold.as_mut().expect("a hold");
-        if writes && hold.epoch != Some(self.versions.standing().epoch) {
+        if writes && !self.has_started_epoch() {
+            let hold = self.hold.as_mut().expect("a hold");
             self.versions.start_epoch(self.me);
             hold.epoch = Some(self.versions.standing().epoch);
             tracing::info!(epoch = hold.epoch, "starting a new epoch");
         }
         self.versions.at(0)
+    }
+
+    /// Whether the team's epoch is one that this boot has started for its hold.
+    pub(super) fn has_started_epoch(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.epoch == Some(self.versions.standing().epoch))
     }
 
     /// Takes a neighbour's answer, after its [`Standing`].

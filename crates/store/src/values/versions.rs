@@ -170,7 +170,7 @@ impl Store {
         let pending = self.versions.pending(kind, key);
         let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
         let seen = known.fold(floor_of(after), join);
-        self.review_bound(wall_ms);
+        self.review_bound_for_write(wall_ms);
         let version = [seen + 1, self.above_past()].into_iter().fold(self.versions.at(wall_ms), join);
         self.begin_write(kind, key, version);
         version
@@ -192,7 +192,13 @@ impl Store {
     }
 
     fn stamp_on_clock(&mut self, kind: TypeId, key: &str, after: u64, wall: u64) -> Stamp {
-        let stamp = self.clock.stamp((kind, self.has_floors(kind)), key, floor_of(after), wall);
+        // Only a value without a floor can have been shown above what the disk has.
+        let is_saved = self.has_floors(kind) || !self.schema.is_urgent_latest(kind);
+        let stamp = self.clock.stamp((kind, is_saved), key, floor_of(after), wall);
+        self.note_stamp(kind, key, stamp)
+    }
+
+    fn note_stamp(&mut self, kind: TypeId, key: &str, stamp: Stamp) -> Stamp {
         if self.schema.is_urgent_latest(kind) {
             self.bounds.given.urgent = self.bounds.given.urgent.max(stamp.version);
         }
@@ -202,9 +208,16 @@ impl Store {
         stamp
     }
 
-    /// The version under which a held time-sensitive value is written again. One that `may_have_replies` only passes the clock.
-    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, may_have_replies: bool) -> Stamp {
-        self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { self.versions.at(self.wall_ms) })
+    /// The version under which a time-sensitive value that was `held` under another is written again. In an epoch that its hold
+    /// has started it keeps its time. One that `may_have_replies` only passes the clock.
+    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, held: u64, may_have_replies: bool) -> Stamp {
+        let (epoch, wall) = (self.versions.standing.epoch, self.versions.at(self.wall_ms));
+        let is_above_past = epoch_of(held) < epoch && epoch_of(self.clock.lowest_of(false)) <= epoch;
+        if may_have_replies || !is_above_past || !self.has_started_epoch() {
+            return self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { wall });
+        }
+        let stamp = self.clock.stamp_copy(kind, key, moved_to_epoch(held.into(), self.versions.at(0)), wall);
+        self.note_stamp(kind, key, stamp)
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.

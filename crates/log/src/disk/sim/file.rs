@@ -27,6 +27,8 @@ pub struct SimFile {
     pub number: u64,
     /// Its modification time, if that has been set.
     pub modified: Option<u64>,
+    /// How often its disk had been given an owner when it was last written.
+    pub touches: u64,
     durable_modified: Option<u64>,
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
@@ -45,6 +47,7 @@ impl SimFile {
             size,
             durable_size: size,
             number: self.number,
+            touches: self.touches,
             modified: self.durable_modified,
             durable_modified: self.durable_modified,
             ..Self::default()

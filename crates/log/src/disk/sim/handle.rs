@@ -57,7 +57,9 @@ impl DiskFile for Handle {
             (fitting, Ok(()))
         };
         if written > 0 {
-            lock(&self.file).write(position, &bytes[..written]);
+            let mut file = lock(&self.file);
+            file.write(position, &bytes[..written]);
+            file.touches = state.touches;
         }
         outcome
     }

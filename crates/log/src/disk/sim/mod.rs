@@ -67,8 +67,9 @@ struct State {
     boot: u64,
     /// How often the files have been copied, which stands for all their times.
     copies: u64,
-    /// How often they have been given an owner.
+    /// How often they have been given an owner, and how often they had when a name last changed.
     touches: u64,
+    touches_at_naming: u64,
     /// How many files have been made.
     files_made: u64,
     keeps_times: bool,
@@ -98,6 +99,7 @@ impl State {
     fn change_names(&mut self, change: NameChange) {
         change.apply(&mut self.names);
         self.unsynced.push(change);
+        self.touches_at_naming = self.touches;
     }
 
     fn file(&self, name: &str) -> io::Result<Arc<Mutex<SimFile>>> {
@@ -162,6 +164,7 @@ impl SimDisk {
             boot: 0,
             copies: 0,
             touches: 0,
+            touches_at_naming: 0,
             files_made: 0,
             keeps_times: false,
             fails_writes: false,
@@ -205,6 +208,7 @@ impl SimDisk {
         let image = Self::holding(names, state.capacity, state.random.clone(), &state.archive);
         lock(&image.state).copies = state.copies;
         lock(&image.state).touches = state.touches;
+        lock(&image.state).touches_at_naming = state.touches_at_naming;
         lock(&image.state).files_made = state.files_made;
         lock(&image.state).keeps_times = state.keeps_times;
         image
@@ -369,6 +373,7 @@ impl Disk for SimDisk {
         state.archive_old_files();
         let file = Arc::new(Mutex::new(SimFile::default()));
         lock(&file).number = state.files_made;
+        lock(&file).touches = state.touches;
         state.files_made += 1;
         state.change_names(NameChange { unlink: None, link: Some((name.to_owned(), file.clone())) });
         Ok(self.handle(&state, file))
@@ -404,9 +409,10 @@ impl Disk for SimDisk {
     fn times(&self, name: &str) -> io::Result<FileTimes> {
         let state = lock(&self.state);
         let file = if name == "." { Arc::default() } else { state.file(name)? };
-        let SimFile { number, modified, .. } = *lock(&file);
+        let SimFile { number, modified, touches, .. } = *lock(&file);
+        let touches = if name == "." { state.touches_at_naming } else { touches };
         Ok(FileTimes {
-            modified: modified.unwrap_or(state.copies),
+            modified: modified.unwrap_or(state.copies + touches),
             changed: state.copies + state.touches,
             born: Some((state.copies << 32) + number),
         })

@@ -3,6 +3,8 @@
 --pause: it is frozen instead. --control: the clock has always been right.
 """
 
+# Variants: --pause
+
 import signal
 import sys
 import time
