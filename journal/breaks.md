@@ -35,7 +35,12 @@ Such a boot has a rank one above its parent's. So after one fault nobody need wa
 - The first build compared ranks, and used the fault only to break a tie. Nine of 150 `disks` seeds had an unmarked late record, as when a second new disk had rank 0 and the first had 1.
 - For time-sensitive records it went by versions once the other disk's record had left the board. Versions fall with a lost disk, and six seeds marked a fresh record as late. A subscription now remembers when its last record of each boot expires.
 
+- A backup from before a wipe knows nothing of the disk between, whose records the token has read. Only the token's unknown mark shows that, and `disks` seed 5270 had no mark of a late record.
+
 ## What is left
 
+A restarted node may know neither the age nor the disk of a token's last time-sensitive record. If versions have fallen, it then marks a new disk's records from before the subscription as late, on the safe side.
+To trust the boot of a teammate's session would err on the other, since a session outlasts its boot. The checker allows that doubt.
 Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
+One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.

@@ -21,9 +21,9 @@ def run(*command: str | Path, **environment: str) -> str:
     return subprocess.check_output(command, env=os.environ | environment, text=True, timeout=5 * LONG)
 
 
-def compile_cpp(source: Path, prefix: Path, folder: Path) -> None:
+def compile_cpp(source: Path, prefix: Path, folder: Path, flags: str = FLAGS) -> None:
     library = run("pkg-config", "--cflags", "--libs", "rille", PKG_CONFIG_PATH=f"{prefix}/lib/pkgconfig")
-    options = f"-std=c++17 -pthread {FLAGS} {library} -Wl,-rpath,{prefix}/lib"
+    options = f"-std=c++17 -pthread {flags} {library} -Wl,-rpath,{prefix}/lib"
     run("c++", source, *options.split(), "-o", folder / source.stem)
 
 
@@ -68,6 +68,13 @@ def test_reads_give_the_writes_that_have_missed_a_fault(built: Path, team: list[
     eventually(lambda: aware.client.get("map.coarse", "tile").conflict)
     assert isinstance(aware.client.get("map.coarse", "gone").conflict, rille.Deletion)
     run(built / "calls", "conflict", aware.directory)
+
+
+def test_calls_on_small_stacks(built: Path, alone: Node, tmp_path: Path) -> None:
+    # A sanitizer would enlarge them.
+    compile_cpp(REPOSITORY / "crates/c/tests/small_stack.cc", built / "prefix", tmp_path, "-Wall -Werror")
+    for kib in [16, 32, 64, 128, 200, 224, 256]:
+        run(tmp_path / "small_stack", alone.directory, str(kib))
 
 
 def test_calls_across_restarts_and_a_restore(built: Path, alone: Node) -> None:

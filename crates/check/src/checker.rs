@@ -488,7 +488,7 @@ impl Checker {
         history.conditions.disk_fault(setup, world, at, node, fault);
         history.lose_disk(node);
         self.skips.lose_disk(node);
-        self.breaks.disk_fault(node, fault);
+        self.breaks.disk_fault(&self.facts, node, fault);
         self.last_writes.disk_fault(node);
     }
 

@@ -153,7 +153,7 @@ impl Shared {
         let mut boot = lock(&self.boot);
         let boot = boot.as_mut().map_err(|down| down.clone())?;
         let (now, suspended) = self.clock.now_and_suspended();
-        boot.node.follow_suspends(now, suspended);
+        boot.node.follow_suspends(now, suspended, crate::steady::count_suspends);
         Ok(action(boot, now))
     }
 

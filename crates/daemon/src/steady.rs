@@ -48,6 +48,11 @@ impl Reading {
     }
 }
 
+/// How often the host has been suspended. Linux tells since version 5.4.
+pub fn count_suspends() -> Option<u32> {
+    std::fs::read_to_string("/sys/power/suspend_stats/success").ok()?.trim().parse().ok()
+}
+
 struct Steady {
     suspended_nanos: AtomicI64,
 }

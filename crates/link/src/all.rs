@@ -159,9 +159,9 @@ impl AllLinks {
     }
 
     /// Allows for a suspend of this node's host.
-    pub fn loosen_anchors(&mut self) {
+    pub fn loosen_anchors(&mut self, suspends: u32) {
         let peers = self.each.iter_mut().flat_map(|links| &mut links.peers);
-        peers.filter_map(|peer| peer.session.as_mut()).for_each(|session| session.loosen_anchor());
+        peers.filter_map(|peer| peer.session.as_mut()).for_each(|session| session.loosen_anchor(suspends));
     }
 
     /// Brings the ways and the view up to date, after a change to a radio's link with `node`.

@@ -128,8 +128,8 @@ impl Session {
     }
 
     /// Allows for a suspend of either node since the anchor was taken.
-    pub(super) fn loosen_anchor(&mut self) {
-        self.anchor.ours -= SUSPEND_ERROR.as_micros() as i64;
+    pub(super) fn loosen_anchor(&mut self, suspends: u32) {
+        self.anchor.ours -= (SUSPEND_ERROR * suspends).as_micros() as i64;
         self.distrust_anchor();
     }
 
@@ -165,7 +165,7 @@ impl Session {
         patience: f64,
     ) -> Duration {
         if self.anchor.earliest(envelope.stamp.0 as i64) > arrived.0 as i64 {
-            self.loosen_anchor();
+            self.loosen_anchor(1);
         }
         let wait = self.lag.wait(arrived, envelope.stamp, (bytes, airtime));
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);

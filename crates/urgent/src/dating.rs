@@ -240,8 +240,8 @@ impl Dating {
     }
 
     /// Stages that the present clock has been suspended once more.
-    pub(super) fn count_suspend(&mut self, now: Time, store: &mut Store) {
-        self.suspends += 1;
+    pub(super) fn count_suspends(&mut self, now: Time, store: &mut Store, new: u32) {
+        self.suspends += new;
         let (now, suspends) = (now.0 as i64, self.suspends);
         let Some((number, clock)) = self.present_clock() else { return };
         (clock.ended, clock.suspends) = (now, suspends);

@@ -11,25 +11,46 @@ use rille_wire::Record;
 
 use super::Urgent;
 
-/// The key of a clock's name and its time in suspend, in the section of the running time.
+/// The key of a clock's name, its time in suspend and their count, in the section of the running time.
 const KEY: &[u8] = &[1];
 /// Less is the error of reading that time.
 const LEAST_SUSPEND: Duration = Duration::from_millis(10);
+/// A node that has not looked at its clock while the host ran for this long may have missed a suspend.
+const LONGEST_LOOK_AWAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Suspends {
     clock: Option<u64>,
     /// The clock's time in suspend that has been allowed for.
     total: Duration,
+    /// The kernel's count of them then, if it keeps one.
+    count: u32,
     /// When the last was noticed.
     ended: Time,
+    /// When this boot last looked.
+    looked: Option<Time>,
 }
 
 impl Suspends {
     pub(super) fn load(store: &Store, clock: Option<u64>) -> Self {
-        let saved =
-            store.load(Section::UrgentBoots, KEY).filter(|(name, _): &(Option<u64>, _)| *name == clock);
-        Self { clock, total: saved.map_or(Duration::ZERO, |(_, total)| total), ended: Time::ZERO }
+        let saved: Option<((Option<u64>, _), _)> = store.load_extended(Section::UrgentBoots, KEY);
+        let ((_, total), count) = saved.filter(|((name, _), _)| *name == clock).unwrap_or_default();
+        Self { clock, total, count, ended: Time::ZERO, looked: None }
+    }
+
+    /// The most suspends that can have been mismeasured since the last call. A kernel that errs by a second counts in seconds.
+    fn count_new(&mut self, now: Time, total: Duration, count: impl FnOnce() -> Option<u32>) -> u32 {
+        let (looked, grown) = (self.looked.replace(now), total.saturating_sub(self.total));
+        if grown < LEAST_SUSPEND {
+            return 0;
+        }
+        (self.total, self.ended) = (total, now);
+        let most = match count() {
+            Some(count) => count.saturating_sub(std::mem::replace(&mut self.count, count)),
+            None if looked.is_some_and(|looked| now <= looked + grown + LONGEST_LOOK_AWAY) => 1,
+            None => u32::MAX,
+        };
+        most.clamp(1, errors_in(grown))
     }
 
     /// Whether another boot's times mean the same here.
@@ -48,23 +69,40 @@ pub(super) fn age(record: &mut Record) {
 }
 
 impl Urgent {
-    /// Takes the clock's `total` time in suspend. Returns whether that shows a new one.
-    pub fn follow_suspends(&mut self, now: Time, store: &mut Store, total: Duration) -> bool {
-        if total < self.suspends.total + LEAST_SUSPEND {
-            return false;
+    /// Takes the clock's `total` time in suspend. If that has grown, it asks for the kernel's `count` of suspends. Returns how many
+    /// new ones it has allowed for.
+    pub fn follow_suspends(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        total: Duration,
+        count: impl FnOnce() -> Option<u32>,
+    ) -> u32 {
+        let new = self.suspends.count_new(now, total, count);
+        if new == 0 {
+            return 0;
         }
-        (self.suspends.total, self.suspends.ended) = (total, now);
-        store.save(Section::UrgentBoots, KEY, &(self.suspends.clock, total));
-        store.age_births(SUSPEND_ERROR);
-        self.dating.count_suspend(now, store);
+        store.save(Section::UrgentBoots, KEY, &((self.suspends.clock, total), self.suspends.count));
+        let error = SUSPEND_ERROR * new;
+        store.age_births(error);
+        self.dating.count_suspends(now, store, new);
         for part in self.feeds.iter_mut().flat_map(|feed| &mut feed.parts) {
-            part.born -= SUSPEND_ERROR.as_micros() as i64;
-            part.expires = part.expires - SUSPEND_ERROR;
+            part.born -= error.as_micros() as i64;
+            part.expires = part.expires - error;
         }
-        self.board.records_mut().chain(self.staged.iter_mut().map(|post| &mut post.record)).for_each(age);
-        self.thinning.values_mut().for_each(|thinning| thinning.age());
-        self.revivals.age();
-        self.copies.age(store);
-        true
+        let records = self.board.records_mut().chain(self.staged.iter_mut().map(|post| &mut post.record));
+        records.for_each(|record| record.expires = record.expires.map(|expires| expires - error));
+        let longest = self.schema.ids().filter_map(|kind| Some(self.schema[kind].limits?.expiry)).max();
+        for _ in 0..new.min(errors_in(longest.unwrap_or_default())) {
+            self.thinning.values_mut().for_each(|thinning| thinning.age());
+            self.revivals.age();
+            self.copies.age(store);
+        }
+        new
     }
+}
+
+/// How many suspends' errors cover `span`.
+fn errors_in(span: Duration) -> u32 {
+    span.div_duration_f64(SUSPEND_ERROR).ceil() as u32
 }

@@ -8,6 +8,9 @@
 
 **Fix.** Before a fork it looks for those threads, so the child's calls fail at once. The child's calls to other services still hang (`--own`). Only gRPC's handlers of `fork` would mend that, and they lose the parent's records, which is worse.
 
+**The root** of this, of [the child that cannot read](python-child-of-fork-hangs-on-floors.md) and of the lost records is grpcio's core, whose threads are shared by the whole process. With its handlers of `fork` the parent loses bytes and its writes hang, and without them the child has no threads.
+Numbered messages mend only subscriptions, so the handlers stay off. A client on plain sockets would need no such setting, and a child would just connect anew. Both stalls stay open until it leaves grpcio.
+
 **Cost.** A fork reads the name of each thread.
 
 **Test.** `python-child-hangs-beside-other-grpc`, which fails with the client of 498930fe.

@@ -6,7 +6,11 @@
 
 **Cause.** The signal interrupted gRPC while that was starting the future that answers a checkpoint, or a stream that reconnects (`--down`).
 
-**Fix.** That of [the hang at exit](python-hangs-at-exit.md): another thread makes the call. A stream's own thread starts it. `--down --ctrl-c` still fails, and is open. The tester once saw a channel's destructor swallow the interrupt.
+**Fix.** That of [the hang at exit](python-hangs-at-exit.md): another thread makes the call. A stream's own thread starts it.
+
+**While the node was down** Ctrl-C was still lost (`--down --ctrl-c`). Each try made a channel and a thread, twenty times a second. Python ignores an exception in their destructors, and one in `Thread.start` can become another.
+Now a failed call is tried again only once a plain socket connects. A first version did so only after gRPC had failed to connect, and failed three runs of three at the try in between. This held in eight of eight.
+The moments at which a connection breaks and is made again still have such destructors.
 
 **Cost.** None of its own.
 

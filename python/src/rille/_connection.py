@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import socket
 import time
 import weakref
 from collections.abc import Awaitable, Callable
@@ -58,9 +59,9 @@ def _raise_if_answered(error: grpc.RpcError) -> str:
     return call.details() or call.code().name
 
 
-def _is_usable(socket: Path) -> bool:
+def _is_usable(address: Path) -> bool:
     """Whether gRPC takes it as one address. It splits them at commas, even at quoted ones."""
-    return len(bytes(socket)) <= _ADDRESS_BYTES and b"," not in bytes(socket)
+    return len(bytes(address)) <= _ADDRESS_BYTES and b"," not in bytes(address)
 
 
 class _Route:
@@ -75,17 +76,27 @@ class _Route:
                 weakref.finalize(self, os.close, handle)
                 address = Path(f"/proc/self/fd/{handle}/{address.name}")
         # gRPC refuses a long address for good. Until its directory is there, each try must simply fail.
-        self.transport = transport(f"unix://{quote(bytes(address)) if _is_usable(address) else os.devnull}")
+        self._address = bytes(address if _is_usable(address) else Path(os.devnull))
+        self.transport = transport(f"unix://{quote(self._address)}")
+
+    def is_dead(self) -> bool:
+        """Whether surely no node listens there. Asking gRPC would leave destructors, which swallow Ctrl-C."""
+        try:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
+                probe.connect(self._address)
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError | FileNotFoundError)
+        return False
 
     @staticmethod
     def place_of(node: Path) -> tuple[Path, tuple[int, int] | None]:
         """The socket, and the identity of its directory if that must be reached through a handle."""
-        socket = node / _SOCKET if os.path.isdir(node) else node
+        address = node / _SOCKET if os.path.isdir(node) else node
         with contextlib.suppress(OSError):
-            if not _is_usable(socket):
-                directory = socket.parent.stat()
-                return socket, (directory.st_dev, directory.st_ino)
-        return socket, None
+            if not _is_usable(address):
+                directory = address.parent.stat()
+                return address, (directory.st_dev, directory.st_ino)
+        return address, None
 
 
 class Connection:
@@ -145,17 +156,20 @@ class Connection:
 
     async def retry(self, attempt: Callable[[], Awaitable[T]], deadline: Deadline, once: bool = False) -> T:
         """Tries again while the node is down and patience lasts."""
-        down_since = time.monotonic()
+        down_since, cause = time.monotonic(), ""
         while not self.closed:
             started = time.monotonic()
-            try:
-                return await attempt()
-            except grpc.RpcError as error:
-                cause = _raise_if_answered(error)
+            if cause and self._route.is_dead():
+                cause = f"{_NOT_SENT}: nothing listens there"
+            else:
+                try:
+                    return await attempt()
+                except grpc.RpcError as error:
+                    cause = _raise_if_answered(error)
+                self.transport.note_failure()
             has_moved = not self.closed and self._route.place != _Route.place_of(self._node)
             if has_moved:
                 self._route = _Route(self._node, type(self.transport))
-            self.transport.note_failure()
             if once and not cause.startswith(_NOT_SENT):
                 raise OutcomeUnknown(
                     f"the node went away, so the call may or may not have taken effect: {cause}"

@@ -7,8 +7,7 @@ After a refusal, a subscription from the start must give that one.
 --two-days: b is backed up after the second finding, which the token must not get again.
 --old-token: the token has no links, as if 0.6.0 had made it.
 """
-# Variants: --two-days, --control
-# Open variants: --old-token
+# Variants: --two-days, --control, --old-token, --old-token --two-days, --old-token --control
 
 import shutil
 import sys

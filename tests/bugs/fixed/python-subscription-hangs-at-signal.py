@@ -6,8 +6,7 @@ the program hangs for good. The signals here come about 100 ms after a first rec
 --ctrl-c: the handler is Python's own for Ctrl-C, and `with` closes the subscription. --control: the signals come between checkpoints.
 --down: the node is down, and the signals come as the subscription tries to reconnect.
 """
-# Variants: --ctrl-c, --down
-# Open variants: --down --ctrl-c
+# Variants: --ctrl-c, --down, --down --ctrl-c
 
 import itertools
 import select

@@ -34,8 +34,12 @@ pub struct Breaks {
 }
 
 impl Breaks {
-    pub fn disk_fault(&mut self, node: NodeId, fault: NodeChange) {
-        let is_noticed = matches!(fault, NodeChange::Wipe | NodeChange::Restore(_));
+    pub fn disk_fault(&mut self, facts: &Facts, node: NodeId, fault: NodeChange) {
+        // A node that has yet to join may have no disk to lose.
+        let mut streams = facts.history.streams.iter();
+        let has_run = node.index() < facts.setup.team.founders().len()
+            || streams.any(|it| it.origin == node && !it.runs.is_empty());
+        let is_noticed = has_run && matches!(fault, NodeChange::Wipe | NodeChange::Restore(_));
         self.faults.entry(node).or_default().push(is_noticed);
         if matches!(fault, NodeChange::Wipe | NodeChange::NewLog) {
             self.readers.retain(|(reader, _), _| *reader != node);
@@ -81,12 +85,18 @@ impl Breaks {
         }
         let reader = self.readers.entry((node, facts.history.stream_index(id.origin, id.kind))).or_default();
         let (life, is_plain) = (entry.rank.life, faults == &[true]);
+        // Ages order time-sensitive records, and a restart leaves those in doubt.
+        let is_undated = || {
+            let moments = facts.world.during(entry.write.called, at);
+            facts.expiry(id.kind).is_some()
+                && moments.iter().any(|it| !it.awake.contains(node) || !it.awake.contains(id.origin))
+        };
         let is_ordered = matches!(faults[..], [_] | [true, true]);
         if is_ordered && life < reader.read && !is_late {
             object("after records of a later disk, and was not told that it is late");
         } else if is_plain && life > reader.reached && !is_after_break {
             object("from a new disk, and was not told of the break");
-        } else if is_plain && is_late && life >= reader.reached {
+        } else if is_plain && is_late && life >= reader.reached && !is_undated() {
             object("as late, though it has had nothing later");
         }
         *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life) };

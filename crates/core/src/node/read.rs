@@ -248,7 +248,12 @@ impl Node {
             Start::Token(token) => self.check_token(&token).map(|()| token)?,
             Start::Now => {
                 let mut token = Token::default();
-                let marks = Subscription::token_of_all(now, &mut self.store, &self.urgent.board, &kinds);
+                let marks = Subscription::token_of_all(
+                    now,
+                    &mut self.store,
+                    (&self.urgent.board, &self.dead_marks),
+                    &kinds,
+                );
                 stamps::renew(&self.store, &mut token, &kinds);
                 token.0.extend(marks.0);
                 token

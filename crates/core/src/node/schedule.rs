@@ -128,9 +128,11 @@ impl Node {
     }
 
     /// Takes how long the host has been suspended since its clock began. A driver calls this before anything else at each `now`.
-    pub fn follow_suspends(&mut self, now: Time, total: Duration) {
-        if self.urgent.follow_suspends(now, &mut self.store, total) {
-            self.links.loosen_anchors();
+    /// `count` says how often, if the kernel tells. It is asked only after a suspend.
+    pub fn follow_suspends(&mut self, now: Time, total: Duration, count: impl FnOnce() -> Option<u32>) {
+        let new = self.urgent.follow_suspends(now, &mut self.store, total, count);
+        if new > 0 {
+            self.links.loosen_anchors(new);
         }
     }
 

@@ -11,7 +11,23 @@ use rille_store::Store;
 use crate::Order;
 
 /// Where the record at `start` of a run stands, for a subscriber that has `passed` so much of each.
-pub(super) fn order(store: &Store, (no, start): (RunNo, u64), passed: impl Fn(RunNo) -> u64) -> Order {
+/// `has_strange_mark`: whether its token names a boot of the stream that this disk does not know.
+pub(super) fn order(
+    store: &Store,
+    (no, start): (RunNo, u64),
+    passed: impl Fn(RunNo) -> u64,
+    has_strange_mark: bool,
+) -> Order {
+    // A backup from before the first fault has been put back, and the token has read a disk that came between.
+    if has_strange_mark
+        && store[no].name.origin == store.me
+        && store.incarnation() != 0
+        && store.has_records(no)
+        && store.rank_at(no, start) == 0
+        && !store.is_of_this_boot(no, start + 1)
+    {
+        return Order::Late;
+    }
     let mut is_break = start == 0 && store[no].ancestry.follows_fault();
     let places = store.other_branches(no).map(|other| (other, passed(other)));
     for other in places.filter(|other| other.1 > 0 && !store.precedes(*other, (no, start))) {

@@ -23,6 +23,8 @@ pub struct DeadMarks {
     places: Sightings,
     /// A value has its key's hash for a boot, and its version for a sequence.
     values: Sightings,
+    /// The last [early](rille_urgent::Post::is_early) record of each stream that a subscriber has been given.
+    pub(super) given_early: BTreeMap<(TypeId, NodeId), RecordId>,
 }
 
 /// When each place was first seen. Once `recent` is full it replaces `older`.
@@ -47,7 +49,12 @@ fn value_place(kind: TypeId, key: &str, origin: NodeId, version: u64) -> RecordI
 
 impl DeadMarks {
     pub fn new(schema: Arc<Schema>) -> Self {
-        Self { schema, places: Sightings::default(), values: Sightings::default() }
+        Self {
+            schema,
+            places: Sightings::default(),
+            values: Sightings::default(),
+            given_early: BTreeMap::new(),
+        }
     }
 
     /// When a place was first seen, which is `now` if it is new.

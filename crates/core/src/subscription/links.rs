@@ -2,7 +2,7 @@
 //!
 //! The records of bulk `all` types have no versions, so a mark's version is free for a *link*: hashes of its boot's parent, and of its
 //! chain's first boot. A boot's first event brings it. For older clients, marks get theirs when a subscription begins, and the stamp
-//! names the parent of the node's own boot, which may write later. A mark without a link may imply anything.
+//! names the parent of the node's own boot, which may write later. A mark without a link may imply any chain on which its token has no mark.
 //!
 //! Invariant: a link states only facts about boots, which never change.
 
@@ -45,8 +45,12 @@ fn parent_of(boot: BootId, ancestry: Ancestry) -> Option<u64> {
     Some(hash(if ancestry.is_first() { boot } else { ancestry.parent()?.0 }))
 }
 
+pub(super) fn first_run(store: &Store, no: RunNo) -> RunNo {
+    store.ancestors(no).last().map_or(no, |(first, _)| first)
+}
+
 fn root_of(store: &Store, no: RunNo) -> Option<u64> {
-    let first = &store[store.ancestors(no).last().map_or(no, |(first, _)| first)];
+    let first = &store[first_run(store, no)];
     first.ancestry.is_first().then(|| hash(first.name.boot))
 }
 
@@ -103,6 +107,13 @@ impl BootLink {
     pub(super) fn may_share_chain(self, store: &Store, no: RunNo) -> bool {
         root_of(store, no).is_some_and(|root| self.root.is_none_or(|own| own == root))
     }
+}
+
+/// Whether a token's place has no link, and has not waived that by any other version than 0.
+pub(super) fn is_missing(store: &Store, token: &Token, place: RecordId) -> bool {
+    store.is_of_records(place.kind)
+        && token.0[&place.boot_key()].version == 0
+        && BootLink::of(store, token, place).is_none()
 }
 
 /// What the first event of a boot says of it, or 0.

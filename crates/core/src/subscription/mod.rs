@@ -101,10 +101,15 @@ impl Subscription {
     }
 
     /// The token of a subscriber that has read all that is here.
-    pub fn token_of_all(now: Time, store: &mut Store, board: &Board, kinds: &[TypeId]) -> Token {
+    pub fn token_of_all(
+        now: Time,
+        store: &mut Store,
+        posts @ (board, _): (&Board, &DeadMarks),
+        kinds: &[TypeId],
+    ) -> Token {
         let run_kinds: Vec<_> = kinds.iter().copied().filter(|kind| !store.schema.is_urgent(*kind)).collect();
         let mut token = RunCursor::token_of_all(store, &run_kinds);
-        board.streams.pass(&mut token, kinds);
+        streams::pass_present(&mut token, posts, kinds);
         for &kind in kinds.iter().filter(|kind| store.schema[**kind].policy == Policy::Latest) {
             KeyMarks::pass(&store.schema, &mut token, board.values(now, kind, ""));
         }

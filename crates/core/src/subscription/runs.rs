@@ -51,6 +51,8 @@ pub struct RunCursor {
     unsure: BTreeMap<Stream, Option<RunName>>,
     /// The boots whose marks have taken the place of earlier ones, while this disk knows neither them nor that their parents were read.
     orphans: BTreeMap<RunName, BootLink>,
+    /// The boots whose marks have no link, and so may have, while this disk does not know them.
+    unlinked: BTreeSet<RunName>,
     /// A stream with a record that one of those may imply, though no teammate knows it either.
     undecidable: Option<Stream>,
     /// The runs that may have something to read.
@@ -80,6 +82,7 @@ impl RunCursor {
                 Some(link) if link.stands_alone(token, place) => _ = cursor.alone.insert(place.into()),
                 link => cursor.orphans.extend(link.map(|link| (RunName::from(place), link))),
             }
+            cursor.unlinked.extend(links::is_missing(store, token, place).then_some(RunName::from(place)));
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
         }
@@ -207,6 +210,7 @@ impl RunCursor {
         self.orphans.retain(|name, link| {
             (name.kind, name.origin) != stream || store.find(name).is_none() && !is_parent_read(*link)
         });
+        self.unlinked.retain(|name| store.find(name).is_none());
         let is_awaited = |name: RunName| {
             store.may_imply_more(name) || self.orphans.contains_key(&name) && store.is_sought(name)
         };
@@ -283,6 +287,8 @@ impl RunCursor {
                 self.stalled.insert(no);
                 continue;
             };
+            // A branch that is read in another's turn needs one of its own too, which opens the runs that follow it.
+            self.open.insert(no);
             let start = self.passed.get(&no).copied().or_else(|| self.may_start(store, no).then_some(0));
             let Some(mut offset) = start.filter(|start| *start < store.shown_end(no)) else {
                 self.open.remove(&no);
@@ -368,8 +374,11 @@ impl RunCursor {
                 if is_new_boot && place.origin == store.me {
                     store.rank_own_boots();
                 }
-                let order =
-                    record.as_ref().map(|_| breaks::order(store, (no, offset), |no| self.passed(store, no)));
+                let mut pending = self.pending.get(&(place.kind, place.origin)).into_iter().flatten();
+                let has_strange_mark = pending.any(|mark| store.find(&(*mark).into()).is_none());
+                let order = record.as_ref().map(|_| {
+                    breaks::order(store, (no, offset), |no| self.passed(store, no), has_strange_mark)
+                });
                 return Some(Event {
                     link,
                     order: order.unwrap_or_default(),
@@ -506,13 +515,25 @@ impl RunCursor {
         let stream = (store[no].name.kind, store[no].name.origin);
         let is_awaited = self.unsure.contains_key(&stream);
         let mut orphans = self.orphans.iter().filter(|(name, _)| (name.kind, name.origin) == stream);
-        let is_unsure = (is_awaited || orphans.any(|(_, link)| link.may_share_chain(store, no)))
+        let is_unsure = (is_awaited
+            || orphans.any(|(_, link)| link.may_share_chain(store, no))
+            || self.may_be_implied_unlinked(store, no))
             && !self.marks.has(store, no, store[no].span_at(offset))
             && !store.is_of_this_boot(no, offset + 1);
         if is_unsure && !is_awaited {
             self.undecidable = Some(stream);
         }
         is_unsure
+    }
+
+    /// Whether a mark without a link may have taken the place of all marks on a run's chain. A chain that began with a fault is
+    /// taken for the successor of that mark's disk.
+    fn may_be_implied_unlinked(&self, store: &Store, no: RunNo) -> bool {
+        let RunName { kind, origin, .. } = store[no].name;
+        self.unlinked.iter().any(|name| (name.kind, name.origin) == (kind, origin))
+            && Some(links::first_run(store, no)).is_some_and(|first| {
+                store[first].ancestry == Ancestry::First && !self.resumed.contains_key(&first)
+            })
     }
 
     /// Whether `offset` is a mark inside a record, whose start may have come back since the subscriber had its gap.
@@ -587,9 +608,37 @@ impl RunCursor {
 #[cfg(test)]
 mod tests {
     use rille_store::record;
-    use rille_store::testing::{content, store_with_run};
+    use rille_store::testing::{content, store_with_records, store_with_run};
 
     use super::*;
+
+    #[test]
+    fn a_run_is_read_although_its_parent_was_read_in_the_turn_of_another_branch() {
+        let (mut store, first) = store_with_records();
+        let name = |boot| RunName { boot: rille_types::BootId::from_u64(boot), ..store[first].name };
+        let names = [store[first].name, name(101), name(102), name(103)];
+        let records = names.map(|name| {
+            let mut bytes = Vec::new();
+            record::encode(&name, 0, &content(b"x"), &mut bytes);
+            bytes
+        });
+        let after =
+            |index: usize| Ancestry::AfterFault { boot: names[index].boot, len: records[index].len() as u64 };
+        let second = store.meet(names[1], after(0));
+        let (apart, last) = (store.meet(names[2], Ancestry::First), store.meet(names[3], after(1)));
+        let mut cursor = RunCursor::new(&store, vec![names[0].kind], &Token::default());
+        let mut given = Vec::new();
+        for arrivals in [[(second, 1), (last, 3)], [(first, 0), (apart, 2)]] {
+            arrivals.iter().for_each(|&(no, index)| store.put(no, 0, &records[index]));
+            let staged = store.take_staged();
+            store.settle(staged);
+            arrivals.iter().for_each(|&(no, _)| _ = cursor.grown(&store, no));
+            cursor.turn = (apart, TURN_STEPS);
+            let next = || cursor.next(&mut store, &mut Deferred::default(), &mut Floors::default());
+            given.extend(std::iter::from_fn(next).map(|event| RunName::from(event.place)));
+        }
+        assert_eq!(given, names);
+    }
 
     #[test]
     fn each_record_is_given_or_within_a_gap_wherever_the_run_pauses_after_a_void() {

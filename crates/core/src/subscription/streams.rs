@@ -57,6 +57,10 @@ impl StreamCursor {
             None => {
                 let replaces = dead.others(now, board, &self.marks, id.boot_key());
                 let order = if self.is_late(now, board, dead, post) { Order::Late } else { Order::Next };
+                if post.is_early {
+                    let last = dead.given_early.entry((id.kind, id.origin)).or_insert(id);
+                    *last = if last.boot == id.boot { id.max(*last) } else { id };
+                }
                 self.expiries.extend(post.record.expires.map(|expires| (id.boot_key(), expires)));
                 Event { order, ..Event::new(id, replaces, Some(post.record.clone())) }
             }
@@ -181,6 +185,20 @@ impl StreamCursor {
             }
         };
         (!follows).then_some(RecordId { seq: id.seq - 1, ..id })
+    }
+}
+
+/// Adds to a token the marks of a subscriber that starts now. It is past the early records that another has had, and so past
+/// the missing ones before them, which came before a restart.
+pub fn pass_present(token: &mut Token, (board, dead): (&Board, &DeadMarks), kinds: &[TypeId]) {
+    board.streams.pass(token, kinds);
+    let given = dead.given_early.values().filter(|id| kinds.contains(&id.kind));
+    for post in given.flat_map(|id| board.posts_of(*id..=*id)) {
+        for (place, version) in named(post).map(|end| (end, 0)).chain([(post.record.id, post.record.version)])
+        {
+            let mark = token.0.entry(place.boot_key()).or_default();
+            *mark = Mark { seq: mark.seq.max(place.seq), version: mark.version.max(version) };
+        }
     }
 }
 

@@ -82,6 +82,22 @@ fn a_new_disks_first_record_follows_a_break_and_the_old_ones_come_late() {
 }
 
 #[test]
+fn a_backups_records_are_late_to_a_token_that_has_read_the_disk_between() {
+    let (mut team, mut token) = (Script::new(2, None), Token::default());
+    team.run(3);
+    team.group(&[]);
+    team.write(1, ALL, "", b"old");
+    let backup = team.disks[1].snapshot();
+    team.replace_disk(1, SimDisk::new(9));
+    team.write(1, ALL, "", b"between");
+    assert_eq!(read(&mut team, ALL, &mut token, false), ["between AfterBreak"]);
+    rille_log::void_witnesses(&backup).unwrap();
+    team.replace_disk(1, backup);
+    team.write(1, ALL, "", b"new");
+    assert_eq!(read(&mut team, ALL, &mut token, true), ["old Late", "new AfterBreak"]);
+}
+
+#[test]
 fn an_image_that_was_put_back_unnoticed_is_a_break_to_those_who_have_read_beyond_it() {
     let (mut team, mut token) = (Script::new(3, None), Token::default());
     team.write(0, ALL, "", b"shared");

@@ -15,7 +15,9 @@ fn first_bytes(events: &[Event]) -> Vec<Option<u8>> {
 }
 
 fn token(origin: u8, boot: BootId, seq: u64) -> Start {
-    Start::Token(Token([((ALL, NodeId(origin), boot), Mark { seq, version: 0 })].into()))
+    // A foreign mark has the link of a boot on another chain.
+    let version = if boot == FOREIGN { 1 << 61 | 1 } else { 0 };
+    Start::Token(Token([((ALL, NodeId(origin), boot), Mark { seq, version })].into()))
 }
 
 #[test]

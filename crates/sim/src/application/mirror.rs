@@ -1,5 +1,5 @@
 //! A subscriber that keeps a copy of the lasting `latest` values, as the manual shows. It stops after random events,
-//! and resumes from its token alone.
+//! and resumes from its token alone. No value may come twice, unless a deletion of its key or a disk fault lies between.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,8 @@ pub struct Mirror {
     open: Option<SubscriptionId>,
     token: Token,
     pub versions: Versions,
+    /// Those that have come since the last deletion of their key, and since the node has last had the token start anew.
+    recent: Versions,
     /// It stops once at each place, since what belongs together may come again whole.
     stops: BTreeSet<Vec<u64>>,
     rng: Pcg64Mcg,
@@ -24,13 +26,25 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn new(rng: Pcg64Mcg) -> Self {
-        Self { open: None, token: Token::default(), versions: Versions::new(), stops: BTreeSet::new(), rng }
+        Self {
+            open: None,
+            token: Token::default(),
+            versions: Versions::new(),
+            recent: Versions::new(),
+            stops: BTreeSet::new(),
+            rng,
+        }
     }
 
     pub fn connect(&mut self, cx: &mut Context) {
         let (kinds, start) = (lasting_latest(cx.team).collect(), Start::Token(self.token.clone()));
         match cx.node.subscribe(cx.local, Subscribe { kinds, start, floors: Vec::new() }) {
-            Ok((id, token)) => (self.open, self.token) = (Some(id), token),
+            Ok((id, token)) => {
+                if !stamps(&token).eq(stamps(&self.token)) {
+                    self.recent.clear();
+                }
+                (self.open, self.token) = (Some(id), token);
+            }
             Err(refusal) => cx.fail(format!("refused a subscription: {refusal}")),
         }
     }
@@ -45,7 +59,7 @@ impl Mirror {
             && let Some(event) = cx.node.next_event(cx.local, subscription)
         {
             self.token.advance(&event);
-            self.apply(event);
+            self.apply(event, cx);
             if self.rng.random_bool(STOPS)
                 && self.stops.insert(self.token.0.values().map(|mark| mark.seq).collect())
             {
@@ -57,13 +71,23 @@ impl Mirror {
         }
     }
 
-    fn apply(&mut self, Event { place, record, deletion, .. }: Event) {
+    fn apply(&mut self, Event { place, record, deletion, .. }: Event, cx: &mut Context) {
         if let Some(record) = record {
-            self.versions.insert((place.kind, record.key, record.id.origin), record.version);
+            let slot = (place.kind, record.key, record.id.origin);
+            if self.recent.insert(slot.clone(), record.version) == Some(record.version) {
+                cx.fail(format!("a token got the value {:?} of {:?} twice", record.id, slot.1));
+            }
+            self.versions.insert(slot, record.version);
         } else if let Some(deletion) = deletion {
+            self.recent.retain(|(kind, key, _), _| (*kind, key) != (place.kind, &deletion.key));
             self.versions.retain(|(kind, key, _), version| {
                 (*kind, key) != (place.kind, &deletion.key) || *version >= deletion.version
             });
         }
     }
+}
+
+/// The incarnations of the disk in which a token has read its types.
+fn stamps(token: &Token) -> impl Iterator<Item = u64> {
+    token.places().filter(|place| place.boot.to_u64() == 0).map(|place| place.seq)
 }

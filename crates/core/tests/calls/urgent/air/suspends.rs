@@ -13,7 +13,7 @@ fn around_last_second(team: &mut Script, node: usize, kind: TypeId, born: rille_
 }
 
 fn suspend(team: &mut Script, node: usize) {
-    team.nodes[node].follow_suspends(team.now, Duration::from_secs(3));
+    team.nodes[node].follow_suspends(team.now, Duration::from_secs(3), || Some(1));
 }
 
 #[test]
@@ -58,6 +58,35 @@ fn it_loses_that_once_whether_its_node_was_running_or_not() {
 }
 
 #[test]
+fn it_loses_a_second_for_each_suspend_that_its_node_may_have_missed() {
+    // Whether the node was stopped, the kernel's count of suspends that took 3 s in all, and the seconds that are lost.
+    for case @ (was_stopped, count, lost) in
+        [(true, Some(2), 2), (true, None, 3), (true, Some(9), 3), (false, None, 1)]
+    {
+        let (mut team, kind) = team(2, true, Policy::All, 20);
+        team.group(&[]);
+        let born = team.now;
+        team.write(0, kind, "", b"steep");
+        team.run(4);
+        team.nodes[0].follow_suspends(team.now, Duration::ZERO, || None);
+        team.now += Duration::from_secs(3);
+        for _ in 0..2 {
+            if was_stopped {
+                team.restart_process(0);
+            }
+            team.nodes[0].follow_suspends(team.now, Duration::from_secs(3), || count);
+            team.run(1);
+        }
+        team.group(&[0, 1]);
+        assert_eq!(
+            around_last_second(&mut team, 1, kind, born - Duration::from_secs(lost - 1)),
+            [1, 0],
+            "{case:?}"
+        );
+    }
+}
+
+#[test]
 fn a_write_on_its_way_to_the_disk_loses_it_and_a_later_one_does_not() {
     let (mut team, kind) = team(2, true, Policy::All, 20);
     let born = team.now;
@@ -78,7 +107,7 @@ fn a_record_that_a_suspended_teammate_dates_loses_a_second() {
         team.restart(0);
         // Those from before the origin last heard it take nothing.
         for count in (1..=20).filter(|_| is_before) {
-            team.nodes[1].follow_suspends(team.now, Duration::from_millis(100) * count);
+            team.nodes[1].follow_suspends(team.now, Duration::from_millis(100) * count, || None);
         }
         team.run(3);
         team.group(&[]);

@@ -1,0 +1,8 @@
+# A token gave a value twice beside deletions
+
+**Found by** a rule of the simulator's mirror, which failed in 30 of 300 `contacts` seeds while 0.7.0 was being made. The rule was put aside until [tokens](token-repeats-value-after-deletion.md) were fixed, and never came back.
+
+**Now.** The mirror objects to any value that comes twice with no deletion of its key between, unless its token has had to start anew after a disk fault. It resumes after three events in ten. It held in 200 `contacts` seeds.
+So what is left is the documented repeat after a late deletion. Which of the fixes of that time ended the 30 failures was not traced.
+
+**A wrong guess.** A first count from the mirror's events had repeats in 25 of 99 seeds. It did not know that the mirror starts afresh after a disk fault.
