@@ -57,7 +57,8 @@ def states(node: Node) -> list[int]:
 
 
 def shelf(node: Node) -> list[Path]:
-    return list(node.directory.glob("files/*"))
+    """The files' bytes and states."""
+    return [path for path in node.directory.glob("files/*") if path.name != "taken"]
 
 
 def fetch(node: Node, source: Path, inbox: Path) -> None:
@@ -73,7 +74,7 @@ def test_a_file_reaches_everybody_and_then_takes_no_room(team: list[Node], inbox
     eventually(lambda: not shelf(team[0]))
     assert "scan é\\u{1b}.laz" in command(team[1], "receive", "file", "--into", inbox, "--no-follow")
     assert [path.read_bytes() for path in inbox.iterdir()] == [source.read_bytes()]
-    eventually(lambda: len(shelf(team[1])) == 1)
+    eventually(lambda: not shelf(team[1]))
     assert (team[1].directory / "files/taken").stat().st_size == 32
 
     # The same file is there already, which is no error.
