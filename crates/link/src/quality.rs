@@ -102,9 +102,11 @@ impl Links {
         hops: impl Iterator<Item = (NodeId, u8)>,
     ) {
         let (size, reports) = (self.schema.team.nodes.len(), &mut self.peers[from.index()].reports);
+        let (guests, mut is_guest_leaving) = (self.schema.team.roles.guests(), false);
         reports.hops.resize(size, None);
         for (node, hops) in hops.filter(|(node, _)| node.index() < size) {
-            reports.hops[node.index()] = Some(hops);
+            let before = reports.hops[node.index()].replace(hops);
+            is_guest_leaving |= guests.contains(node) && before.is_some_and(|before| before < hops);
         }
         reports.best_share = shares.iter().map(|byte| (byte & 15).max(byte >> 4)).fold(0, u8::max);
         reports.shares = SmallVec::from_slice(&shares);
@@ -113,6 +115,10 @@ impl Links {
         reports.good = reports.rated.iter().filter(|node| steps(node) / STEPS >= GOOD_DELIVERY).collect();
         self.peers[from.index()].reports.faint = self.faint(from, self.session(from).hears);
         self.layout = super::Layout::of(self);
+        if is_guest_leaving {
+            // Holes wait until its distance has counted up to the horizon, so each step rides in the next frame.
+            self.peers.iter_mut().for_each(|peer| peer.reports.next_at = Time::ZERO);
+        }
     }
 
     /// The nodes that `listener` hears, other than faintly. It is this node, or one that has been heard.

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """A newcomer gets every record that has not been pruned everywhere (C9).
 
-Three nodes with a disk budget. n0 saves a finding, and later tiles make n1 and n2 prune it. n0 keeps it, for a named cursor.
+Three nodes with a disk budget. n0 saves a finding, and n1 and n2 prune it to make room for local tiles. n0 keeps it, for a named cursor.
 n3 is added, and started beside n1 and n2 while n0 is out of range. Then n0 comes back and waits until n3 has the finding.
 
 Expected: n3 gets the finding. `--control` writes no tiles, so nothing is pruned.
 """
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -18,7 +19,7 @@ from lab import leave
 from store_lab import Team
 
 control = "--control" in sys.argv
-types = {"finding": dict(policy="all", urgency="mission-critical"), "tile": dict(policy="all", urgency="key")}
+types = {"finding": dict(policy="all", urgency="key"), "tile": dict(policy="none", urgency="key")}
 team = Team(3, types, rate=10_000_000, top='disk_budget = "4 MiB"\ndisk_faults = 0')
 
 
@@ -33,11 +34,12 @@ try:
     n0.subscribe("finding", cursor="archive").close()
     receipt = n0.write("finding", "skylight", b"basalt")
     assert n0.wait_received(receipt, "n1", timeout=30) and n0.wait_received(receipt, "n2", timeout=30)
-    while not control and not findings("n1") == findings("n2") == ["gap"]:
-        try:
-            n0.wait_replicated(n0.write("tile", "", os.urandom(50_000)), timeout=30)
-        except rille.DiskFull:
-            time.sleep(0.5)
+    for name in () if control else ("n1", "n2"):
+        with rille.Client(team.dir(name), patience=30) as client:
+            while findings(name) != ["gap"]:
+                with contextlib.suppress(rille.DiskFull):
+                    client.write("tile", os.urandom(4).hex(), os.urandom(50_000))
+                time.sleep(0.1)
     subprocess.run(
         [
             team.rille,
@@ -57,8 +59,6 @@ try:
     )
     team.groups(["n1", "n2", "n3"])
     team.start("n3", wait=False)
-    with rille.Client(team.dir("n3"), patience=30) as n3:  # Or n0's tiles may make n3 prune the finding too.
-        n3.subscribe("finding", cursor="archive").close()
     began = time.time()
     while not findings("n3") and time.time() < began + 50:
         time.sleep(1)

@@ -27,6 +27,8 @@ const ENOUGH_BYTES: u64 = 1000;
 const ENOUGH_ALONE: u64 = 12_000;
 /// It also ends after looking at one place for each of this many of those bytes.
 const STEP_BYTES: u64 = 160;
+/// Where a hole stands, it may also pass this many that this node cannot fill either, so that the bytes behind them spread.
+const SHARED_HOLES: u32 = 1024;
 /// An offer shorter than this takes in the start of the next stripe, so that it fills a frame.
 const SHORT_BYTES: u64 = 1500;
 /// Of two ways, the one that answers sooner repairs the bytes that a listener needs next: as many as it sends in this long.
@@ -89,6 +91,8 @@ struct Surveyor<'a> {
     open: NodeSet,
     /// The bytes after which the search for a listener ends.
     enough: u64,
+    /// How many more places count as no step, since this node has nothing there.
+    free_steps: u32,
     searches: PerNode<Search>,
     survey: Survey,
 }
@@ -138,6 +142,7 @@ impl Bulk {
             open: audience,
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
+            free_steps: if self.holes.stands(cx.now, no) { SHARED_HOLES } else { 0 },
             searches: PerNode::filled(Search::default()),
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
@@ -172,7 +177,8 @@ impl Surveyor<'_> {
             if next >= top {
                 return top;
             } else if next >= end {
-                at = next;
+                (at, is_step) = (next, self.free_steps == 0);
+                self.free_steps = self.free_steps.saturating_sub(1);
             } else if void.start < bytes.start {
                 // A slow listener has many holes in a large value. One at a time, they take longer than the next value does.
                 let is_large = store.may_be_spared(self.no, void.start);

@@ -74,6 +74,15 @@ impl Bulk {
             self.views[no as usize].reminded_at = Some(cx.now);
             self.remind(no);
         }
+        // A reminder has only the first ranges behind the hole, so a neighbour that has missed a later one takes that for owed.
+        let (run, view) = (&cx.store[no], &mut self.views[no as usize]);
+        let (prefix, told) = view.listed.get_or_insert((run.prefix(), cx.now..cx.now));
+        if *prefix != run.prefix() {
+            view.listed = None;
+        } else if *prefix < run.top() && told.end + LONGEST_SILENCE.max(told.end - told.start) <= cx.now {
+            told.end = cx.now;
+            self.introduce(cx, no);
+        }
     }
 
     /// Asks a node that lacks some of what precedes a run of claim messages about the run before it.

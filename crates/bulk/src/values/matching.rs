@@ -197,9 +197,8 @@ impl Matching {
     /// Notes that a node's digest shows nothing that this one lacks.
     pub(super) fn note_covered(&mut self, tree: Tree, node: NodeId) {
         let Some(comparison) = self.trees.get_mut(&tree) else { return };
-        // A digest may be older than the question whether this node is level.
-        comparison.walk.take_if(|walk| walk.peer == node && walk.level_round.is_none());
-        comparison.walk.iter_mut().filter(|walk| walk.peer == node).for_each(|walk| walk.outdated_at = None);
+        // A walk that is to make this node level begins anew, since the digest may be older than that question.
+        comparison.walk.take_if(|walk| walk.peer == node);
         comparison.differing.remove(node);
         comparison.unmatched.remove(&node);
     }

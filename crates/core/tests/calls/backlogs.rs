@@ -115,3 +115,21 @@ fn a_higher_priority_passes_a_relays_backlog_as_an_equal_one_does() {
         assert!(script.get(2, COARSE, "tile").is_some(), "priority {priority}");
     }
 }
+
+#[test]
+fn bytes_behind_many_holes_that_no_neighbour_can_fill_are_passed_on() {
+    let mut team = Script::new(6, None);
+    team.run(5);
+    team.group(&[0, 1]);
+    team.write(0, ALL, "", &vec![1; 8_000_000]);
+    for turn in 0..200 {
+        team.cut = if turn % 2 == 0 { vec![(1, 0)] } else { vec![(1, 0), (0, 1)] };
+        team.step();
+    }
+    team.cut.clear();
+    team.group(&[1, 2, 3, 4, 5]);
+    let owed = |team: &Script| team.nodes[1].status(team.now).peers[1].owed_key;
+    assert!(owed(&team) > 100_000, "{}", owed(&team));
+    team.run(60);
+    assert_eq!(owed(&team), 0);
+}

@@ -695,3 +695,14 @@ fn a_read_says_with_whom_it_was_level_and_how_long_ago() {
         assert!(matches!(level_ages(&mut team)[..], [(0, ..=20), (2, 20..)]));
     }
 }
+
+#[test]
+fn a_node_is_soon_in_step_with_a_neighbour_that_loses_the_value_that_it_has_listed() {
+    let mut team = skipped_for_a_successor(false);
+    team.damage_first(2, b"first");
+    team.restart(3);
+    team.group(&[2, 3]);
+    let began = team.now;
+    assert_eq!(first_in_step(&mut team, 3, |_| ()), None);
+    assert!(team.now < began + Duration::from_secs(20), "it took {:?}", team.now - began);
+}

@@ -233,6 +233,21 @@ fn a_hole_waits_for_a_relay_only_while_that_is_in_reach() {
 }
 
 #[test]
+fn a_hole_does_not_wait_long_for_a_relay_that_has_left_a_line() {
+    let mut team = team_of(&[&[Voter, Voter][..], &[Relay; 8]].concat(), None);
+    team.line_up();
+    team.run(60);
+    team.in_range[0] = false;
+    team.write(0, ALL, "", b"the only copy");
+    team.announce(b"the only copy");
+    team.group(&Vec::from_iter(0..9));
+    team.run(15);
+    assert_eq!(team.history(1, ALL), []);
+    team.run(17);
+    assert_eq!(team.history(1, ALL), [None]);
+}
+
+#[test]
 fn an_observer_that_starts_at_the_present_leads_no_member_into_its_gap() {
     let mut team = team_of(&[Voter, Observer, Member], None);
     assert!(team.nodes[2].start_at_present().is_err());
