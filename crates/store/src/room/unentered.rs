@@ -36,7 +36,7 @@ impl Store {
         let (run, RunName { kind, origin, .. }) = (&self[no], self[no].name);
         let must_wait = self.is_table_full(no)
             && !self.is_of_this_boot(no, run.applied + 1)
-            && (origin != self.me || run.durable() - run.applied > FEW_BYTES)
+            && (origin != self.me || run.durable().saturating_sub(run.applied) > FEW_BYTES)
             && self.current(kind, key, origin).is_none()
             && self.values_of_deleted(kind, key).is_empty();
         self.room.unentered.waiting.extend(must_wait.then_some(no));
@@ -47,7 +47,7 @@ impl Store {
     fn is_table_full(&self, no: RunNo) -> bool {
         let RunName { kind, origin, .. } = self[no].name;
         let is_lesser = origin != self.me && self.schema.is_bulk(kind) && self.class_of(no) == Class::Key;
-        let is_small = || self[no].durable() - self[no].applied <= self.largest_record() / 2;
+        let is_small = || self[no].durable().saturating_sub(self[no].applied) <= self.largest_record() / 2;
         self.log.room()
             <= match is_lesser && is_small() {
                 true => self.room_kept_from_values(Class::Key) - self.step_room() / 4,
