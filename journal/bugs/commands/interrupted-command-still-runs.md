@@ -7,4 +7,4 @@
 **Fix, cost and what was weighed.** See [the design](../../commands-and-their-callers.md).
 
 **Tests.** `interrupted-command-still-runs` with its variants and `command-after-disk-fault-is-dropped` fail on 0.7.0. In the core: `only_the_commands_come_whose_callers_still_wait`,
-`giving_up_at_any_moment_repeats_no_other_command_after_a_crash` and `a_command_that_is_made_after_its_robots_disk_fault_outlasts_a_sleep_and_its_callers_restart`.
+`an_answer_that_stops_at_a_withdrawn_command_gives_no_later_one_back`, `giving_up_at_any_moment_repeats_no_other_command_after_a_crash` and `a_command_that_is_made_after_its_robots_disk_fault_outlasts_a_sleep_and_its_callers_restart`.

@@ -465,6 +465,26 @@ fn only_the_commands_come_whose_callers_still_wait() {
 }
 
 #[test]
+fn an_answer_that_stops_at_a_withdrawn_command_gives_no_later_one_back() {
+    for millis in (0..120).step_by(4) {
+        let mut serving = Serving::new(2, EXPIRY);
+        serving.busy_until[1] = Time::NEVER;
+        (0..60).for_each(|_| serving.call(0, 1, EXPIRY));
+        serving.run(2_000);
+        (serving.busy_until[1], serving.work) = (Time::ZERO, Duration::from_millis(4));
+        while serving.handed.len() < 30 {
+            serving.run(2);
+        }
+        (31..60).step_by(2).for_each(|number| serving.give_up(number));
+        serving.run(millis);
+        serving.strike(1, Fault::Unnoticed);
+        serving.call(0, 1, EXPIRY);
+        serving.run(8_000);
+        assert_eq!(serving.handed.last(), Some(&60), "after {millis} ms");
+    }
+}
+
+#[test]
 fn giving_up_at_any_moment_repeats_no_other_command_after_a_crash() {
     for seed in 0..40 {
         let (mut serving, mut rng) = (Serving::new(2, EXPIRY), rand_pcg::Pcg64::seed_from_u64(seed));
