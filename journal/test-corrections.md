@@ -716,3 +716,13 @@ These need a second reader.
 | `a_sleepers_later_write_wins_after_a_clock_has_been_a_day_ahead` | It is a case of `the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead`, beside a frozen and a stopped node. |
 | `a_quick_restart_gives_a_brief_value_no_lead` | It is `quick_restarts_…`, with two restarts, and the later write follows by 50 ms in place of 1 s. |
 | The new check that the last write wins or is reported | It allows for the lead after a power cut of under 4 s, which is an assumption with [two histories](bugs/time-sensitive/restart-gives-brief-value-a-lead.md). |
+
+## Rows that break no promise
+
+**Needs a second reader.** These open tests demanded more than is promised.
+
+| test | now |
+| --- | --- |
+| `a_suspend_that_a_teammates_clock_spans_takes_nothing` | P5's assumption lets a suspend take a second. `a_suspend_takes_a_second_at_most_…` demands that it takes no more, and nothing elsewhere. |
+| `a_wait_learns_of_a_copy_whose_fsync_outlasts_the_record` | Any wait must end, and an fsync can outlast any limit. `a_wait_ends_and_calls_no_copy_lost_…` demands one true answer. |
+| `version-falls-after-many-lost-disks` | The value was the newer, and the history is outside the three conditions. The scenario shows it on 0.7.0, and no longer does. `a_value_follows_an_expired_one_though_…` plays that history, and demands the newer value in every read and replay. Its first form demanded it of an open subscription too, and failed: that one may keep its floor. |

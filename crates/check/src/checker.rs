@@ -9,6 +9,7 @@ use crate::figures::{self, Air, Shares, Tally, Usage};
 use crate::history::{Call, Entry, Match};
 use crate::promises::needless::{self, Refusals};
 use crate::promises::over_rate::Rates;
+use crate::promises::p2_logged::Logged;
 use crate::promises::p2_skipped::Skips;
 use crate::promises::p3_breaks::Breaks;
 use crate::promises::p3_order::{Order, Start};
@@ -37,6 +38,7 @@ pub struct Checker {
     /// The subscriptions that started during the run.
     joiners: Order,
     skips: Skips,
+    logged: Logged,
     /// When a wait said that one of some nodes has a value, which none of their applications had seen yet.
     values_unread: Vec<(Time, RecordId, Entry, NodeSet)>,
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
@@ -69,6 +71,7 @@ impl Checker {
             starvation: Starvation::default(),
             wants: Wants::new(&facts),
             skips: Skips::default(),
+            logged: Logged::default(),
             values_unread: Vec::new(),
             held_unread: Vec::new(),
             latest: Latest::default(),
@@ -134,6 +137,7 @@ impl Checker {
             Observation::Delivered { node, record } => {
                 if let Some(entry) = self.handed_over(at, node, &record) {
                     self.wants.seen(at, node, &record, None);
+                    self.logged.delivered(&self.facts, at, node, &entry, &record);
                     self.skips.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
@@ -184,6 +188,9 @@ impl Checker {
             }
             Observation::Wanted { want, called, record } => self.wanted(at, want, called, &record),
             Observation::Holds { node, records, conflicts } => self.holds(at, node, records, &conflicts),
+            Observation::Logged(node, disk) => {
+                self.logged.demand(&self.facts, &mut self.violations, at, node, &disk)
+            }
             Observation::CaughtUp(node) => {
                 self.order.demand_caught_up(&self.facts, &mut self.violations, at, node);
                 self.latest.demand_caught_up(&self.facts, &mut self.violations, at, node);
@@ -455,6 +462,7 @@ impl Checker {
     }
 
     fn node_changed(&mut self, at: Time, node: NodeId, change: NodeChange) {
+        self.logged.node_changed(&self.facts, at, node, change);
         if matches!(change, NodeChange::PowerOff | NodeChange::Stop | NodeChange::Retire) {
             self.facts.history.power_off(node);
             self.last_writes.power_off(&self.facts, node);

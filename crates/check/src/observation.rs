@@ -161,6 +161,8 @@ pub enum Observation {
         /// The writes that it reported as later than their keys' winners.
         conflicts: Vec<Record>,
     },
+    /// A node's disk has these time-sensitive records, of the types that live over 10 s. Their sequences mean nothing.
+    Logged(NodeId, Vec<Record>),
     /// The scenario has left this node's application time for every bulk `all` record so far.
     CaughtUp(NodeId),
     /// A read was refused with "catching up".

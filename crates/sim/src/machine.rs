@@ -7,15 +7,15 @@ use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, NodeChange, Observation, TypeBytes};
 use rille_claims::TaskView;
-use rille_core::{Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
+use rille_core::{Archive, Archived, BRIEF, Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
 use rille_scenario::{Notice, Scenario, Trouble};
-use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time};
+use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time, TypeDef, TypeId};
 
 use crate::air::Frame;
 use crate::application::{self, Application, Calls, Context, Holdings, Versions};
 use crate::clock::Clock;
-use crate::recorder::{Cause, Effect, Path, Recorder};
+use crate::recorder::{self, Cause, Effect, Path, Recorder};
 use crate::setup::Prepared;
 use crate::storage::Storage;
 use crate::trace;
@@ -382,7 +382,7 @@ impl Machine {
         self.recorder.counters(now, self.me, totals, self.storage.take_written_bytes());
         for ((kind, before), totals) in (0..).zip(&mut process.coded).zip(process.node.type_bytes()) {
             let rise = before.rise_to(TypeBytes { written: totals.written, sent: totals.sent });
-            self.recorder.observe(now, Observation::Coded(rille_types::TypeId(kind), rise));
+            self.recorder.observe(now, Observation::Coded(TypeId(kind), rise));
         }
     }
 
@@ -391,6 +391,29 @@ impl Machine {
         let Holdings { records, conflicts, .. } = self.holdings(now).unwrap_or_default();
         self.recorder.observe(now, Observation::Holds { node: self.me, records, conflicts });
         self.nudge(now);
+    }
+
+    /// Shows the checker the time-sensitive records on the disk, of the types that live over 10 s.
+    pub fn record_logged(&mut self, now: Time) {
+        let is_lasting = |def: &TypeDef| def.limits.is_some_and(|limits| limits.expiry > BRIEF);
+        let types = (0..).map(TypeId).zip(&self.team.types);
+        let kinds: Vec<_> = types.filter(|(_, def)| is_lasting(def)).map(|(kind, _)| kind).collect();
+        if kinds.is_empty() || self.process.is_none() {
+            return;
+        }
+        let record = |step| match step {
+            Ok(Archived::Record { record, .. }) => Some(recorder::record(record)),
+            _ => None,
+        };
+        match Archive::open(self.team.clone(), self.me, self.storage.copy(), &kinds) {
+            Ok(archive) => {
+                self.recorder.observe(now, Observation::Logged(self.me, archive.filter_map(record).collect()))
+            }
+            Err(error) if !self.has_had_disk_fault => {
+                self.recorder.fail(now, self.me, format!("cannot be exported: {error}"))
+            }
+            Err(_) => {}
+        }
     }
 
     /// Whether it has wanted values whose turn has yet to come.

@@ -276,6 +276,9 @@ impl Simulation {
                 self.crew.with(node, |machine| machine.recorder.fail(self.now, node, evidence));
             }
         }
+        for node in self.alive().iter() {
+            self.crew.with(node, |machine| machine.record_logged(self.now));
+        }
         self.record_counters();
         Outcome { paths: self.paths(), report: self.judge.finish(self.now) }
     }

@@ -62,6 +62,11 @@ impl Storage {
         Arc::new(self.disk.clone())
     }
 
+    /// A copy of the disk as it is now.
+    pub fn copy(&self) -> Arc<dyn Disk> {
+        Arc::new(self.disk.snapshot())
+    }
+
     pub fn sync_time(&self) -> Duration {
         self.sync_times.iter().copied().max().unwrap_or_default()
     }

@@ -39,6 +39,8 @@ pub struct Board {
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
+    /// For each type and origin, until when any of its values may be missing. The origin's word ends that.
+    pub(super) missing: BTreeMap<(TypeId, NodeId), Time>,
 }
 
 pub struct Post {
@@ -83,6 +85,8 @@ struct KeySlot {
     written_by: Time,
     /// Until when a value lives that an earlier boot's floor has kept out.
     refused_until: Time,
+    /// Until when the value of that floor may live, which is not here.
+    missing_until: Time,
     keep_until: Time,
 }
 
@@ -122,8 +126,30 @@ impl Board {
     pub fn set_floor(&mut self, kind: TypeId, key: String, origin: NodeId, version: u64, keep_until: Time) {
         self.slots.insert(
             (kind, key, origin),
-            KeySlot { version, post: None, written_by: self.born, refused_until: Time::ZERO, keep_until },
+            KeySlot {
+                version,
+                post: None,
+                written_by: self.born,
+                refused_until: Time::ZERO,
+                missing_until: Time::ZERO,
+                keep_until,
+            },
         );
+    }
+
+    /// Notes until when the value of a floor may live, which an earlier boot has shown.
+    pub(super) fn set_missing(&mut self, (kind, key, origin): (TypeId, String, NodeId), until: Time) {
+        self.slots.entry((kind, key, origin)).and_modify(|slot| slot.missing_until = until);
+        let last = self.missing.entry((kind, origin)).or_default();
+        *last = until.max(*last);
+    }
+
+    /// Notes that a value has expired, and so is not missing.
+    pub(super) fn note_expired(&mut self, Record { id, key, version, .. }: &Record) {
+        let slot = self.slots.get_mut(&(id.kind, key.clone(), id.origin));
+        slot.filter(|slot| slot.version == *version)
+            .into_iter()
+            .for_each(|slot| slot.missing_until = Time::ZERO);
     }
 
     pub fn has_value(&self, kind: TypeId, key: &str, origin: NodeId) -> bool {
@@ -168,11 +194,14 @@ impl Board {
         }
     }
 
-    /// The keys of a type from `first` on, each with whether a living value of it has been refused.
+    /// The keys of a type from `first` on, each with whether a value of it that may live has been refused or is missing.
     pub fn refusals(&self, now: Time, kind: TypeId, first: &str) -> impl Iterator<Item = (&str, bool)> {
         counted(self.slots.range((kind, first.to_owned(), NodeId(0))..))
             .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
-            .map(move |((_, key, _), slot)| (key.as_str(), now < slot.refused_until))
+            .map(move |((_, key, origin), slot)| {
+                let is_missing = now < slot.missing_until && self.missing.contains_key(&(kind, *origin));
+                (key.as_str(), now < slot.refused_until || is_missing)
+            })
     }
 
     /// Adds a record, unless it is here already or a newer version is known.
@@ -212,8 +241,14 @@ impl Board {
 
     /// Makes the next post its key's value, unless a newer version is known.
     fn take_slot(&mut self, now: Time, record: &Record, policy: Policy, expiry: Duration) -> bool {
-        let vacant =
-            KeySlot { version: 0, post: None, written_by: now, refused_until: Time::ZERO, keep_until: now };
+        let vacant = KeySlot {
+            version: 0,
+            post: None,
+            written_by: now,
+            refused_until: Time::ZERO,
+            missing_until: Time::ZERO,
+            keep_until: now,
+        };
         let keep_until = now + expiry * 2 + LINGER;
         let fresh = KeySlot { version: record.version, post: Some(self.next), keep_until, ..vacant };
         let slot = self.slots.entry((record.id.kind, record.key.clone(), record.id.origin)).or_insert(vacant);
@@ -273,6 +308,7 @@ impl Board {
             }
         }
         self.streams.sweep();
+        self.missing.retain(|_, until| now < *until);
         let mut changed = Vec::new();
         self.sweeper.retain(&mut self.slots, |(kind, key, origin), slot| {
             let keep = slot.keep_until > now;

@@ -232,8 +232,10 @@ impl Urgent {
         draft: &mut Draft,
     ) {
         self.confirmations.saved.retain(|&(Save { detour, as_guest, kind, origin, boot, seq }, _)| {
+            // Another radio's beacon would take it into the void.
+            let is_way = || links.talkers().contains(origin) || !links.all_neighbours.contains(origin);
             let is_told = audience.contains(origin)
-                && detour.is_none_or(|radio| radio == links.radio)
+                && detour.map_or_else(is_way, |radio| radio == links.radio)
                 && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
             !is_told && links.all_neighbours.contains(origin)
         });

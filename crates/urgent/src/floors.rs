@@ -119,6 +119,10 @@ impl Urgent {
 
     fn save_entry(&mut self, now: Time, store: &mut Store, (kind, key): (TypeId, Vec<u8>), version: u64) {
         let saved = store.load(Section::UrgentFloors, &key);
+        if saved == Some(version) {
+            // Its deadline still tells when its value was first shown.
+            return;
+        }
         // No pruning frees a floor, so a new one stays out of the room that poses and the transit rely on.
         if saved.is_some() || self.flags.waiting.is_empty() && store.has_room(Class::MissionCritical) {
             self.stage_floor(now, store, (kind, &key), version.max(saved.unwrap_or(0)));
@@ -172,8 +176,12 @@ impl Urgent {
                     _ => life = life.min(self.boots.time_left(now, Duration::from_secs(deadline))),
                 }
                 let (key, floor, keep_until) =
-                    (String::from_utf8_lossy(key).into(), refined(floor), now + life);
-                self.board.set_floor(kind, key, NodeId(*origin), floor, keep_until);
+                    (String::from_utf8_lossy(key).into_owned(), refined(floor), now + life);
+                self.board.set_floor(kind, key.clone(), NodeId(*origin), floor, keep_until);
+                if self.has_floors(kind) && NodeId(*origin) != self.me {
+                    self.board
+                        .set_missing((kind, key, NodeId(*origin)), keep_until - self.limits(kind).expiry);
+                }
                 self.hold.hear(NodeId(*origin), None, floor);
             }
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rille_link::Links;
-use rille_types::{BootId, NodeId, PerNode, Policy, Time, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, PerNode, Policy, Time, TypeId};
 use rille_wire::Record;
 
 use super::Urgent;
@@ -21,6 +21,8 @@ const PAGE_VALUES: usize = 4096;
 pub struct UrgentLevel {
     /// For each type that a neighbour has named, how many records had been staged by then.
     answered: BTreeMap<TypeId, usize>,
+    /// The same by the neighbour, until those have been posted.
+    answered_by: BTreeMap<(TypeId, NodeId), usize>,
     /// How many staged records have gone into commits, and how many of those have been posted.
     pub taken: usize,
     pub posted: usize,
@@ -100,13 +102,26 @@ impl Urgent {
                 && !self.level.withholds(now, kind)
     }
 
-    /// Whether there is a type that no neighbour has named.
-    pub fn seeks_level(&self) -> bool {
+    /// Whether there is a type that no neighbour has named, or not one of the `neighbours` whose values may be missing.
+    pub fn seeks_level(&self, neighbours: NodeSet) -> bool {
+        let is_open = |stream: &(TypeId, NodeId)| {
+            neighbours.contains(stream.1) && !self.level.answered_by.contains_key(stream)
+        };
         self.schema.urgent_latest().any(|kind| !self.level.answered.contains_key(&kind))
+            || self.board.missing.keys().any(is_open)
     }
 
-    pub fn take_level(&mut self, kind: TypeId) {
-        self.level.answered.entry(kind).or_insert(self.level.taken + self.staged.len());
+    pub fn take_level(&mut self, kind: TypeId, from: NodeId) {
+        let staged = self.level.taken + self.staged.len();
+        self.level.answered.entry(kind).or_insert(staged);
+        self.level.answered_by.entry((kind, from)).or_insert(staged);
+        self.end_missing();
+    }
+
+    /// Takes the values for expired that their origins have not sent.
+    pub(super) fn end_missing(&mut self) {
+        let posted = self.level.answered_by.extract_if(.., |_, staged| *staged <= self.level.posted);
+        posted.for_each(|(stream, _)| _ = self.board.missing.remove(&stream));
     }
 
     /// Notes what is here, unless the same boot has asked since it last came into range.

@@ -7,6 +7,7 @@ pub mod over_rate;
 pub mod p1_batches;
 pub mod p1_damage;
 pub mod p1_saved;
+pub mod p2_logged;
 pub mod p2_replicated;
 pub mod p2_skipped;
 pub mod p3_breaks;

@@ -119,3 +119,18 @@ fn a_teammate_that_has_it_must_pass_it_on_while_its_origin_is_away() {
         assert_eq!(story.checker.violation_count(), u64::from(is_held));
     }
 }
+
+#[test]
+fn a_voter_logs_what_it_is_given_unless_it_is_stopped_at_once() {
+    let given = |stops_at: f64, is_logged: bool| {
+        let mut story = long_lived();
+        let record = story.write(A, WARNING);
+        story.deliver(&record, &[A, B, C]);
+        story.at(stops_at).restart(B, None);
+        story.at(40.0).observe(Observation::Logged(B, Vec::from_iter(is_logged.then_some(record))));
+        story
+    };
+    given(30.0, false).breaks(Promise::P2, "has not logged it");
+    given(30.0, true).keeps_all();
+    given(10.5, false).keeps_all();
+}

@@ -179,13 +179,13 @@ impl Node {
                 {
                     let theirs = &self.links.session(from).kinds;
                     let kinds = kinds.iter().filter_map(|kind| theirs.ours(&self.schema, TypeId(*kind)));
-                    kinds.for_each(|kind| self.urgent.take_level(kind));
+                    kinds.for_each(|kind| self.urgent.take_level(kind, from));
                 }
                 _ => {}
             }
         }
         self.bulk.level.vouch(from, self.urgent.level_types(now, &self.links, from));
-        self.bulk.level.seeks_urgent = self.urgent.seeks_level();
+        self.bulk.level.seeks_urgent = self.urgent.seeks_level(self.links.neighbours);
     }
 
     fn take_item(&mut self, now: Time, radio: usize, envelope: Envelope, item: &Item) {

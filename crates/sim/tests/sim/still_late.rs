@@ -108,12 +108,6 @@ fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
 }
 
 #[test]
-fn a_version_still_falls_after_many_lost_disks() {
-    let name = "version-falls-after-many-lost-disks";
-    expect_break_within(95003467..=95003467, Promise::P4, "after it had seen a newer value", name);
-}
-
-#[test]
 fn a_write_is_still_refused_after_a_flood() {
     expect_break_within(95004376..=95004376, Promise::Service, "air to spare", "refused-after-flood");
 }

@@ -85,6 +85,11 @@ impl Placement {
         })
     }
 
+    /// Its record in the stream of `id`, without the payload.
+    fn head(&self, id: RecordId, is_latest: bool) -> Option<Whole> {
+        Whole::decode(&self.around.concat().into(), RecordId { boot: self.boot, ..id }, is_latest, None)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_allocvec(self).expect("numbers and bytes")
     }
@@ -96,8 +101,7 @@ impl Placement {
 
 /// The boot that wrote a copy with this `placement` in the run of `id`, and the boots that it names.
 pub fn boots_of_copy(placement: &[u8], id: RecordId, is_latest: bool) -> Option<(BootId, EarlierBoots)> {
-    let Placement { boot, around, .. } = Placement::decode(placement)?;
-    let whole = Whole::decode(&around.concat().into(), RecordId { boot, ..id }, is_latest, None)?;
+    let whole = Placement::decode(placement)?.head(id, is_latest)?;
     Some((whole.record.id.boot, whole.earlier.unwrap_or_default()))
 }
 
@@ -145,6 +149,13 @@ impl Urgent {
         payload: &[u8],
     ) {
         let Placement { first, born, around: [before, after], .. } = &placement;
+        if self.schema.is_urgent_latest(kind)
+            && self.expires(kind, *born) <= now
+            && let Some(Whole { record, .. }) =
+                placement.head(RecordId { kind, origin, boot: placement.boot, seq: 0 }, true)
+        {
+            self.board.note_expired(&record);
+        }
         let (first, expires, doubt) =
             (*first, self.expires(kind, *born), Duration::from_micros(placement.doubt));
         let alone_at = self.expires(kind, born + placement.youngest_open);

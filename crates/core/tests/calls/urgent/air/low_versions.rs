@@ -474,3 +474,28 @@ fn one_fault_starts_one_epoch() {
     let versions = [kind, crate::team::LATEST].map(|kind| team.write(0, kind, "key", b"").version);
     assert_eq!(versions.map(|version| version / rille_types::VERSIONS_PER_EPOCH), [1, 1]);
 }
+
+/// That is outside the conditions under which versions rise.
+#[test]
+fn a_value_follows_an_expired_one_though_its_node_has_lost_two_disks_before_the_team_met() {
+    let (mut team, kind) = team(3, true, Policy::Latest, 12);
+    let (subscription, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+    let mut given = Vec::new();
+    for (teammate, wall_ms, payload) in [(1, 1_000_000, "old"), (2, 1, "new")] {
+        team.group(&[]);
+        team.run(30);
+        team.wall_ms = wall_ms;
+        team.replace_disk(0, SimDisk::new(9));
+        team.write(0, kind, "mode", payload.as_bytes());
+        meet(&mut team, &[0, teammate]);
+        given.extend(team.drain(1, subscription));
+    }
+    team.group(&[0, 1, 2]);
+    team.run(3);
+    given.extend(team.drain(1, subscription));
+    let given = Vec::from_iter(given.into_iter().map(|event| event.record.map(|it| it.payload.to_vec())));
+    // An open subscription may keep its floor.
+    assert!(given == records(["old", "new"]) || given == records(["old"]), "{given:?}");
+    assert_eq!(team.history(1, kind), records(["new"]));
+    (0..3).for_each(|node| assert_eq!(team.get(node, kind, "mode"), Some(b"new".into()), "{node}"));
+}

@@ -1,6 +1,6 @@
 //! A node that has restarted gets living values again.
 
-use rille_core::{Start, Token};
+use rille_core::{Keys, Start, Token};
 
 use super::*;
 
@@ -203,4 +203,59 @@ fn a_new_record_that_is_lost_waits_for_none_that_a_restarted_listeners_token_has
         let events = team.events(1, kind, Start::Token(token));
         assert!(events.len() == missed + 1 && events.iter().all(Option::is_some), "{broadcast} {missed}");
     }
+}
+
+/// Node 1 has shown a value of node 0, which has left. Node 1 and its neighbour have then lost power.
+fn after_losing_a_value(outage: u64) -> (Script, TypeId) {
+    let (mut team, kind) = team(3, true, Policy::Latest, 60);
+    team.write(0, kind, "gate", b"shut");
+    team.run(1);
+    team.group(&[1, 2]);
+    team.now += Duration::from_secs(outage);
+    (1..3).for_each(|node| team.restart(node));
+    team.run(5);
+    (team, kind)
+}
+
+/// The number of values that node 1 gives, and whether it says that it is in step.
+fn read_gate(team: &mut Script, kind: TypeId) -> (usize, bool) {
+    let values = team.read(1, kind, Keys::One("gate".into()));
+    (values.records.len(), values.in_step)
+}
+
+#[test]
+fn a_read_is_not_in_step_while_a_value_that_was_shown_is_missing_and_may_live() {
+    for (outage, values) in [(0, 1), (100, 0)] {
+        let (mut team, kind) = after_losing_a_value(outage);
+        assert_eq!(read_gate(&mut team, kind), (0, false), "{outage}");
+        assert!(team.read(1, kind, Keys::One("other".into())).in_step);
+        team.group(&[0, 1, 2]);
+        team.run(3);
+        assert_eq!(read_gate(&mut team, kind), (values, true), "{outage}");
+    }
+}
+
+#[test]
+fn it_is_once_that_value_has_surely_expired() {
+    let (mut team, kind) = after_losing_a_value(0);
+    team.run(57);
+    assert_eq!(read_gate(&mut team, kind), (0, true), "by the node's running time");
+
+    let (mut team, kind) = super::team(3, true, Policy::Latest, 60);
+    team.write(0, kind, "gate", b"shut");
+    team.run(1);
+    team.group(&[1, 2]);
+    team.now += Duration::from_secs(100);
+    team.restart(1);
+    team.run(3);
+    assert_eq!(read_gate(&mut team, kind), (0, true), "by a teammate's clock");
+}
+
+#[test]
+fn it_is_once_its_origin_has_not_sent_it() {
+    let (mut team, kind) = after_losing_a_value(100);
+    team.restart(0);
+    team.group(&[0, 1, 2]);
+    team.run(3);
+    assert_eq!(read_gate(&mut team, kind), (0, true));
 }

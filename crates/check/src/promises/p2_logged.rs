@@ -1,0 +1,75 @@
+//! P2: a voter or member with room has on its disk each lasting record that its application was given, or a newer version.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, Policy, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::facts::Facts;
+use crate::history::Entry;
+use crate::violation::Violations;
+use crate::{NodeChange, Promise, Record};
+
+/// Records that live longer are lasting.
+const BRIEF: Duration = Duration::from_secs(10);
+/// Time enough for a sweep, and for a wait for the records of an earlier boot.
+const LOGGING_TIME: Duration = Duration::from_secs(5);
+
+/// The lasting records that each node must have logged, and when it was given them.
+#[derive(Default)]
+pub struct Logged(FxHashMap<NodeId, Vec<(Time, Entry, Record)>>);
+
+fn is_due(facts: &Facts, given: Time, at: Time) -> bool {
+    given + facts.allow(LOGGING_TIME) + facts.setup.slowest_sync * 2 <= at
+}
+
+impl Logged {
+    pub fn delivered(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, record: &Record) {
+        let life = facts.life(entry.kind, facts.setup.team.everyone(), Time::ZERO, at);
+        let is_lasting = life > Some(BRIEF) && facts.def(entry.kind).policy != Policy::None;
+        if is_lasting && !facts.setup.may_prune && facts.world.keepers.is_owed(node, node, at) {
+            self.0.entry(node).or_default().push((at, *entry, record.clone()));
+        }
+    }
+
+    pub fn node_changed(&mut self, facts: &Facts, at: Time, node: NodeId, change: NodeChange) {
+        use NodeChange::*;
+        let Some(given) = self.0.get_mut(&node) else { return };
+        match change {
+            PowerOff | Stop | Pause => given.retain(|(given, ..)| is_due(facts, *given, at)),
+            Wipe | NewLog | Rollback(_) | Restore(_) | Damage | Retire => given.clear(),
+            PowerOn | Resume => {}
+        }
+    }
+
+    /// Takes all the lasting records on a node's disk.
+    pub fn demand(
+        &self,
+        facts: &Facts,
+        violations: &mut Violations,
+        at: Time,
+        node: NodeId,
+        disk: &[Record],
+    ) {
+        let slot = |record: &Record| (record.id.kind, record.id.origin, record.key.clone());
+        let writes: FxHashSet<_> = disk.iter().map(|record| (slot(record), record.payload.hash)).collect();
+        let mut tops = FxHashMap::default();
+        for record in disk.iter().filter(|record| facts.def(record.id.kind).policy == Policy::Latest) {
+            let top = tops.entry(slot(record)).or_insert(0);
+            *top = record.version.max(*top);
+        }
+        for (given, entry, record) in self.0.get(&node).into_iter().flatten() {
+            let is_logged = writes.contains(&(slot(record), record.payload.hash))
+                || tops.get(&slot(record)) > Some(&record.version);
+            if !is_logged && is_due(facts, *given, at) && facts.world.keepers.is_owed(node, node, *given) {
+                violations.add(Promise::P2, at, node, || {
+                    format!(
+                        "was given {} at {:.3} s, and has not logged it",
+                        facts.describe(entry),
+                        (*given - Time::ZERO).as_secs_f64()
+                    )
+                });
+            }
+        }
+    }
+}
