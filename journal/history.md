@@ -23,4 +23,4 @@ Pruned bytes count as room only after compaction. So the next type is left alone
 
 ## Tests
 
-`budget::history`.
+`budget::history`, and `images-push-out-findings` on real nodes, which keeps 100 and 100 in both cases.
