@@ -726,3 +726,8 @@ These need a second reader.
 | `a_suspend_that_a_teammates_clock_spans_takes_nothing` | P5's assumption lets a suspend take a second. `a_suspend_takes_a_second_at_most_…` demands that it takes no more, and nothing elsewhere. |
 | `a_wait_learns_of_a_copy_whose_fsync_outlasts_the_record` | Any wait must end, and an fsync can outlast any limit. `a_wait_ends_and_calls_no_copy_lost_…` demands one true answer. |
 | `version-falls-after-many-lost-disks` | The value was the newer, and the history is outside the three conditions. The scenario shows it on 0.7.0, and no longer does. `a_value_follows_an_expired_one_though_…` plays that history, and demands the newer value in every read and replay. Its first form demanded it of an open subscription too, and failed: that one may keep its floor. |
+## The team's view in 0.8.0
+
+- Two browser tests fed the page made-up bulletins, to test its own rules. It has none now. The unit tests of `rille-view` and nine browser tests on real teams replace them.
+- `the_end_of_a_line_learns_which_link_has_gone_and_what_waits_there` demanded a time to drain for a node behind a dead relay. It now demands the obstacle and the bytes.
+- `rille init` now makes `map.medium` and `map.fine` `latest` types. Tests that used them as `all` types use `image`, or set the old policy.

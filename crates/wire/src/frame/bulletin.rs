@@ -115,7 +115,7 @@ pub struct Figures {
     pub waiting: Vec<(TypeMark, u64)>,
     /// Of the debts that flow, the one that takes longest, and that in milliseconds.
     pub slowest: Option<(Debt, u64)>,
-    /// Of the others, the largest behind the hardest obstacle.
+    /// Of the others, the largest. One that waits for an operator to act comes first.
     pub blocked: Option<(Debt, Obstacle)>,
     /// This boot's [`FrameBytes`](crate::FrameBytes), in their order.
     pub sent: [u64; 4],

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_types::{NodeSet, Time};
-use rille_wire::{Debt, Figures, LinkState, LostLink, TypeMark};
+use rille_wire::{Debt, Figures, LinkState, LostLink, Obstacle, TypeMark};
 
 use crate::node::Node;
 use crate::{Link, PeerStatus};
@@ -71,7 +71,7 @@ impl Node {
             slowest: flowing
                 .max_by_key(|peer| peer.drain)
                 .map(|peer| (debt(peer), peer.drain.as_millis() as u64)),
-            blocked: blocked.max_by_key(|(debt, obstacle)| (*obstacle, debt.bytes)),
+            blocked: blocked.max_by_key(|(debt, obstacle)| (*obstacle >= Obstacle::Full, debt.bytes)),
             sent: [sent.header, sent.control, sent.urgent, sent.bulk],
             keys: self.key_ids(),
         }
