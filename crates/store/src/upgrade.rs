@@ -95,10 +95,10 @@ impl Store {
                 table::save(&mut self.log, &key, &place);
             }
             self.versions
-                .learn(Standing { epoch: value.version.number() / OLD_EPOCH_SPAN, met: NodeSet::EMPTY });
+                .learn(Standing { epoch: value.version.number() / OLD_EPOCH_SPAN, ..Standing::default() });
         }
         let met = self.runs().fold(NodeSet::EMPTY, |met, (_, run)| met | NodeSet::of(run.name.origin));
-        self.versions.learn(Standing { epoch: 0, met });
+        self.versions.learn(Standing { met, ..Standing::default() });
         if let Some(version) = table::load(&self.log, &[FIRST_LOSS]) {
             self.protect_writes_above(version);
         }

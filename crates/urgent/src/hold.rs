@@ -167,7 +167,7 @@ impl ValueHold {
         let top = self.tops[node].beside(Some(boot));
         Greeting {
             is_new: self.stage == ValueStage::NewLog,
-            holds: self.names.told_to(node, boot),
+            holds: self.names.told_to(store, node, boot),
             ..store.greeting(node, top)
         }
     }
@@ -218,7 +218,10 @@ impl Urgent {
         // Later greetings start no epoch, or two robots that run one node would use them all up.
         if !matches!(stage, ValueStage::Ending | ValueStage::Ended) {
             let is_behind = store.take_first_greeting(from, greeting, greeting.top > top);
-            if store.is_past_bounded() {
+            // A newcomer that is still taken for one has no past to beat.
+            if store.is_past_bounded()
+                || stage == ValueStage::Behind && store.hold_stage() == Some(Stage::Newcomer)
+            {
                 ValueHold::stage_end(store);
             } else if stage == ValueStage::Behind
                 || is_behind && (stage != ValueStage::NewLog || greeting.has_met)

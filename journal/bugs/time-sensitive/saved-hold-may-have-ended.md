@@ -20,3 +20,8 @@ The node could only wait for the whole team, which P6 forbids. The promise's thi
 
 **A new log** saves no hold, so its image was still raised (`disks` 111027781, which stopped showing when frames changed). Its hold's name follows from the boot that ends it, so it looks for the name among its boots with living records.
 The test is `a_value_in_the_image_of_a_new_log_stays_below_its_successor`.
+
+**A far teammate** had no name to give back, so an image that met it first was still raised. The team's standing now has the last ended hold of each of the four nodes that had one last, as the first teammate to take a value has seen it.
+It floods with the epoch, so a node that knows the epoch soon knows the name. One that knows neither starts the same epoch again, in which the held value keeps its time, and so stays below its successor.
+The greeting could not be mended instead, since only neighbours exchange it. Each name adds 13 bytes to a standing, which a team with faults sends to each new boot. One for each node would not fit a small frame.
+What is left needs later faults of four other nodes too, and is beyond the third condition like the rest. The test is `an_image_that_first_meets_a_far_teammate_stays_below_its_successor`.

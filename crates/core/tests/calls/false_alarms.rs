@@ -314,3 +314,25 @@ fn a_write_beats_the_lost_past_of_a_clock_that_was_put_right() {
         assert_all_read(&mut team, [LATEST; 2], "new");
     }
 }
+
+#[test]
+fn a_newcomers_chown_moves_no_value_above_a_later_one() {
+    let (mut team, kinds) = met(2);
+    team.group(&[]);
+    let disk = SimDisk::new(9);
+    disk.keep_times();
+    let mut grown = team.team.clone();
+    grown.nodes.push("n2".into());
+    grown.newcomers += 1;
+    Node::format_newcomer(&grown, NodeId(2), Arc::new(disk.clone())).unwrap();
+    team.add_node(disk);
+    (0..2).for_each(|node| team.restart(node));
+    team.group(&[]);
+    pass(&mut team, 5);
+    put(&mut team, 2, kinds, "earlier");
+    pass(&mut team, 2);
+    chown(&mut team, 2);
+    put(&mut team, 0, kinds, "later");
+    pass(&mut team, 2);
+    assert_all_read(&mut team, kinds, "later");
+}

@@ -20,8 +20,8 @@ use crate::{Store, table};
 
 pub struct Versions {
     standing: Standing,
-    /// The epoch in the last commit that was begun.
-    saved_epoch: u64,
+    /// That of the last commit that was begun.
+    saved: Standing,
     /// For each origin, the highest version heard from it, [refined].
     tops: Vec<u64>,
     /// The teammates whose tops have risen since the last commit began.
@@ -37,14 +37,15 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
+        let ((standing, own_top), ended) = table::load_extended(log, &[table::STANDING]).unwrap_or_default();
+        let standing = Standing { ended, ..standing };
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
         tops[me.index()] = own_top;
         Self {
             standing,
-            saved_epoch: standing.epoch,
+            saved: standing,
             tops: tops.into_iter().map(refined).collect(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
@@ -54,16 +55,16 @@ impl Versions {
     }
 
     pub fn save(&mut self, log: &mut Log, me: NodeId) {
-        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
-        self.saved_epoch = self.standing.epoch;
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me), self.standing.ended));
+        self.saved = self.standing;
         for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
             table::save(log, &[table::STANDING, node.0], &self.top(node));
         }
     }
 
-    /// Whether a sleep would forget an epoch.
+    /// Whether a sleep would forget an epoch, or the end of a hold.
     pub(crate) fn is_unsaved(&self) -> bool {
-        self.saved_epoch != self.standing.epoch
+        (self.saved.epoch, self.saved.ended) != (self.standing.epoch, self.standing.ended)
     }
 
     pub fn standing(&self) -> Standing {

@@ -1,14 +1,15 @@
 //! Names each hold that follows a lost past, so that teammates can tell a disk which has gone back that it has ended since.
 //!
 //! A node's greetings have the name of its last hold. A teammate that takes a value from that boot saves the name, and gives it
-//! back to later boots.
+//! back to later boots. The team's [`Standing`] brings the last few to the nodes that were too far for that.
 //!
 //! Invariant: a hold is called ended only once its end has been durable, since no teammate can take a value before that.
 
 use std::collections::BTreeMap;
 
 use rille_store::{Section, Store};
-use rille_types::{BootId, NodeId, PerNode};
+use rille_types::{BootId, NodeId, PerNode, VERSIONS_PER_EPOCH};
+use rille_wire::{EndedHold, Standing};
 use serde::{Deserialize, Serialize};
 
 /// The key of the names, in the section of the running time.
@@ -69,8 +70,11 @@ impl HoldNames {
     }
 
     /// The names in a greeting for a teammate's boot.
-    pub fn told_to(&self, node: NodeId, boot: BootId) -> [u32; 2] {
-        [self.own, self.ended.get(&node).filter(|(_, by)| *by != boot).map_or(0, |(name, _)| *name)]
+    pub fn told_to(&self, store: &Store, node: NodeId, boot: BootId) -> [u32; 2] {
+        let (taken, told) = (self.ended.get(&node), store.versions.standing().ended.into_iter().flatten());
+        let ended =
+            told.filter(|hold| hold.node == node).map(|hold| hold.name).chain(taken.map(|it| it.0)).next();
+        [self.own, ended.filter(|name| taken != Some(&(*name, boot))).unwrap_or(0)]
     }
 
     /// Takes the name in a teammate's greeting. [`take_boot`](Self::take_boot) must follow.
@@ -83,13 +87,27 @@ impl HoldNames {
     }
 
     /// Notes that a value has come in the feed of a `boot`.
-    pub fn take_value(&mut self, store: &mut Store, origin: NodeId, boot: BootId) {
+    pub fn take_value(&mut self, store: &mut Store, origin: NodeId, boot: BootId, version: u64) {
         let (name, named_by) = self.heard[origin];
         if name != 0
             && named_by == Some(boot)
             && self.ended.insert(origin, (name, boot)) != Some((name, boot))
         {
             store.save(Section::UrgentBoots, KEY, self);
+            // A wrong floor must not keep this name above those of later holds.
+            let version = version.min(store.versions.at(0) + VERSIONS_PER_EPOCH - 1);
+            let mut news = Standing::default();
+            news.ended[0] = Some(EndedHold { version, node: origin, name });
+            if !store
+                .versions
+                .standing()
+                .ended
+                .iter()
+                .flatten()
+                .any(|it| (it.node, it.name) == (origin, name))
+            {
+                store.versions.learn(news);
+            }
         }
     }
 }

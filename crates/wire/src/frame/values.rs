@@ -42,13 +42,53 @@ pub struct Standing {
     pub epoch: u64,
     /// The nodes that have been answered by a teammate, and so may have sent values.
     pub met: NodeSet,
+    /// The last holds of time-sensitive values that are known to have ended, the latest first, with one of each node at most.
+    #[serde(skip)]
+    pub ended: [Option<EndedHold>; 4],
+}
+
+/// A hold that followed a lost past, and a version that its node has given out since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndedHold {
+    pub version: u64,
+    pub node: NodeId,
+    pub name: u32,
 }
 
 pub const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
 
 impl Standing {
+    fn encode(self, out: &mut Vec<u8>) {
+        out.put_varint(self.epoch * 8 + self.ended.iter().flatten().count() as u64);
+        put_nodes(out, self.met);
+        for hold in self.ended.iter().flatten() {
+            out.push(hold.node.0);
+            out.put_varint(hold.name.into());
+            out.put_varint(hold.version);
+        }
+    }
+
+    fn decode(input: &mut Take) -> Option<Self> {
+        let word = input.varint()?;
+        let mut standing = Self { epoch: word / 8, met: take_nodes(input)?, ..Self::default() };
+        for hold in standing.ended.get_mut(..(word % 8) as usize)? {
+            let (node, name) = (take_node(input)?, input.varint()?.try_into().ok()?);
+            *hold = Some(EndedHold { version: input.wide_varint()?, node, name });
+        }
+        Some(standing)
+    }
+
     pub fn join(self, other: Self) -> Self {
-        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
+        let mut nodes = NodeSet::EMPTY;
+        let ended = std::array::from_fn(|_| {
+            let holds = self.ended.iter().chain(&other.ended).flatten();
+            holds
+                .filter(|hold| !nodes.contains(hold.node))
+                .max()
+                .copied()
+                .inspect(|hold| nodes.insert(hold.node))
+        });
+        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met, ended }
     }
 }
 
@@ -117,8 +157,7 @@ impl ValueItem {
         match self {
             Self::Standing { standing, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
-                out.put_varint(standing.epoch);
-                put_nodes(out, standing.met);
+                standing.encode(out);
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -164,10 +203,7 @@ impl ValueItem {
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
-            ItemKind::Standing => Self::Standing {
-                standing: Standing { epoch: input.varint()?, met: take_nodes(input)? },
-                asks: flags[0],
-            },
+            ItemKind::Standing => Self::Standing { standing: Standing::decode(input)?, asks: flags[0] },
             ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
@@ -292,7 +328,16 @@ mod tests {
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
         let (node, kind, scope) = (NodeId(127), TypeId(99), Scope::Tombstones);
-        let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
+        let standing = Standing {
+            epoch: 4095,
+            met: NodeSet::ANYBODY,
+            ended: [
+                Some(EndedHold { version: MAX_VERSION, node: NodeId(31), name: 1 << 20 }),
+                None,
+                None,
+                None,
+            ],
+        };
         let mut items = vec![
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),

@@ -115,9 +115,7 @@ fn a_value_in_the_image_of_a_new_log_stays_below_its_successor() {
     assert_image_stays_below_successor(&mut team, kind);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the earlier write has won")]
 fn an_image_that_first_meets_a_far_teammate_stays_below_its_successor() {
     let (mut team, kind) = team(3, true, Policy::Latest, 600);
     team.group(&[]);
@@ -130,7 +128,7 @@ fn an_image_that_first_meets_a_far_teammate_stays_below_its_successor() {
     team.group(&[1, 2]);
     team.run(10);
     team.disks[0] = image;
-    team.restart_process(0);
+    [0, 2].into_iter().for_each(|node| team.restart_process(node));
     team.group(&[0, 2]);
     team.run(10);
     meet(&mut team);
