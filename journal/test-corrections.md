@@ -731,3 +731,13 @@ These need a second reader.
 - Two browser tests fed the page made-up bulletins, to test its own rules. It has none now. The unit tests of `rille-view` and nine browser tests on real teams replace them.
 - `the_end_of_a_line_learns_which_link_has_gone_and_what_waits_there` demanded a time to drain for a node behind a dead relay. It now demands the obstacle and the bytes.
 - `rille init` now makes `map.medium` and `map.fine` `latest` types. Tests that used them as `all` types use `image`, or set the old policy.
+
+## Subscriptions after faults
+
+Each needs a second reader.
+
+| test | change | why |
+| --- | --- | --- |
+| `a_foreign_token_holds_up_only_…` | Its mark has a link, as a real one of 0.7.0 has. | One without is now [refused](bugs/subscriptions/token-without-links-repeats.md). |
+| The checker's `p3_breaks` | It demands no break for a fault of a node that has yet to join. | That had no disk (`disks` 13000202). |
+| The same | A time-sensitive record may be marked as late needlessly, if its reader or origin has restarted. | The node [cannot tell](breaks.md#what-is-left). A missing mark is objected to as before. |
