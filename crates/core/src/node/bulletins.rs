@@ -64,11 +64,11 @@ pub struct BulletinFlood {
     period: Duration,
     /// This node's links, as its last edition has them.
     own_links: LinkState,
-    held: BTreeMap<(NodeId, BulletinPart), Held>,
+    held: BTreeMap<(NodeId, BulletinPart), HeldBulletin>,
 }
 
 #[derive(Default)]
-struct Held {
+struct HeldBulletin {
     body: Vec<u8>,
     edition: u8,
     news: u8,
@@ -76,12 +76,12 @@ struct Held {
     made_at: i64,
     /// Whether the question has lapsed since it came, so that changes may have gone untold.
     has_lapsed: bool,
-    told: BTreeMap<NodeId, Told>,
+    told: BTreeMap<NodeId, Tellings>,
 }
 
 /// How often one listener has been told the edition and its news, by this node or by another, and when it last was.
 #[derive(Clone, Copy, Default)]
-struct Told {
+struct Tellings {
     edition: u8,
     news: u8,
     at: Time,
@@ -89,7 +89,7 @@ struct Told {
     turn_at: Time,
 }
 
-impl Held {
+impl HeldBulletin {
     fn age(&self, now: Time) -> Duration {
         Duration::from_micros((now.0 as i64 - self.made_at).max(0) as u64)
     }
@@ -103,22 +103,23 @@ impl Held {
     }
 
     /// What is left of the tellings to a neighbour. They may have gone into an outage, or to another boot.
-    fn told(&self, links: &Links, listener: NodeId) -> Told {
+    fn told(&self, links: &Links, listener: NodeId) -> Tellings {
         let (told, session) =
             (self.told.get(&listener).copied().unwrap_or_default(), links.session(listener));
         let left = |count| {
             let since = if count == ACKNOWLEDGED { session.opened_at } else { session.since };
             if told.at < since { 0 } else { count }
         };
-        Told { edition: left(told.edition), news: left(told.news), ..told }
+        Tellings { edition: left(told.edition), news: left(told.news), ..told }
     }
 
     fn note_telling(&mut self, now: Time, links: &Links, listeners: NodeSet) {
         let more = |count: u8| count.max(MOST_TELLINGS.min(count.saturating_add(1)));
         for listener in listeners.iter() {
-            let Told { edition, news, turn_at, .. } = self.told(links, listener);
+            let Tellings { edition, news, turn_at, .. } = self.told(links, listener);
             let turn_at = if edition.saturating_add(1) >= tellings(links, listener) { now } else { turn_at };
-            self.told.insert(listener, Told { edition: more(edition), news: more(news), at: now, turn_at });
+            self.told
+                .insert(listener, Tellings { edition: more(edition), news: more(news), at: now, turn_at });
         }
     }
 
@@ -172,7 +173,7 @@ impl BulletinFlood {
         part: BulletinPart,
         decode: fn(&[u8]) -> Option<T>,
     ) -> BTreeMap<NodeId, Bulletin<T>> {
-        let read = |(&(node, _), held): (&(NodeId, _), &Held)| {
+        let read = |(&(node, _), held): (&(NodeId, _), &HeldBulletin)| {
             let (age, said) = (held.age(now), decode(&held.body)?);
             Some((node, Bulletin { age, is_current: !held.has_lapsed && age < lifetime, said }))
         };
@@ -237,11 +238,11 @@ impl Node {
         }
     }
 
-    fn publish(&mut self, now: Time, part: BulletinPart, is_news: bool, body: Vec<u8>) -> &mut Held {
+    fn publish(&mut self, now: Time, part: BulletinPart, is_news: bool, body: Vec<u8>) -> &mut HeldBulletin {
         // A boot seldom starts with the numbers at which the last one has ended.
         let [edition, news, ..] = self.store.boot.to_u64().to_le_bytes();
         let held = self.bulletins.held.entry((self.store.me, part));
-        let held = held.or_insert(Held { edition, news, ..Default::default() });
+        let held = held.or_insert(HeldBulletin { edition, news, ..Default::default() });
         held.replace(
             held.edition.wrapping_add(1),
             held.news.wrapping_add(is_news.into()),
@@ -280,7 +281,7 @@ impl Node {
         let (links, from) = (&self.links[radio], envelope.sender);
         let made_at = links.session(from).anchor.earliest(envelope.stamp.0 as i64 - age.as_micros() as i64);
         let made_at = made_at.min(now.0 as i64);
-        let none = Held { made_at: i64::MIN, has_lapsed: true, ..Default::default() };
+        let none = HeldBulletin { made_at: i64::MIN, has_lapsed: true, ..Default::default() };
         let held = self.bulletins.held.entry((node, part)).or_insert(none);
         let is_copy = (held.edition, &held.body[..]) == (edition, body);
         let is_newer = match made_at.abs_diff(held.made_at) < AGE_SLACK.as_micros() as u64 {
@@ -294,7 +295,7 @@ impl Node {
             () => return,
         }
         held.note_telling(now, links, links.earshot(from));
-        held.told.insert(from, Told { edition: ACKNOWLEDGED, news: ACKNOWLEDGED, at: now, turn_at: now });
+        held.told.insert(from, Tellings { edition: ACKNOWLEDGED, news: ACKNOWLEDGED, at: now, turn_at: now });
     }
 
     /// Adds the bulletins that are first in the queue, while there is room and air for them.

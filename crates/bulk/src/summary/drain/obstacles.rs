@@ -16,10 +16,10 @@ use crate::Bulk;
 
 /// How each type that one teammate is owed has fared since it came into reach.
 #[derive(Default)]
-pub struct Arrivals(BTreeMap<TypeMark, Arrival>);
+pub struct Arrivals(BTreeMap<TypeMark, TypeProgress>);
 
 #[derive(Clone, Copy)]
-struct Arrival {
+struct TypeProgress {
     owed_since: Time,
     /// The bytes that the teammate is known to have, and when that last changed.
     has: u64,
@@ -60,7 +60,7 @@ impl Bulk {
         let Arrivals(arrivals) = self.arrivals.entry(node).or_default();
         arrivals.retain(|mark, _| sums.contains_key(mark));
         for (mark, (has, was_away)) in sums {
-            let new = Arrival { owed_since: now, has, moved_at: None, was_away };
+            let new = TypeProgress { owed_since: now, has, moved_at: None, was_away };
             let arrival = arrivals.entry(mark).or_insert(new);
             if was_away {
                 *arrival = new;
@@ -83,8 +83,8 @@ impl Bulk {
         let intervals = &links[route.radio].intervals;
         let flight = intervals.flight_time(intervals.summary_delay(Class::Key, true));
         let patience: Duration = STANDSTILL + flight * 2 * route.hops.len() as u32;
-        let is_moving = |arrival: &Arrival| arrival.moved_at.is_some_and(|at| now < at + patience);
-        let is_old = |arrival: &Arrival| now >= arrival.owed_since + patience;
+        let is_moving = |arrival: &TypeProgress| arrival.moved_at.is_some_and(|at| now < at + patience);
+        let is_old = |arrival: &TypeProgress| now >= arrival.owed_since + patience;
         let arrivals = self.arrivals.get(&node).map(|Arrivals(arrivals)| arrivals);
         // A type that waits behind another's backlog has not stalled.
         let has_backlog = arrivals.is_some_and(|all| all.values().any(|it| is_old(it) && is_moving(it)));
