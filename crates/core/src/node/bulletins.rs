@@ -76,12 +76,12 @@ struct HeldBulletin {
     made_at: i64,
     /// Whether the question has lapsed since it came, so that changes may have gone untold.
     has_lapsed: bool,
-    told: BTreeMap<NodeId, Tellings>,
+    told: BTreeMap<NodeId, TimesTold>,
 }
 
 /// How often one listener has been told the edition and its news, by this node or by another, and when it last was.
 #[derive(Clone, Copy, Default)]
-struct Tellings {
+struct TimesTold {
     edition: u8,
     news: u8,
     at: Time,
@@ -103,23 +103,23 @@ impl HeldBulletin {
     }
 
     /// What is left of the tellings to a neighbour. They may have gone into an outage, or to another boot.
-    fn told(&self, links: &Links, listener: NodeId) -> Tellings {
+    fn told(&self, links: &Links, listener: NodeId) -> TimesTold {
         let (told, session) =
             (self.told.get(&listener).copied().unwrap_or_default(), links.session(listener));
         let left = |count| {
             let since = if count == ACKNOWLEDGED { session.opened_at } else { session.since };
             if told.at < since { 0 } else { count }
         };
-        Tellings { edition: left(told.edition), news: left(told.news), ..told }
+        TimesTold { edition: left(told.edition), news: left(told.news), ..told }
     }
 
     fn note_telling(&mut self, now: Time, links: &Links, listeners: NodeSet) {
         let more = |count: u8| count.max(MOST_TELLINGS.min(count.saturating_add(1)));
         for listener in listeners.iter() {
-            let Tellings { edition, news, turn_at, .. } = self.told(links, listener);
+            let TimesTold { edition, news, turn_at, .. } = self.told(links, listener);
             let turn_at = if edition.saturating_add(1) >= tellings(links, listener) { now } else { turn_at };
             self.told
-                .insert(listener, Tellings { edition: more(edition), news: more(news), at: now, turn_at });
+                .insert(listener, TimesTold { edition: more(edition), news: more(news), at: now, turn_at });
         }
     }
 
@@ -295,7 +295,8 @@ impl Node {
             () => return,
         }
         held.note_telling(now, links, links.earshot(from));
-        held.told.insert(from, Tellings { edition: ACKNOWLEDGED, news: ACKNOWLEDGED, at: now, turn_at: now });
+        held.told
+            .insert(from, TimesTold { edition: ACKNOWLEDGED, news: ACKNOWLEDGED, at: now, turn_at: now });
     }
 
     /// Adds the bulletins that are first in the queue, while there is room and air for them.
