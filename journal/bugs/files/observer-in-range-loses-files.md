@@ -4,8 +4,8 @@
 
 **Cause.** A chunk that passed its manifest was dropped. A voter or member asks again, but the origin does not wait for an observer. At 30% loss, 4 of 60 files were lost.
 
-**Fix, not merged.** Let up to 8 MiB of such chunks wait in memory for a minute, and take them when the manifest comes. In a trial, 90 of 90 files were then whole, and 83 without it. Holding the subscription up instead would let one forgotten file's chunks stop all others.
+**Fix.** Up to 8 MiB of such chunks wait in memory for a minute. Holding the subscription up instead would let one forgotten file's chunks stop all others.
 
 **The new disk** is told the truth. Its files had been whole on the lost disk, and their chunks were pruned. It lists one as `lost` if a marker or a part is unpruned, and otherwise as `delivered`.
 
-**Test.** `observer-in-range-loses-files`, which is expected to fail.
+**Test.** `observer-in-range-loses-files`.

@@ -7,7 +7,7 @@
 //! and asks for the rest. An ask counts only for the origin's last pass, so no chunk that is still on its way is sent again.
 //!
 //! Invariants:
-//! - A recipient's cursor passes a chunk only once that is fsynced in `files/`, or has been dropped.
+//! - A recipient's cursor passes a chunk only once that is fsynced in `files/`, or could not be taken.
 //! - A file is whole only once it is fsynced and has its manifest's checksum.
 //! - The origin keeps its copy until there is an unretired recipient, and each has had it whole or has declined it.
 //! - A call, a note or a chunk visits only its own file, and those of its name. The others wait for a *review*.
@@ -15,6 +15,7 @@
 mod calls;
 mod catalog;
 mod check;
+mod early;
 mod listing;
 mod names;
 mod notes;

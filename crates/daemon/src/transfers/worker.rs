@@ -13,6 +13,7 @@ use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
+use super::early::Early;
 use super::notes::{FileId, Piece, Stage, id_text, parse_id};
 use super::receiver::Receiver;
 use super::room::RoomWait;
@@ -45,6 +46,7 @@ pub struct Worker {
     pub order: Order,
     /// The calls for files that are not whole yet.
     pub waiting: Vec<(FileRequest, Answer<FilePiece>)>,
+    early: Early,
     /// The ticks since the last review.
     unreviewed: usize,
     /// The bytes of chunks that the cursor has not passed, if there are any events.
@@ -89,6 +91,7 @@ impl Worker {
             damaged: BTreeSet::new(),
             still: BTreeMap::new(),
             order: Order::default(),
+            early: Early::default(),
             unreviewed: usize::MAX,
             room_waits,
             waiting,
@@ -224,15 +227,31 @@ impl Worker {
     fn note_news(&mut self, id: FileId, origin: &str) -> Result<()> {
         self.repair(id)?;
         self.sender.note_progress(&self.catalog, id, origin);
-        self.receiver.note_manifest(&self.catalog, &self.shelf, id)
+        self.receiver.note_manifest(&self.catalog, &self.shelf, id)?;
+        if self.catalog.manifests.contains_key(&id) {
+            self.early.take(id).into_iter().for_each(|record| self.place(record));
+        }
+        Ok(())
+    }
+
+    /// Takes a record of a lane.
+    fn place(&mut self, record: Record) {
+        let Some((id, piece)) = Piece::parse(&record.key) else { return };
+        match self.manifest(id) {
+            Some(_) => {
+                self.receiver.take(&self.catalog, &self.shelf, id, piece, &record.id.origin, &record.payload)
+            }
+            None => self.early.keep(id, record),
+        }
     }
 
     async fn take_chunk(&mut self, event: Event) -> Result<()> {
         let bytes = self.unacknowledged.get_or_insert(0);
         match event {
-            Event::Record(Record { id: place, key, payload, .. }) => {
-                *bytes += payload.len() as u64;
-                let Some((id, piece)) = Piece::parse(&key).filter(|_| place.origin != self.catalog.me) else {
+            Event::Record(record) => {
+                *bytes += record.payload.len() as u64;
+                let Some((id, _)) = Piece::parse(&record.key).filter(|_| record.id.origin != self.catalog.me)
+                else {
                     return Ok(());
                 };
                 // The manifest may have come in the same frame, and wait in the other subscription.
@@ -241,7 +260,7 @@ impl Worker {
                         self.note_news(id, &origin)?;
                     }
                 }
-                self.receiver.take(&self.catalog, &self.shelf, id, piece, &place.origin, &payload);
+                self.place(record);
             }
             Event::Gap(place) => self.receiver.note_gap(&place.origin),
             Event::Deletion(_) => {}
@@ -254,6 +273,7 @@ impl Worker {
         if !has_failed {
             self.last_failure = None;
         }
+        self.early.drop_old();
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         let saved = self.sender.save(&self.shelf).await;
