@@ -121,6 +121,11 @@ class History:
         """A newcomer's first start counts too."""
         return any(event["node"] == node and since <= event["t"] <= until for event in self.all["disk"])
 
+    def has_rebooted(self, node: str, since: float, until: float) -> bool:
+        """Each boot of a host has a clock of its own."""
+        clocks = {each["clock"]: each["t"] for each in reversed(self.all["format"]) if each["node"] == node}
+        return any(since < first < until for first in clocks.values())
+
     def may_be_behind(self, node: str, t: float) -> bool:
         """Whether the node has had cause to catch up."""
         return node in self._first_setbacks and self._first_setbacks[node] <= t

@@ -59,7 +59,7 @@ def describe(record: rille.Record) -> Event:
     described: Event = {"id": record.id, "name": name, "version": record.version}
     if record.expires is not None:
         described["expires"] = _unix_at_boot + record.expires
-    return described
+    return described | {flag: True for flag in ("follows_break", "is_late") if getattr(record, flag)}
 
 
 class Recorder:

@@ -1,7 +1,7 @@
 """One module for each group of promises. `promises.md` says what each check covers."""
 
 from ..history import Finding, History
-from . import claims, deletions, disks, features, latest, order, service, timing
+from . import breaks, claims, deletions, disks, endings, features, latest, order, reads, service, timing
 
 
 def check(history: History, *, deadline: bool) -> list[Finding]:
@@ -10,10 +10,13 @@ def check(history: History, *, deadline: bool) -> list[Finding]:
         service.check,
         disks.check,
         order.check,
+        breaks.check,
         latest.check,
+        reads.check,
         deletions.check,
         timing.check_expiry,
         claims.check,
+        endings.check,
         features.check,
     ]
     if deadline:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from .. import team
 from ..history import Finding, History, answered
 from ..record import Event
+from .endings import may_be_dropped
 
 _IN_FLIGHT = 0.2
 """How long before or after a silence a frame may still have passed."""
@@ -43,6 +44,8 @@ def check(history: History) -> Iterator[Finding]:
     for call in history.all["task"] + history.all["mine"] + history.all["revoke"] + history.all["retire"]:
         if "answer" in call and "error" not in call["answer"]:
             history.counts[f"claim calls answered {call['answer'].get('outcome', call['what'])}"] += 1
+            if _outcome(call) == "Saved":
+                continue
             # A retirement itself needs a majority of the roster before it.
             others = [each for each in history.retirements.values() if each is not call]
             retired = sum(each["t"] < answered(call) for each in others)
@@ -129,21 +132,30 @@ class _Task:
                 tenure.end, tenure = min(tenure.end, call["t"]), None
             if outcome == "Granted" and not (tenure and tenure.fence == call["answer"]["fence"]):
                 fence = call["answer"]["fence"]
-                taken = min(retirement["t"] if retirement else math.inf, self._revoked_from(fence))
+                if tenure and self._is_renewed(tenure, fence, call):
+                    tenure.end = min(tenure.end, call["t"])
+                taken = min(retirement["t"] if retirement else math.inf, self._revoked_from(call))
                 tenure = _Tenure(node, fence, call["t"], answered(call), taken, end=taken)
                 self._tenures.append(tenure)
             if outcome == "Granted":
                 chances[-1][1] = max(answered(call), self._revoked_by(call["answer"]["fence"]))
-            elif outcome not in (None, "Granted") and chances:
+            elif outcome not in (None, "Granted", "Saved") and chances:
                 chances[-1][1] = min(chances[-1][1], answered(call))
         for chance in chances if retirement else []:
             chance[1] = min(chance[1], answered(retirement or {}))
 
-    def _revoked_from(self, fence: int) -> float:
+    def _is_renewed(self, tenure: _Tenure, fence: int | None, call: Event) -> bool:
+        """After a reboot, a machine that cannot be told from a copy gets a higher number."""
+        is_higher = fence is not None and fence > tenure.fence
+        return is_higher and self._history.has_rebooted(tenure.node, tenure.asked, answered(call))
+
+    def _revoked_from(self, grant: Event) -> float:
         """The first call that may have ended this grant. One with a fence may have been repeated."""
-        times = [math.inf]
+        times, fence = [math.inf], grant["answer"]["fence"]
         for call in self._revokes:
-            if call["fence"] is not None:
+            if self._history.has_rebooted(grant["node"], grant["t"], answered(call)):
+                may_have = _outcome(call) in (None, "Revoked", "Done") or fence == call["fence"]
+            elif call["fence"] is not None:
                 may_have = fence == call["fence"]
             else:
                 may_have = _outcome(call) is None or call["answer"].get("fence") == fence
@@ -192,7 +204,7 @@ class _Task:
         for call in self._history.all["mine"]:
             if "tasks" in call.get("answer", {}):
                 fence, tenure = call["answer"]["tasks"].get(self._name), self._tenure_throughout(call)
-                if (tenure and fence != tenure.fence) or (
+                if (tenure and fence != tenure.fence and not self._is_renewed(tenure, fence, call)) or (
                     fence and not self._may_have_held(call["node"], call)
                 ):
                     yield f"{call['node']}'s own tasks at {call['t']:.3f} list it with fence {fence}"
@@ -203,7 +215,7 @@ class _Task:
             released = any(
                 call["node"] == later.node and earlier.start < call["t"] < later.asked and _outcome(call)
                 for call in (self._calls if later.fence == earlier.fence else [])
-                if call["request"] != "claim"
+                if call["request"] != "claim" and not may_be_dropped(self._history, call, later.start)
             )
             if later.fence < earlier.fence or released:
                 yield f"the fence did not rise from {earlier} to {later}"
@@ -221,7 +233,13 @@ class _Task:
             case "Granted":
                 if self._revoked_by(answer["fence"]) + self._error < call["t"]:
                     return False
-                return self._may_have_held(node, call) and (not held or held.fence == answer["fence"])
+                is_same = (
+                    not held or held.fence == answer["fence"] or self._is_renewed(held, answer["fence"], call)
+                )
+                return self._may_have_held(node, call) and is_same
+            case "Saved":
+                # The task may have been taken away unheard.
+                return not call["wait"] and any(since < call["t"] for since, _ in self._chances[node])
             case "Refused":
                 return not held and answer["holder"] != node and self._may_have_held(answer["holder"], call)
             case "AlreadyCompleted":

@@ -52,9 +52,25 @@ def _commands(history: History) -> Iterator[Finding]:
         elif call.get("answer", {}).get("error", "OutcomeUnknown") != "OutcomeUnknown":
             yield Finding("command", f"{where}, which was refused")
         replies[order] = event["reply"]
+    for withdrawal in history.all["withdrawal"]:
+        if _is_unasked(history, call := calls[withdrawal["order"]], withdrawal["t"] + _CALLING):
+            history.counts["commands withdrawn out of reach"] += 1
+            if call["order"] in replies:
+                yield Finding("command", f"{call['to']} was handed the withdrawn command {call['order']}")
     for order, call in calls.items():
         if call.get("answer", {}).get("reply") not in (None, replies.get(order)):
             yield Finding("command", f"{call['node']} got a reply to {order} that its robot did not give")
+
+
+def _is_unasked(history: History, call: Event, until: float) -> bool:
+    """Whether the caller's node ran until then, and heard nothing from the robot's side of a cut."""
+    outages = (each for each in history.all["outage"] if each["node"] == call["node"])
+    return not any(each["since"] < until and call["t"] < each["t"] for each in outages) and any(
+        (each["sender"], each["node"]) == (call["to"], call["node"])
+        and each["since"] < call["t"]
+        and until < each["t"]
+        for each in history.all["silence"]
+    )
 
 
 def _slack(history: History, call: Event) -> float:

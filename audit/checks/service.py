@@ -134,7 +134,7 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", "OverRate", "NotRun", _UNKNOWN, *(["Invalid"] if is_vain else [])}
         case "delete" | "send":
             return {None, "DiskFull", _UNKNOWN}
-        case "read" if history.may_be_behind(call["node"], answered(call)):
+        case "read" | "held" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
         case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(
             history, call, call["peer"]
@@ -183,6 +183,7 @@ def _may_say_retired(history: History, call: Event) -> bool:
             "delete",
             "task",
             "mine",
+            "held",
             "revoke",
             "retire",
             "command",

@@ -54,6 +54,10 @@ class Application:
     def connect(self) -> rille.AsyncClient:
         return rille.AsyncClient(self.directory, patience=math.inf)
 
+    def is_upgraded(self) -> bool:
+        """Any rolling upgrade is over once the team has grown."""
+        return len(self.nodes) > len(self.team.founders)
+
     def is_loading(self) -> bool:
         return is_loading(self.recorder.path.parent)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 import rille
 
@@ -24,13 +24,14 @@ async def play(application: Application) -> None:
         *(_contend(application, task) for task in _HOT_TASKS),
         _do_chores(application),
         _covet(application),
+        _list_held(application),
         _take_away(application),
     )
     for task in _HOT_TASKS:
         await _ask(application, "release", task)
     for node in application.nodes:
         await _ask(application, "claim", keepsake(node))
-    await _list_mine(application)
+    await _list(application, "mine", application.client.my_tasks)
     application.recorder.note("finished", part="claims")
 
 
@@ -39,7 +40,7 @@ async def _contend(application: Application, task: str) -> None:
         if await _ask(application, "claim", task):
             await application.idle(0.3)
             if application.random.random() < 0.8:
-                await _ask(application, "release", task)
+                await _end(application, "release", task)
         elif application.random.random() < 0.05:
             await _ask(application, "release", task)
         await application.idle(0.6)
@@ -55,8 +56,8 @@ async def _take_away(application: Application) -> None:
     while application.is_loading():
         fences = {task.name: task.fence for task in await client.claims()}
         task = random.choice([_chore(), *(name for name in fences if name in _HOT_TASKS)])
-        # Earlier releases took the fence for an upper bound. An upgrade is over once the team has grown.
-        is_wrong = random.random() < 0.2 and len(application.nodes) > len(application.team.founders)
+        # Earlier releases took the fence for an upper bound.
+        is_wrong = random.random() < 0.2 and application.is_upgraded()
         fence = fences.get(task, 1) + _FAR_AHEAD * is_wrong
         reopen = random.random() < 0.5
         call = application.recorder.call(
@@ -70,21 +71,25 @@ async def _do_chores(application: Application) -> None:
     while application.is_loading():
         task = _chore()
         if await _ask(application, "claim", task):
-            await _ask(application, "complete", task)
+            await _end(application, "complete", task)
         await application.idle(1)
 
 
 async def _covet(application: Application) -> None:
     await _ask(application, "claim", keepsake(application.team.me))
     while application.is_loading():
-        await _list_mine(application)
+        await _list(application, "mine", application.client.my_tasks)
         await application.idle(2)
         await _ask(application, "claim", keepsake(application.random.choice(application.nodes)))
 
 
-async def _ask(application: Application, request: str, task: str) -> bool:
-    call = application.recorder.call("task", request=request, task=task)
-    return await _answer(application, call, getattr(application.client, request)(task))
+async def _end(application: Application, request: str, task: str) -> None:
+    await _ask(application, request, task, wait=application.random.random() < 0.5)
+
+
+async def _ask(application: Application, request: str, task: str, **options: bool) -> bool:
+    call = application.recorder.call("task", request=request, task=task, **options)
+    return await _answer(application, call, getattr(application.client, request)(task, **options))
 
 
 async def _answer(application: Application, call: str, pending: Awaitable[rille.RevokeOutcome]) -> bool:
@@ -99,10 +104,17 @@ async def _answer(application: Application, call: str, pending: Awaitable[rille.
     return bool(outcome)
 
 
-async def _list_mine(application: Application) -> None:
-    call = application.recorder.call("mine")
+async def _list_held(application: Application) -> None:
+    while application.is_loading():
+        if application.is_upgraded():
+            await _list(application, "held", application.client.held)
+        await application.idle(0.3)
+
+
+async def _list(application: Application, what: str, ask: Callable[[], Awaitable[list[rille.Task]]]) -> None:
+    call = application.recorder.call(what)
     try:
-        tasks = await application.client.my_tasks()
+        tasks = await ask()
         application.recorder.note("answer", call=call, tasks={task.name: task.fence for task in tasks})
     except rille.Error as error:
         application.recorder.fail(call, error)

@@ -50,8 +50,11 @@ async def _call(application: Application) -> None:
         order, timeout = os.urandom(8), random.choice([0.3, 1.0, 2 * team.EXPIRY])
         call = recorder.call("command", to=to, order=order.hex(), timeout=timeout)
         try:
-            reply = await application.client.call(team.COMMAND, to, order, timeout=timeout)
+            async with asyncio.timeout(random.choice([None, None, random.uniform(0, 0.3)])):
+                reply = await application.client.call(team.COMMAND, to, order, timeout=timeout)
             recorder.note("answer", call=call, reply=reply.hex())
+        except TimeoutError:
+            recorder.note("withdrawal", order=order.hex())
         except rille.Error as error:
             recorder.fail(call, error)
         await application.idle(1)

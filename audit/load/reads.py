@@ -5,7 +5,7 @@ import asyncio
 import rille
 
 from .. import team
-from ..record import describe
+from ..record import Event, describe
 from .application import Application
 
 _READABLE = [kind for kind in team.KINDS if team.policy(kind) != "all"]
@@ -30,19 +30,27 @@ async def _get(application: Application) -> None:
         )
         try:
             if each_origin:
-                records, in_step = await client.get_each_origin(kind, key)
+                values = await client.get_each_origin(kind, key)
+                answer = _describe(values.records, values)
             elif may_fetch and (fetched := await _fetch(client, kind, key)):
-                records, in_step = [fetched], False
+                answer = {"values": [describe(fetched)], "in_step": False}
             else:
-                winner, in_step = await client.get(kind, key)
-                records = [winner] if winner else []
-            recorder.note(
-                "answer", call=call, values=[describe(record) for record in records], in_step=in_step
-            )
+                value = await client.get(kind, key)
+                answer = _describe([value.record] if value.record else [], value)
+            recorder.note("answer", call=call, **answer)
         except rille.Error as error:
             recorder.fail(call, error)
         await application.idle(0.05)
     await _scan(application, bare)
+
+
+def _describe(records: list[rille.Record], read: rille.Value | rille.Values) -> Event:
+    return {
+        "values": [describe(record) for record in records],
+        "in_step": read.in_step,
+        "level_with": dict(read.level_with),
+        "conflicts": [describe(each) for each in read.conflicts.values() if isinstance(each, rille.Record)],
+    }
 
 
 async def _fetch(client: rille.AsyncClient, kind: str, key: str) -> rille.Record | None:

@@ -1,0 +1,116 @@
+"""The checks of endings, renewals, levels, conflicts, breaks and withdrawals object to what they should."""
+
+import pytest
+
+from .story import ALL, LATEST, Story
+
+
+def saved(request: str) -> Story:
+    story = Story()
+    story.task("a", "claim", "Granted", fence=1)
+    story.call("a", "task", {"outcome": "Saved"}, request=request, task="task", wait=False)
+    return story
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize(
+    ("ending", "fence", "broken"), [("release", 1, {"P7"}), ("release", 2, set()), ("complete", 2, {"saved"})]
+)
+def test_only_a_disk_fault_drops_a_saved_ending(
+    ending: str, fence: int, broken: set[str], is_wiped: bool
+) -> None:
+    story = saved(ending)
+    if is_wiped:
+        story.wipe("a")
+    story.task("a", "claim", "Granted", fence=fence)
+    assert story.broken() == (set() if is_wiped else broken)
+
+
+def test_a_saved_release_may_be_on_its_way() -> None:
+    story = saved("release")
+    story.task("b", "claim", "Refused", holder="a")
+    story.task("b", "claim", "Granted", fence=2)
+    assert story.broken() == set()
+    story.call("c", "task", {"outcome": "Saved"}, request="release", task="task", wait=False)
+    assert story.broken() == {"P7"}
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("is_ended", [False, True])
+def test_held_lists_a_grant_until_it_is_ended(is_listed: bool, is_ended: bool) -> None:
+    story = saved("release") if is_ended else Story()
+    if not is_ended:
+        story.task("a", "claim", "Granted", fence=1)
+    story.call("a", "held", {"tasks": {"task": 1} if is_listed else {}})
+    assert story.broken() == ({"held"} if is_listed == is_ended else set())
+
+
+@pytest.mark.parametrize("clock", ["first", "second"])
+def test_only_a_reboot_raises_the_fence_of_a_grant(clock: str) -> None:
+    story = Story()
+    story.note("a", "format", clock="first")
+    story.task("a", "claim", "Granted", fence=1)
+    story.note("a", "format", clock=clock)
+    story.call("a", "mine", {"tasks": {"task": 2}})
+    story.task("a", "claim", "Granted", fence=2)
+    story.task("a", "release", "Done")
+    story.task("b", "claim", "Granted", fence=3)
+    assert story.broken() == ({"P7"} if clock == "first" else set())
+
+
+@pytest.mark.parametrize(("age", "given", "is_true"), [(0.5, 1, True), (0.5, 0, False), (1.5, 0, True)])
+def test_a_read_has_what_a_level_teammate_had(age: float, given: int, is_true: bool) -> None:
+    story = Story()
+    values = [story.write("a", LATEST) for _ in range(2)]
+    story.now += 1
+    answer = {"values": [values[given]], "level_with": {"a": age}}
+    story.call("b", "read", answer, kind=LATEST, key="key", floors=False, each_origin=False)
+    assert story.broken() == (set() if is_true else {"level"})
+
+
+@pytest.mark.parametrize("mistake", ["", "no fault", "wins", "unwritten"])
+def test_a_conflict_is_a_write_that_loses_after_a_disk_fault(mistake: str) -> None:
+    story = Story()
+    if mistake != "no fault":
+        story.wipe("a")
+    winner = story.write("a", LATEST, version=200)
+    conflict = story.write("b", LATEST, version=300 if mistake == "wins" else 199)
+    answer = {
+        "values": [winner],
+        "conflicts": [conflict | {"name": "?"} if mistake == "unwritten" else conflict],
+    }
+    story.call("c", "read", answer, kind=LATEST, key="key", floors=False, each_origin=False)
+    assert story.broken() == ({"conflict"} if mistake else set())
+
+
+@pytest.mark.parametrize("mistake", ["", "break", "late", "needless"])
+def test_a_break_and_a_late_record_are_marked(mistake: str) -> None:
+    story = Story()
+    first, late = story.write("a", ALL), story.write("a", ALL)
+    story.deliver("b", first | {"is_late": mistake == "needless"})
+    story.wipe("a")
+    story.deliver("b", story.write("a", ALL) | {"follows_break": mistake != "break"})
+    story.deliver("b", late | {"is_late": mistake != "late"})
+    assert story.broken() == ({"break"} if mistake else set())
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_command_that_is_withdrawn_out_of_reach_does_not_run(is_cut: bool) -> None:
+    story = Story()
+    since = story.now
+    story.note("a", "command", call="call", to="b", order="01", timeout=2.0)
+    story.note("a", "withdrawal", order="01")
+    story.now += 1
+    if is_cut:
+        story.note("a", "silence", sender="b", since=since)
+    story.note("b", "served", order="01", reply="02", asked=story.now)
+    assert story.broken() == ({"command"} if is_cut else set())
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_damage_breaks_a_stream_only_if_a_record_is_missing(is_whole: bool) -> None:
+    story = Story()
+    records = [story.write("a", ALL) for _ in range(2)]
+    story.wipe("a", "damage")
+    story.deliver("b", *records[: 1 + is_whole], story.write("a", ALL))
+    assert story.broken() == (set() if is_whole else {"break"})
