@@ -60,6 +60,12 @@ No record, frame or table entry has changed. The tree of each type counts its co
 - **A write above a value of a later epoch** took that value's time and one more, if its node had not been told of the epoch. It now has the wall clock's.
 - **A held time-sensitive value** was written again at the time of the meeting, and so passed for later than it was. It now keeps its time.
 
+## The check
+
+The checker demands, within the three conditions and with right clocks, that a read gives or reports the last write that its node has shown, and in the end the last that survives.
+A build that reports no conflict got 160 to 344 violations in each of five seeds of `regressions/missed-fault.toml`, and the real one none. **The swarm seldom draws this:** that build passed 401 `disks` seeds and 251 `living` ones.
+The real one read a conflict in 44 of those 401, but a case needs right clocks, the conditions and two unaware writers of one key at once. The check did find [a restart's lead](bugs/time-sensitive/restart-gives-brief-value-a-lead.md) in other seeds.
+
 ## What it costs
 
 - A fast clock's time stays with its keys across epochs, where an epoch used to end that lead.

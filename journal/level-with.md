@@ -32,3 +32,8 @@ A dedicated link is left out, since any item ends its doze.
 | Ages for time-sensitive types | They have no deletions, and expiry bounds their values' age. |
 
 While a type is written without pause, digests may never agree, and the age grows. That errs on the safe side.
+
+## An independent check by a model
+
+The two histories are the same to A, and the answer is built. Three real nodes with full budgets took random writes, deletions, kills and splits, in three runs of 70 s. None of 5,466 ages claimed a teammate's own write or deletion that the reader lacked.
+By reading, and not shown: a digest leaves out wanted values that came before their turn, so the teammate may have shown such a value at the time that is named.
