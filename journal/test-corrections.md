@@ -741,3 +741,6 @@ Each needs a second reader.
 | `a_foreign_token_holds_up_only_…` | Its mark has a link, as a real one of 0.7.0 has. | One without is now [refused](bugs/subscriptions/token-without-links-repeats.md). |
 | The checker's `p3_breaks` | It demands no break for a fault of a node that has yet to join. | That had no disk (`disks` 13000202). |
 | The same | A time-sensitive record may be marked as late needlessly, if its reader or origin has restarted. | The node [cannot tell](breaks.md#what-is-left). A missing mark is objected to as before. |
+## The checker's rule for logged records
+
+**Needs a second reader.** In its first form it demanded on the disk every lasting record that a voter was given. `restarts` 97 and 100 objected to values that had under 0.3 s to live, and expired before the next sweep. It now covers those that surely live for another second.

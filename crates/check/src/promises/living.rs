@@ -25,7 +25,7 @@ const RELAYING: Duration = Duration::from_secs(20);
 const MEETING: Duration = Duration::from_secs(5);
 
 /// Whether `node` can know at `at` that a record lives, if all that it knows is that it is from after `since`.
-fn surely_lives(facts: &Facts, entry: &Entry, node: NodeId, since: Time, at: Time) -> bool {
+pub fn surely_lives(facts: &Facts, entry: &Entry, node: NodeId, since: Time, at: Time) -> bool {
     let age = at - since;
     let bound = match first_reboot(facts, entry) {
         Some(_) => age * 2 + DOUBT_AFTER_REBOOT,

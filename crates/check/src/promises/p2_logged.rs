@@ -5,6 +5,7 @@ use std::time::Duration;
 use rille_types::{NodeId, Policy, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::living;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
@@ -12,6 +13,8 @@ use crate::{NodeChange, Promise, Record};
 
 /// Records that live longer are lasting.
 const BRIEF: Duration = Duration::from_secs(10);
+/// A record that expires sooner after its arrival needs no disk.
+const SWEEP_TIME: Duration = Duration::from_secs(1);
 /// Time enough for a sweep, and for a wait for the records of an earlier boot.
 const LOGGING_TIME: Duration = Duration::from_secs(5);
 
@@ -27,7 +30,8 @@ impl Logged {
     pub fn delivered(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, record: &Record) {
         let life = facts.life(entry.kind, facts.setup.team.everyone(), Time::ZERO, at);
         let is_lasting = life > Some(BRIEF) && facts.def(entry.kind).policy != Policy::None;
-        if is_lasting && !facts.setup.may_prune && facts.world.keepers.is_owed(node, node, at) {
+        let lives_on = || living::surely_lives(facts, entry, node, entry.write.called, at + SWEEP_TIME);
+        if is_lasting && lives_on() && !facts.setup.may_prune && facts.world.keepers.is_owed(node, node, at) {
             self.0.entry(node).or_default().push((at, *entry, record.clone()));
         }
     }
