@@ -331,15 +331,15 @@ impl Archive {
 
     /// Gives a record of a stream with copies the boot, the key and the payload that its origin gave it.
     fn unwrap_copy(&mut self, no: RunNo, id: &mut RecordId, content: &mut Content, saved_ms: u64) -> Logged {
-        let source = match self.store[no].ancestry {
+        let mut source = match self.store[no].ancestry {
             _ if id.origin != self.store.me => Source::Teammate,
-            Ancestry::Proxy => Source::TakenBack,
+            Ancestry::Proxy => Source::Late,
             _ => Source::Written,
         };
         let placement = (source != Source::Written).then(|| take_placement(content)).flatten();
         let is_latest = self.store.schema.is_urgent_latest(id.kind);
-        if let Some((boot, earlier)) = placement.and_then(|it| boots_of_copy(&it, *id, is_latest)) {
-            id.boot = boot;
+        if let Some((boot, earlier, is_late)) = placement.and_then(|it| boots_of_copy(&it, *id, is_latest)) {
+            (id.boot, source) = (boot, if is_late { Source::Late } else { source });
             self.named.entry(boot).or_default().extend(earlier.iter().map(|(boot, _)| *boot));
         }
         let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());

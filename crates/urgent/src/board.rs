@@ -52,13 +52,26 @@ pub struct Post {
     pub is_early: bool,
     /// Whether a value's version is known to have been its origin's clock, and not ahead of that.
     pub is_on_clock: bool,
+    /// When it would expire if it had been written as late as it can have been. That is the likeliest, and so orders disks.
+    pub likely_expiry: Time,
+    /// Whether it has come from the boot that wrote it, while no later one was known.
+    pub is_first_hand: bool,
     keep_until: Time,
 }
 
 impl Post {
     pub fn new(record: Record, earlier: Option<EarlierBoots>) -> Self {
         let keep_until = record.expires.unwrap_or(Time::ZERO);
-        Self { record, superseded: false, earlier, is_early: false, is_on_clock: false, keep_until }
+        Self {
+            record,
+            superseded: false,
+            earlier,
+            is_early: false,
+            is_on_clock: false,
+            likely_expiry: keep_until,
+            is_first_hand: false,
+            keep_until,
+        }
     }
 
     pub fn lives(&self, now: Time) -> bool {

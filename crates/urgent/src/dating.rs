@@ -353,6 +353,12 @@ impl Dating {
         own.or_else(|| self.known(boot))
     }
 
+    /// Whether this disk had sighted no teammate by the end of an own boot's clock. None then has its records, or can date them.
+    pub(super) fn was_unwitnessed(&self, boot: BootId) -> bool {
+        let mut lone = self.clocks.values().take_while(|clock| clock.sightings.is_empty());
+        lone.any(|clock| clock.boots.iter().any(|(other, _)| *other == boot))
+    }
+
     /// Whether any record that may live is of a clock without a tight date.
     pub(super) fn has_undated_births(&self, store: &Store) -> bool {
         let is_open = |number| self.dates.get(number).is_none_or(|date| !date.is_tight);

@@ -12,7 +12,7 @@ use rille_wire::{Coding, Envelope, Part, Record};
 use super::coder::UnsentPast;
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
-use super::{DEADLINE, Post, Urgent, Whole, assemble, coding};
+use super::{DEADLINE, EarlierBoots, Post, Urgent, Whole, assemble, coding};
 
 /// What the sender of a value knows about newer ones.
 #[derive(Clone, Copy, PartialEq)]
@@ -129,10 +129,24 @@ impl Urgent {
         self.feeds[index].waiting.insert(first, (record.id, earlier.clone()));
         self.post_in_order(now, index);
         if self.feeds[index].waiting.contains_key(&first) && earlier.is_some() {
-            let mut post = Post::new(record, earlier);
+            let mut post = self.stream_post((index, first), record, earlier);
             post.is_early = true;
             self.post(now, post);
         }
+    }
+
+    /// The post of a stream's record that starts with part `first` of a feed.
+    fn stream_post(
+        &self,
+        (index, first): (usize, u64),
+        record: Record,
+        earlier: Option<EarlierBoots>,
+    ) -> Post {
+        let (feed, mut post) = (&self.feeds[index], Post::new(record, earlier));
+        let head = &feed.parts[feed.position(first)];
+        post.likely_expiry = head.expires + head.doubt;
+        post.is_first_hand = feed.has_spoken && feed.is_current && post.record.id.boot == feed.boot;
+        post
     }
 
     /// A part as its feed holds it, unless it is a base, or a delta on one that is not here.
@@ -278,7 +292,7 @@ impl Urgent {
                     self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
             {
                 if let Some(Whole { record, earlier, .. }) = assemble(&self.feeds[feed], first) {
-                    self.post(now, Post::new(record, earlier));
+                    self.post(now, self.stream_post((feed, first), record, earlier));
                 }
             }
         }

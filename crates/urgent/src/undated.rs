@@ -92,7 +92,8 @@ impl Urgent {
         } else if self.boots.may_follow_fault(record.id) {
             return Some(UnsentPast::Lost);
         }
-        let RecordId { kind, boot, seq, .. } = predecessor(record.id, earlier)?;
+        let RecordId { kind, boot, seq, .. } =
+            predecessor(record.id, earlier).filter(|id| !self.dating.was_unwitnessed(id.boot))?;
         let (_, version) = self.undated_records.own.get(&(kind, boot)).filter(|(last, _)| *last == seq)?;
         let [then, now] = [(*version)?, record.version].map(|version| Version::from(version).wall_ms());
         self.limits(kind)

@@ -9,6 +9,7 @@ If their only holder or witness was away, a subscriber had a gap for them.
 An answer about parts that have since been sent anew no longer counts. A confirmation also logs the stream's other feeds, for brief types too.
 
 At first only the nodes that waited asked, so no answer crossed the origin (`living` 27). The question is now passed on.
+A node that had never met anybody made the team wait for an absent voter, who could not help (`living` 130000250). Its records now wait for nothing.
 
 **Why the wall clock.** [The first try](open-after-restarts-and-restores.md) waited without it. After a night without power, one dead rover would then hold the morning's first alert back for nearly its whole life. The clock only ends a wait, and dates no record.
 

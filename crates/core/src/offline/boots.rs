@@ -22,8 +22,8 @@ pub struct Logged {
 pub enum Source {
     Written,
     Teammate,
-    /// It is an own record, which the disk had lost or could not date.
-    TakenBack,
+    /// It has come after those of a later boot, as an own record does that the disk had lost or could not date.
+    Late,
 }
 
 /// Gives each boot that has any of a stream's `records` its turn, after the boots that it names.
@@ -46,8 +46,8 @@ pub fn order_boots(records: &[Logged], named: &NamedBoots) -> BTreeMap<BootId, u
     turns
 }
 
-/// That is the order in the log, since versions can fall with a lost disk. Two kinds of boots go by their versions: one that was
-/// taken back, and one that was first logged in one commit with a higher version, which brought it along as a survivor.
+/// That is the order in the log, since versions can fall with a lost disk. Two kinds of boots go by their versions: one that has
+/// come late, and one that was first logged in one commit with a higher version, which brought it along as a survivor.
 fn order_by_arrival(records: &[Logged]) -> Vec<BootId> {
     let mut tops = BTreeMap::new();
     for record in records {
@@ -61,7 +61,7 @@ fn order_by_arrival(records: &[Logged]) -> Vec<BootId> {
         let is_late = match first.source {
             Source::Written => false,
             Source::Teammate => commit.any(|record| record.version > top),
-            Source::TakenBack => true,
+            Source::Late => true,
         };
         let later = order.iter().rev().take_while(|(_, other)| is_late && *other > top).count();
         order.insert(order.len() - later, (first.boot, top));

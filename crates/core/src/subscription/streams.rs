@@ -26,7 +26,7 @@ pub struct StreamCursor {
     dropped: VecDeque<RecordId>,
     /// The boots with an [early](Post::is_early) record that a gap kept back. The missing ones may yet come.
     stalled: BTreeSet<(TypeId, NodeId, BootId)>,
-    /// When the last record that was given of each marked boot expires.
+    /// When the last record that was given of each marked boot is likely to expire.
     expiries: BTreeMap<(TypeId, NodeId, BootId), Time>,
     own_boot: BootId,
 }
@@ -61,7 +61,7 @@ impl StreamCursor {
                     let last = dead.given_early.entry((id.kind, id.origin)).or_insert(id);
                     *last = if last.boot == id.boot { id.max(*last) } else { id };
                 }
-                self.expiries.extend(post.record.expires.map(|expires| (id.boot_key(), expires)));
+                self.expiries.insert(id.boot_key(), post.likely_expiry);
                 Event { order, ..Event::new(id, replaces, Some(post.record.clone())) }
             }
         };
@@ -90,8 +90,8 @@ impl StreamCursor {
         let others = board.streams.boots(id.kind, id.origin).filter(|boot| *boot != id.boot);
         let firsts =
             others.filter_map(|boot| self.first_due(now, board, RecordId { boot, seq: u64::MAX, ..id }));
-        let oldest = firsts.filter(|other| !other.is_early).min_by_key(|other| other.record.expires)?;
-        Some(self.first_named(now, board, oldest)).filter(|other| other.record.expires < post.record.expires)
+        let oldest = firsts.filter(|other| !other.is_early).min_by_key(|other| other.likely_expiry)?;
+        Some(self.first_named(now, board, oldest)).filter(|other| other.likely_expiry < post.likely_expiry)
     }
 
     /// The next event for an early record that no gap keeps back any more.
@@ -132,17 +132,19 @@ impl StreamCursor {
     }
 
     /// Whether a record of another disk has been passed that was written after this one. Their ages tell where those are known,
-    /// and otherwise their versions.
+    /// and otherwise their versions, unless its own boot has sent it.
     fn is_late(&self, now: Time, board: &Board, dead: &mut DeadMarks, post: &Post) -> bool {
         let Record { id, version, expires, .. } = post.record;
         let is_unnamed = |(boot, _): &(BootId, _)| !named(post).any(|it| it.boot == *boot);
         let is_later = |(boot, mark): (BootId, &Mark)| {
             let last = RecordId { boot, seq: mark.seq, ..id };
-            let held = || board.posts_of(last..=last).next()?.record.expires;
+            let held = || Some(board.posts_of(last..=last).next()?.likely_expiry);
             match self.expiries.get(&last.boot_key()).copied().or_else(held) {
-                Some(other) => expires < Some(other),
+                Some(other) => post.likely_expiry < other,
                 None => {
-                    refined(version) < refined(mark.version) && expires < Some(dead.latest_expiry(now, last))
+                    !post.is_first_hand
+                        && refined(version) < refined(mark.version)
+                        && expires < Some(dead.latest_expiry(now, last))
                 }
             }
         };

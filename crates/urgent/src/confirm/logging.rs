@@ -169,6 +169,17 @@ impl Urgent {
         indices
     }
 
+    /// Whether the logging of a later boot of a feed's stream has begun.
+    fn is_behind_successor(&self, index: usize) -> bool {
+        let feed = &self.feeds[index];
+        let is_successor =
+            |other: &&Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
+        let successor = self.feeds.iter().find(is_successor).filter(|_| !feed.is_current && !feed.is_latest);
+        successor
+            .and_then(|it| it.parts.iter().find(|part| part.record_seq > 0))
+            .is_some_and(|head| head.saved)
+    }
+
     /// Logs the whole records of a stream's feed before part `end`. Returns whether the allowance has sufficed.
     fn log_stream(
         &mut self,
@@ -214,6 +225,7 @@ impl Urgent {
                 false => (Placement::in_stream(feed, position, &whole, open), numbered_key(&record.key, seq)),
             };
             let Some(placement) = placement else { return false };
+            let placement = Placement { is_late: self.is_behind_successor(index), ..placement };
             let (place, feed) = (placement.encode(), &mut self.feeds[index]);
             if !allowance.has_room(
                 store,

@@ -135,6 +135,20 @@ fn an_export_has_a_boot_that_came_late_before_the_next() {
 }
 
 #[test]
+fn an_export_has_a_lost_disks_records_first_though_they_came_last() {
+    let (mut team, kind) = team(3, true, Policy::All, 600);
+    meet(&mut team, &[0, 2]);
+    confirm(&mut team, kind, "", b"first");
+    team.wall_ms += 1000;
+    team.replace_disk(0, SimDisk::new(9));
+    meet(&mut team, &[0, 1]);
+    confirm(&mut team, kind, "", b"second");
+    team.wall_ms += 1000;
+    meet(&mut team, &[0, 1, 2]);
+    (0..3).for_each(|node| assert_eq!(team.export(node, kind), records(["first", "second"]), "node {node}"));
+}
+
+#[test]
 fn a_node_without_room_confirms_nothing_and_logs_all_once_it_has_some() {
     let mut team = Script::new(3, BUDGET);
     let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
