@@ -744,3 +744,7 @@ Each needs a second reader.
 ## The checker's rule for logged records
 
 **Needs a second reader.** In its first form it demanded on the disk every lasting record that a voter was given. `restarts` 97 and 100 objected to values that had under 0.3 s to live, and expired before the next sweep. It now covers those that surely live for another second.
+
+## From now, behind a backlog
+
+`from_now_is_past_a_record_that_has_overtaken_…` got its backlog by restarting a node, which now keeps its copies. Both nodes first run on clocks without a name, so that it cannot date them. The demands are unchanged.

@@ -15,6 +15,8 @@ fn from_now_is_past_a_record_that_has_overtaken_the_backlog_of_a_restarted_node(
         let mut team = Script::new(2, None);
         team.team.radio.rate_bps = 1_000_000;
         let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+        // So node 1 cannot date its copies after its restart, and needs the backlog again.
+        (0..2).for_each(|node| team.restart_undated(node));
         team.run(3);
         let (before, mut token) = team.subscribe(1, kind, Start::Token(Token::default()));
         for payload in noise(400_000).chunks(1000) {

@@ -30,11 +30,11 @@ pub struct SentCommand {
 }
 
 /// The type, the robot, and the boot and number of the command.
-type Place = (TypeId, NodeId, BootId, u64);
+type CallPlace = (TypeId, NodeId, BootId, u64);
 
 #[derive(Default)]
 pub struct Callers {
-    calls: BTreeMap<Place, Call>,
+    calls: BTreeMap<CallPlace, Call>,
     /// Until when the callers of earlier boots are expected back. It counts from this boot's first commit.
     back_by: Option<Time>,
 }
@@ -47,7 +47,7 @@ struct Call {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Presence {
+enum CallerState {
     /// With the robot's boot, if the command is of an earlier boot of this node.
     Waiting(Option<BootId>),
     Expected,
@@ -55,7 +55,7 @@ enum Presence {
 }
 
 /// The next commands that callers wait for.
-pub struct Awaited {
+pub struct AwaitedCommands {
     pub numbers: RangeInclusive<u64>,
     pub made_after: Option<BootId>,
 }
@@ -76,39 +76,39 @@ impl Callers {
         question: &Handshake,
         mut first: u64,
         is_own_boot: bool,
-    ) -> Option<Awaited> {
+    ) -> Option<AwaitedCommands> {
         let (&Handshake { kind, robot, range, .. }, end) = (question, question.range.last.saturating_add(1));
         let place = |seq| (kind, robot, range.boot, seq);
         let others = match is_own_boot {
-            true => Presence::Waiting(None),
-            false if self.back_by.is_none_or(|at| now < at) => Presence::Expected,
-            false => Presence::Gone,
+            true => CallerState::Waiting(None),
+            false if self.back_by.is_none_or(|at| now < at) => CallerState::Expected,
+            false => CallerState::Gone,
         };
         // Also gives the first number that may differ.
         let presence = |seq| match self.calls.range(place(seq)..=place(u64::MAX)).next() {
             Some((&(.., next), _)) if next > seq => (others, next),
             Some((_, call)) if call.waits > 0 => {
-                (Presence::Waiting((!is_own_boot).then_some(call.made_after)), seq + 1)
+                (CallerState::Waiting((!is_own_boot).then_some(call.made_after)), seq + 1)
             }
-            Some((_, call)) if now < call.expected_until => (Presence::Expected, seq + 1),
-            Some(_) => (Presence::Gone, seq + 1),
+            Some((_, call)) if now < call.expected_until => (CallerState::Expected, seq + 1),
+            Some(_) => (CallerState::Gone, seq + 1),
             None => (others, end),
         };
-        while let (Presence::Gone, next) = presence(first)
+        while let (CallerState::Gone, next) = presence(first)
             && next > first
         {
             first = next;
         }
         let made_after = match presence(first).0 {
             _ if first >= end => None,
-            Presence::Waiting(made_after) => made_after,
-            Presence::Expected | Presence::Gone => return None,
+            CallerState::Waiting(made_after) => made_after,
+            CallerState::Expected | CallerState::Gone => return None,
         };
         let mut last = first;
-        while last < end && presence(last).0 == Presence::Waiting(made_after) {
+        while last < end && presence(last).0 == CallerState::Waiting(made_after) {
             last = presence(last).1;
         }
-        Some(Awaited { numbers: first..=last.min(end) - 1, made_after })
+        Some(AwaitedCommands { numbers: first..=last.min(end) - 1, made_after })
     }
 
     fn call(&mut self, SentCommand { id, robot, made_after, deadline }: SentCommand) -> &mut Call {
