@@ -748,3 +748,14 @@ Each needs a second reader.
 ## From now, behind a backlog
 
 `from_now_is_past_a_record_that_has_overtaken_…` got its backlog by restarting a node, which now keeps its copies. Both nodes first run on clocks without a name, so that it cannot date them. The demands are unchanged.
+
+## A second reading of the tests of logged records
+
+This is an independent check by a model, which read the diffs.
+
+| section | verdict |
+| --- | --- |
+| Nodes forget no lasting record; From now, behind a backlog | As strict as before. Only the way to the hole has changed. |
+| The checker's rule for logged records | Right. The promise allows a second, and covers living records. |
+| Rows that break no promise: the suspend, the slow fsync | They demand less, and all that is promised: P5 allows the second, and "unknown" is true. Neither is unavoidable, since a teammate's clock or a later answer could tell. |
+| The same: the version that falls | The history is outside the second condition. The removed scenario has no violation in four seeds, its own among them. The new test lets an open subscription miss the newer value, which only that condition excuses. |
