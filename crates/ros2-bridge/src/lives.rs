@@ -14,6 +14,8 @@ use crate::senders::Message;
 const DOUBT_TICKS: u32 = 12;
 /// Those that look old wait until their publisher has been out of the graph for this many. It may only be frozen.
 const ABSENCE_TICKS: u32 = 600;
+/// Or until it has been in the graph and silent for this many, which outlasts a lease. Its history has then ended short of a known message.
+const SILENCE_TICKS: u32 = 60;
 
 pub struct Lives<'a> {
     topic: &'a str,
@@ -29,7 +31,9 @@ pub struct Lives<'a> {
 #[derive(Default)]
 struct Doubt {
     messages: Vec<Message>,
+    /// The ticks since one last looked old, or since their publisher came or went.
     ticks: u32,
+    is_listed: bool,
     /// Whether the stamp of one suits the known life of its id. That is no proof, but a reason to wait for one.
     looks_old: bool,
 }
@@ -65,6 +69,11 @@ impl<'a> Lives<'a> {
             return vec![message];
         }
         let (publisher, mark) = (message.position.publisher, message.position.life.last);
+        let looks_old = self.looks_old(&message);
+        if let Some(doubt) = self.doubts.get_mut(&publisher).filter(|it| looks_old && it.is_listed) {
+            // A history may take any time to come.
+            doubt.ticks = 0;
+        }
         let held = self.doubts.get(&publisher).map_or(&[][..], |it| &it.messages);
         // A history begins again for each new subscription, and after its publisher's lease.
         let twin = held.binary_search_by_key(&mark.number, |it| it.position.number);
@@ -76,7 +85,6 @@ impl<'a> Lives<'a> {
         let has_ended = held.is_some_and(|held| mark.number <= held || is_past);
         let mut messages = if has_ended { self.give_up(publisher) } else { Vec::new() };
         let is_same = self.is_same(publisher, mark, is_hand_over);
-        let looks_old = self.looks_old(&message);
         let doubt = self.doubts.entry(publisher).or_default();
         doubt.messages.push(message);
         doubt.looks_old |= looks_old;
@@ -112,7 +120,8 @@ impl<'a> Lives<'a> {
     fn looks_old(&self, message: &Message) -> bool {
         let Some(known) = self.known.get(message.position.publisher) else { return false };
         let (Life { first, last }, mark) = (known.life, message.position.life.last);
-        mark.stamp <= last.stamp && (mark.stamp >= first.stamp || mark.number < first.number)
+        // A history never reaches further back than when it first came.
+        mark.number >= first.number && (first.stamp..=last.stamp).contains(&mark.stamp)
     }
 
     fn settle(&mut self, publisher: PublisherId, is_same: bool) -> Vec<Message> {
@@ -135,11 +144,14 @@ impl<'a> Lives<'a> {
     /// Call it once a second. Gives the messages for which no proof is to be expected.
     pub fn tick(&mut self) -> Vec<Message> {
         for (publisher, doubt) in &mut self.doubts {
-            // A history may take any time to come.
-            doubt.ticks =
-                if doubt.looks_old && self.known.is_listed(*publisher) { 0 } else { doubt.ticks + 1 };
+            let was_listed = std::mem::replace(&mut doubt.is_listed, self.known.is_listed(*publisher));
+            doubt.ticks = if doubt.looks_old && doubt.is_listed != was_listed { 0 } else { doubt.ticks + 1 };
         }
-        self.release(|doubt| doubt.ticks >= if doubt.looks_old { ABSENCE_TICKS } else { DOUBT_TICKS })
+        self.release(|doubt| match (doubt.looks_old, doubt.is_listed) {
+            (false, _) => doubt.ticks >= DOUBT_TICKS,
+            (true, true) => doubt.ticks >= SILENCE_TICKS,
+            (true, false) => doubt.ticks >= ABSENCE_TICKS,
+        })
     }
 
     /// The messages that are in doubt. The next run may not get them again.

@@ -16,3 +16,5 @@ A fixed GID for the bridge could make a living publisher send again, but not one
 It also names those before a publisher's first message. A best-effort topic's skips are frequent, and still get a line a minute. Nothing can be told of a publisher that has ended, or on Cyclone DDS, which gives no numbers.
 
 **Test.** `tests/bugs/assumed/bridge-acknowledges-before-fsync.py` demands all that was spooled or came later, and that the log names just the rest. Without the change, the log names none.
+
+**An independent check by a model.** The two histories leave the same disk and graph, and the script demands exactly the missing numbers. The verdict holds, by reading.

@@ -14,6 +14,9 @@ waits for as long as its publisher is in the graph, and 10 minutes more. It may 
 **What is left** is an assumption. Two histories: the marks lack the numbers 10 to 50 of a GID, messages with those numbers and suitable stamps come, and nothing follows. (a) They are the old publisher's, which then crashed.
 (b) They are a new one's, with the same GID and a clock that was set back. The bridge saves them, and logs that they may come twice. Keeping every mark would tell them apart, at 32 bytes a message without end.
 
+**An independent check by a model.** With lost marks the two histories are indistinguishable. With a deep history they are not, as the last sentence says, so that half is a known issue again.
+The wait without limit [held a new publisher's messages](bridge-holds-new-publisher-with-early-clock.md), and now ends after a minute of silence.
+
 **Cost.** The file of marks can take 8 MiB, where it took 1, and more only with over eight busy publishers in the graph. One more file, with one fsync at a stop that has doubts: the spool could not have them, as
 it holds what is to be saved, in order. In history (b) the messages wait until their publisher reaches a known number, or has gone.
 

@@ -21,3 +21,5 @@ Sent again, by the same publisher or a new one, it reaches both. A fix needs a D
 **The honest answer.** The bridge repeats the batch and logs that, and promises volatile subscribers "at least once".
 
 **Test.** `tests/bugs/assumed/bridge-repeats-to-neighbour-in-process.py` demands that just the one message comes twice, that the successor lacks none, and the line in the log.
+
+**An independent check by a model.** The limit is what rcl lets a publisher do, not what the bridge knows. The verdict holds, by reading; the control was not run again.

@@ -6,8 +6,10 @@ the transports itself. Expected: messages pass both ways, and no DDS reaches the
 --advised: the bridge has FASTDDS_BUILTIN_TRANSPORTS=UDPv4, as its log advises, and needs no turn.
 --peer: ROS_STATIC_PEERS names a host on the radio, to which the bridge must announce itself.
 --mixed: the range is the default, but another program uses only UDP. The turn must cost that one no message. --control: neither.
+--own-transports, --own-file, --own-profile: the bridge has the robot's FASTDDS_BUILTIN_TRANSPORTS, FASTDDS_ENVIRONMENT_FILE or profile.
 """
 # Variants: --advised, --peer, --mixed, --kilted
+# Open variants: --own-transports, --own-file, --own-profile
 
 import re
 import subprocess
@@ -28,6 +30,19 @@ lander, rover = robots(2, [{"name": it, "type": "finding"} for it in ("/notes", 
 subprocess.run(["sh", "-ec", RADIO], check=True)
 apart = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
 env = {"FASTDDS_BUILTIN_TRANSPORTS": "UDPv4"} if ADVISED else {"ROS_STATIC_PEERS": "10.9.0.2"} if PEER else {}
+for option, variable, text in [
+    ("--own-file", "FASTDDS_ENVIRONMENT_FILE", "{}"),
+    (
+        "--own-profile",
+        "FASTRTPS_DEFAULT_PROFILES_FILE",
+        '<profiles><participant profile_name="own"><rtps/></participant></profiles>',
+    ),
+]:
+    if option in sys.argv and not CONTROL:
+        (own := rover.file.with_name("settings")).write_text(text)
+        env[variable] = str(own)
+if "--own-transports" in sys.argv and not CONTROL:
+    env["FASTDDS_BUILTIN_TRANSPORTS"] = "LARGE_DATA"
 rover.start_bridge(prefix=apart + SOURCED, env=env)
 program = rover.program()
 notes, heard = program.publisher("/notes"), program.subscriber("/n0/notes")
