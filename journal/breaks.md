@@ -44,3 +44,12 @@ To trust the boot of a teammate's session would err on the other, since a sessio
 Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
 One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.
+
+## An independent check by a model
+
+Both pairs of histories hold, and both honest answers are built. It played 38 random histories on three real nodes: one or two wipes or restores, kills, cuts and the upgrade from 0.7.0, read by both Python clients and by `rille sub --cursor`.
+No record was skipped or repeated, and each late one was marked. Marks were not checked in histories with the upgrade.
+In three, after a second wipe, the newest disk's first records came as late, and so without `follows_break`.
+
+The checker's allowance for a node that has yet to join is sound: that has written nothing that could be lost.
+Its allowance for a needless mark was too wide. It covered any restart of the origin, which every record from before a fault has seen. In 421 seeds only a new disk's record whose reader had restarted needed it.

@@ -14,3 +14,7 @@ a filter of the program, and is waited for, unless an older process feeds it, as
 **Cost.** No reply comes if a job keeps the program's filter running, has a pipe as its input, or is another user's and keeps the output. A filter that reads a named pipe by its argument passes for a job.
 
 **Test.** `serve-cuts-reply-that-passes-tee`, with three variants. All four fail on 6b5e05c5.
+
+**Still open.** A model tester had replies cut behind a named pipe: `serve-cuts-reply-behind-named-pipe`. In `slow <pipe | tee &` an older process feeds `tee`, and `awk … pipe &` has no such standard input.
+To follow a pipeline to its start, and to count a named pipe on any descriptor, cured both in a trial.
+A here-document is a pipe too, so a job that has one holds the reply up. It looks like `>(x=$(cat); sleep 1; echo $x)`.

@@ -13,3 +13,5 @@ In the second it should. The node cannot know, so it waits, and gives both files
 The bytes' access time does not tell them apart: the node has read them itself, for the checksum, and `relatime` notes no second read. Giving B by name would be wrong in the second history too.
 
 **Test.** `cancel-after-upgrade-leaves-name-empty`, among the assumptions since 0.8.0. It demands that `receive` names both files, that each comes by its id, and that the next file has the name.
+
+**An independent check by a model.** It holds. Under 0.6.0 a `receive_file` changed no byte and no modification time in the node's directory.

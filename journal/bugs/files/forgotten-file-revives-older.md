@@ -14,3 +14,6 @@
 A fast clock's file now outranks its name's later ones also after it is forgotten, if their senders never took it. Those come only by id.
 
 **Test.** `forgotten-file-revives-older`, which fails on 6b5e05c5.
+
+**An independent check by a model** played that cost: `fast-clock-keeps-forgotten-name`, which passes on 6b5e05c5. It is a known issue, since the later sender had been in range and had seen the fast file's note.
+To cap the saved time by the recipient's clock would give the older file whenever that clock is slow.

@@ -9,6 +9,9 @@ The design page would refuse only if just restored disks have answered. That nee
 
 **Cost.** A token of 0.6.0 from another team is refused too, where it used to start from the beginning. The bridge took the links out to avoid the refusal. It now sets them to 1, which waives them.
 
-**What is left.** 0.6.0's *client* on today's node makes marks without links. It still repeats if, within one subscription, the origin gets a new disk and boots again, and all disks then go back to between the two. That was reasoned, not played.
+**What is left.** 0.6.0's *client* on today's node makes marks without links. It still repeats if, within one subscription, the origin gets a new disk and boots again, and all disks then go back to between the two.
+
+**An independent check by a model** played that with a token whose links were taken out, and it repeats: `old-token-repeats-on-new-disk`. It is a known issue, and no assumption. Such a token does look like one that has read only the lost disk.
+But the node gives a repeat and no refusal, and it could keep the doubt from arising, by replacing no marks for a client that keeps no links.
 
 **Tests.** `a_token_without_links_is_refused_only_if_it_may_have_passed_the_backups`, which fails without the fix, and `known-15-… --old-token`.
