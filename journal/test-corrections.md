@@ -679,6 +679,10 @@ These need a second reader.
 | `a_stop_during_a_history_neither_loses_nor_repeats_it` | It demanded that a stop saves doubted messages, which repeated histories. `bridge-keeps-doubted-messages`, `bridge-repeats-slow-history --brief` and two tests in `outbox.rs` replace it. |
 | `the_file_keeps_the_last_marks_and_stays_small` | Its successor has 30 publishers, and allows the file its new 8 MiB. |
 | `bridge-stays-deaf-on-localhost-range`, `bridge-restart-ends-busy-subscriber-on-older-latch` | Stricter: both directions, a silent radio and no loss to another program; all four messages, with at most two repeats. |
+| `a_history_may_break_off_and_begin_again` | Its listed publisher paused for 5,000 s, which demanded [a hold without end](bugs/bridge/bridge-holds-new-publisher-with-early-clock.md). It now pauses for 55 s. This needs a second reader. |
+
+An independent check by a model read the others. The first two are weaker only by their assumptions, and the rest are as strict as before.
+
 ## A write that has missed a fault is reported
 
 **Needs a second reader.** `overheard-deletion-removes-later-write`, `missed-fault-loses-beside-fast-clock` and `a_group_that_has_missed_a_fault_wins_by_its_time` demanded that the later write wins, which
