@@ -60,3 +60,11 @@ that `held()` is right while no disk has had a fault, and that a rebooted node i
 | A restart ends the duty to renew | A copy may have that number |
 
 `a_clone_of_a_holder_never_has_its_originals_fencing_number` plays both machines at once, and held in 40,000 seeds.
+
+## An independent check by a model
+
+The two histories are alike: disk, devices and frames are the same, and a new boot id comes in both. The honest answer is built. On real processes the number rose after a reboot, after `chown -R` with one, and after an upgrade from 0.7.0 with one.
+Saved endings outlasted those and a moved directory. A backup that had them ended neither a later grant nor one that a new disk had confirmed. A program that uses no fencing number is not helped.
+
+A second pair of histories had no honest answer: a swapped card, and [a second board with counterfeit serial numbers](bugs/claims/shared-modem-address-hides-clone.md). It now has the same one, but status does not announce it.
+The oracle allowed any number of renewals after one such reboot. It now allows them only until the next answer.

@@ -108,8 +108,11 @@ impl Fingerprint {
     }
 
     /// A board's maker may have given all its boards one number that looks real, so only a disk is enough by itself.
+    /// Nothing is enough if all cards are others: a swap looks just like a second board whose serial numbers are counterfeit.
     fn shows_same_hardware(&self, other: &Self) -> bool {
-        self.has_witness(other, Self::DISKS) || self.witnessed_parts(other) >= 2
+        let [mine, theirs] = [self, other].map(|it| it.values(Self::NETWORK_CARDS));
+        let has_other_cards = !mine.is_empty() && !theirs.is_empty() && mine.is_disjoint(&theirs);
+        !has_other_cards && (self.has_witness(other, Self::DISKS) || self.witnessed_parts(other) >= 2)
     }
 
     /// How many of the board, the disks and the cards have a witness.

@@ -4,9 +4,11 @@ Two PCs boot from USB sticks. Their wired and Wi-Fi cards differ, but their cell
 the first, taken before the claim. The first robot is granted a task and is out of range, and the second claims it.
 --held: the image is taken after the claim.
 --swapped: there is one robot, with a real board and SD card, and its only Wi-Fi card is swapped. It must get its task back unattended.
+That looks like the next case with an image from after the claim, so the fencing number must rise.
+--counterfeit: the two robots have one serial number on their boards and one on their SD cards, and only their network cards differ.
 --control: the robots have no modem.
 """
-# Variants: --held, --swapped
+# Variants: --held, --swapped, --counterfeit
 
 import subprocess
 import sys
@@ -16,7 +18,7 @@ import lab
 lab.own_mounts()
 from files_lab import CONTROL, Team, folder, need, verdict
 
-SWAPPED = "--swapped" in sys.argv
+SWAPPED, COUNTERFEIT = "--swapped" in sys.argv, "--counterfeit" in sys.argv
 PC = {"class/dmi/id/board_name": "board", "block/sda/removable": "1", "block/sda/device/wwid": "stick"}
 BOARD = {
     "firmware/devicetree/base/serial-number": "10000000e5f3a27c",
@@ -29,9 +31,9 @@ team = Team("lander", "base", "rover")
 
 def boot(number: int) -> None:
     cards = {"wlan0": f"00:00:5e:00:53:1{number}"}
-    if not SWAPPED:
+    if not (SWAPPED or COUNTERFEIT):
         cards |= {"eth0": f"00:00:5e:00:53:2{number}"} | ({} if CONTROL else {"wwan0": "00:00:5e:00:53:ff"})
-    rover.start(*lab.on_machine(cards, BOARD if SWAPPED else PC))
+    rover.start(*lab.on_machine(cards, BOARD if SWAPPED or COUNTERFEIT else PC))
 
 
 def claim(task: str) -> dict:
@@ -52,4 +54,4 @@ if not SWAPPED:
     image.rename(rover.dir)
 boot(2)
 second = claim("site-7")
-verdict(second.get("fence") == (1 if SWAPPED else None), f"the second boot is answered {second}")
+verdict(second.get("fence") == (2 if SWAPPED else None), f"the second boot is answered {second}")

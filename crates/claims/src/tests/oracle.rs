@@ -304,6 +304,7 @@ impl Task {
         let is_next = Some(fence) > newest && (self.certain != Some(node) || self.may_renew.contains(node));
         require(is_new || !self.must_renew.contains(node), "a copy may have that number")?;
         self.must_renew.remove(node);
+        self.may_renew.remove(node);
         require(Some(fence) == newest || is_next || is_late, "a wrong fencing number")?;
         self.told.insert(node, fence);
         if !is_exposed {
