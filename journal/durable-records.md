@@ -31,3 +31,19 @@ Each sweep logs what has come, of a busy key only the newest version. The page's
 
 Unasked copies stop where the node has no room to spare, a quarter of the pruning headroom above the refusal of key writes. Asked ones may take that quarter. Below it a node confirms nothing and holds up handovers, so P2 stays true.
 The price is that living copies cannot be pruned, and take room that the node's own writes could have had.
+
+## What it costs
+
+Measured in the simulator, on one build with the sweep's logging switched off and on.
+
+| | off | on |
+| --- | --- | --- |
+| `kestrel-short`, which has no lasting type | | the same report, byte for byte |
+| Eight nodes for 10 minutes, with an alert of 96 bytes from each of six rovers every 10 s: MB that a lander writes, seeds 1 to 3 | 40.36, 34.41, 37.91 | 40.88, 34.80, 38.68 |
+| MB of tiles delivered there | 112.4, 87.7, 98.6 | 112.9, 87.6, 99.4 |
+
+With it off, the checker's new rule objects in 10 of 10 seeds of `living`.
+
+A model tester then measured two costs on real nodes. After a restart of a whole team of eight, each holder sends 500 values again in its own feed of copies, so reads are in step after 20 s instead of 4.
+And 5.8 MB of unasked copies fill a budget of 8 MiB so far that key writes are refused.
+A restart with 35,000 living keys also passed the bound on a step's work, until a value counted as two records.

@@ -248,6 +248,8 @@ impl Load {
             (now - std::mem::replace(&mut self.streamed_at, now)).div_duration_f64(SHARING_TIME).min(1.0);
         let frames = if self.intervals.broadcast { 1.0 } else { 2.0 } * alone * self.congestion.crowding;
         let air = (self.overhead + self.intervals.base_rate.packet_time(ANNOUNCEMENT_BYTES)).mul_f64(frames);
+        // On a slow radio one stray record would otherwise use up the whole allowance.
+        let air = air.min(DEADLINE.mul_f64(MOST_SHARE / 2.0 / self.tries));
         let Flow { accepted, wanted, .. } = self.flows.entry(kind).or_default();
         wanted.iter_mut().chain([accepted]).for_each(|usage| usage.needed.add(now, air));
     }
@@ -404,7 +406,8 @@ impl Load {
             if is_beyond && !is_first && !is_trickle {
                 let (is_flood, radio) = (flow.offer.is_flood(now), self.prices.get(kind).map(|it| it.radio));
                 tracing::debug!(kind = kind.0, need, share = share(air), debt, limit, is_flood, radio, congestion = ?self.congestion, "refused");
-                let half = (self.need_allowance(cx, *kind, MOST_SHARE) / 2.0).max(self.equal_share * TRICKLE);
+                // A small flow that higher priorities have squeezed is no flood once they have ended.
+                let half = self.need_allowance(cx, *kind, MOST_SHARE).max(self.equal_share) / 2.0;
                 let is_spent = before.needed.read(now) * self.tries > half;
                 self.flows.entry(*kind).or_default().note_refusal(now, is_spent);
                 return Err(Refusal::OverRate(format!(

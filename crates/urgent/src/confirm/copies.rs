@@ -170,7 +170,9 @@ impl Urgent {
                 self.copies.notes[index].unread =
                     (end < bytes.end).then_some(UnreadCopies { kind, origin, bytes: end..bytes.end });
                 let Some(mut content) = content else { continue };
-                records = records.saturating_sub(1 + (end - bytes.start) as usize / RECORD_BYTES);
+                // A value's floor is looked up too.
+                let floors = usize::from(self.schema.is_urgent_latest(kind));
+                records = records.saturating_sub(1 + floors + (end - bytes.start) as usize / RECORD_BYTES);
                 if let Some(placement) = take_placement(&mut content).and_then(|it| Placement::decode(&it))
                     && let Some(born) =
                         self.date_copy(clock, placement.born).filter(|born| *born <= now.0 as i64)
