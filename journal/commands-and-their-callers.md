@@ -39,3 +39,13 @@ If the caller's whole machine is put back, its program has gone, and the command
 
 The known issue had a second case: the caller has another fault, a later command runs, and then the old image comes back. That one can be told, while the robot has not restarted. Its question names the boot that it has served,
 if that one's command seems the later, and a caller's disk that does not know this boot releases nothing. Ages alone could drop a command that was in order.
+
+## An independent check by a model
+
+The two histories are alike, if a command must outlast both restarts, as the guide has always said. The mark is built, and real processes set it after both restarts and not after the caller's alone. History (b) was played only in virtual time.
+
+**The 3 s after a save lose a command whose caller has not given up** (`busy-caller-loses-command`). An asyncio program need only block its loop just after it has begun the call, and 0.7.0 ran that command. The caller is told the truth, but only at its timeout.
+A call that is cancelled in that gap holds later commands for the 3 s (`--cancelled`). With eight calls a second, of which two in five were to be cancelled within a second, most sampled commands took 1.7 to 3.2 s. On 0.7.0 none took over 0.13 s. Each was one run, on a busy host.
+The cause is that saving and waiting are two calls, so the node must guess what silence between them means. One call that streams first the receipt and then the reply would need no timer there. That is not built.
+
+`slow-poller-misses-commands --held` gives no wrong answer, but a command that a polling program misses is still a stall, and the test had passed only by a longer timeout. It is open again with its old limit, among the stalls. `--held-patiently` has the longer one.

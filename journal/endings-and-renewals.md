@@ -68,3 +68,4 @@ Saved endings outlasted those and a moved directory. A backup that had them ende
 
 A second pair of histories had no honest answer: a swapped card, and [a second board with counterfeit serial numbers](bugs/claims/shared-modem-address-hides-clone.md). It now has the same one, but status does not announce it.
 The oracle allowed any number of renewals after one such reboot. It now allows them only until the next answer.
+The changed tests of `copies.rs` and of the daemon's fingerprint are as strict as before. `shared-modem-address-hides-clone --swapped` now demands the number 2 in place of 1, which needs a second reader.

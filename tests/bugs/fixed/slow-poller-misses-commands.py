@@ -4,9 +4,11 @@
 A C program takes commands with a limit of 0 until that times out, once a second. Each command has 1.4 s, so the program asks at least once
 while it waits. That call only starts taking it, and by the next the command has expired.
 --python: a Python program does the same. --control: the limit is 50 ms.
---held: the node stands still during each of the C program's calls, so that these end before its answer. A command then takes further polls, and gets 10 s.
+--held: the node stands still during each of the C program's calls, so that these end before its answer.
+--held-patiently: the same, and each command has 10 s, which is enough for further polls.
 """
-# Variants: --python, --held
+# Variants: --python, --held-patiently
+# Open variants: --held
 
 import subprocess
 import sys
@@ -42,17 +44,12 @@ while True:
 """
 program = [sys.executable, "-c", PYTHON] if "--python" in sys.argv else [build("server.c", CODE)]
 rover, lander = team(2)
-held = str(rover.process.pid if "--held" in sys.argv and not CONTROL else 0)
+held = str(rover.process.pid if {"--held", "--held-patiently"} & {*sys.argv} and not CONTROL else 0)
 lab.started.append(subprocess.Popen([*program, rover.dir, "50" if CONTROL else "0", held]))
 time.sleep(4)
-replies = 0
+replies, timeout = 0, "10s" if "--held-patiently" in sys.argv else "1400ms"
 for _ in range(12):
     end = time.monotonic() + 3.27
-    replies += (
-        lander.call(
-            "call", "command", "n0", "stop", "--timeout", "1400ms" if held == "0" else "10s"
-        ).returncode
-        == 0
-    )
+    replies += lander.call("call", "command", "n0", "stop", "--timeout", timeout).returncode == 0
     time.sleep(max(0, end - time.monotonic()))
 lab.verdict(replies == 12, f"the program answered {replies} of 12 commands")
