@@ -24,6 +24,9 @@ const SLOTTED_AIR: f64 = 1.1;
 /// Nodes whose bids are unknown keep to no slots of this group's, so waits for them have a long tail. They count this many
 /// times more, but only double the queue at most: a wait that is no queue must not stop bulk.
 const STRANGERS_WEIGHT: f64 = 2.0;
+/// That weight follows the load, up to this one, which is a whole team's most. The group that sends less waits longer, so with
+/// equal weights it would yield ever more of the air.
+const MOST_WEIGHED_LOAD: f64 = 2.0;
 /// Below this share of the air for all bulk, a queue is not of its making.
 const STARVED: f64 = 0.1;
 /// Among more nodes than these a node waits longer for its slots, and so it saves for longer.
@@ -141,7 +144,8 @@ impl Pacer {
             _ => (1.0 - self.plain_share * around.known as f64).max(STARVED * 2.0),
         };
         let known = around.known as f64 / around.team_size as f64;
-        let queue = around.queue + (around.contention * STRANGERS_WEIGHT * (1.0 - known)).min(around.queue);
+        let weight = STRANGERS_WEIGHT * (1.0 - known) * self.load.exp2().min(MOST_WEIGHED_LOAD);
+        let queue = around.queue + (around.contention * weight).min(around.queue);
         // Nothing has been learnt in a long silence.
         let (excess, learnt) = (queue.min(4.0) - 1.0, elapsed.as_secs_f64().min(0.1));
         let (most, change) =
