@@ -72,3 +72,8 @@ The real one read a conflict in 44 of those 401, but a case needs right clocks, 
 - With wrong clocks some reports are needless, as in history 2. So are those of replies that an earlier release has stamped.
 - A hidden value keeps its room until its key is written or deleted again.
 - A program that ignores the field acts on the earlier write, as before. Subscriptions and wants name no conflict.
+
+## An independent check by a model
+
+The two histories stand, by reading: the only witness is the lost disk. The report is built. 24 random teams of real nodes made about 2,100 writes and deletions through splits, kills, wipes, restores and `chown -R`, with right clocks.
+After each of their 96 meetings, every node gave each key's last surviving write as the winner or as the conflict. 26 conflicts stood, and each write that was made on seeing one ended it. Wrong clocks and full budgets were not tried.

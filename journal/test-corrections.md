@@ -687,6 +687,7 @@ An independent check by a model read the others. The first two are weaker only b
 
 **Needs a second reader.** `overheard-deletion-removes-later-write`, `missed-fault-loses-beside-fast-clock` and `a_group_that_has_missed_a_fault_wins_by_its_time` demanded that the later write wins, which
 [no design can promise](conflicts.md). They now demand that every node gives it as the conflict. The last is renamed to `the_later_write_of_a_group_that_has_missed_a_fault_is_reported`.
+| `newcomer-skips-to-reach-later-records`, `newcomer-skips-what-absent-origin-holds` | Their set-up had delivered tiles push out a mission-critical finding, which [is spared now](history.md). Local tiles push out a key one. The verdicts are the same, and the newcomer no longer needs a cursor. |
 | `newcomer_beside_pruned_finding` | Its set-up wrote bulk until a small record was pruned, which [no longer happens](history.md). It now runs the nodes out of room. Its tests demand the same. |
 | `a_full_node_gives_the_records_of_an_earlier_disk_first` | Stricter: it demands all records, in eight histories. |
 
