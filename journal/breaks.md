@@ -52,4 +52,4 @@ No record was skipped or repeated, and each late one was marked. Marks were not 
 In three, after a second wipe, the newest disk's first records came as late, and so without `follows_break`.
 
 The checker's allowance for a node that has yet to join is sound: that has written nothing that could be lost.
-Its allowance for a needless mark was too wide. It covered any restart of the origin, which every record from before a fault has seen. In 421 seeds only a new disk's record whose reader had restarted needed it.
+Its allowance for a needless mark was too wide. It covered any restart of the origin, which every record from before a fault has seen. In 421 seeds only a new disk's record whose reader had restarted needed it, and it now covers just that.

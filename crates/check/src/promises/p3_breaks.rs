@@ -85,11 +85,10 @@ impl Breaks {
         }
         let reader = self.readers.entry((node, facts.history.stream_index(id.origin, id.kind))).or_default();
         let (life, is_plain) = (entry.rank.life, faults == &[true]);
-        // Ages order time-sensitive records, and a restart leaves those in doubt.
+        // Ages order time-sensitive records. A reader that has restarted may not know that of its token's last, from the lost disk.
         let is_undated = || {
             let moments = facts.world.during(entry.write.called, at);
-            facts.expiry(id.kind).is_some()
-                && moments.iter().any(|it| !it.awake.contains(node) || !it.awake.contains(id.origin))
+            life > 0 && facts.expiry(id.kind).is_some() && moments.iter().any(|it| !it.awake.contains(node))
         };
         let is_ordered = matches!(faults[..], [_] | [true, true]);
         if is_ordered && life < reader.read && !is_late {
