@@ -764,3 +764,11 @@ This is an independent check by a model, which read the diffs.
 | The checker's rule for logged records | Right. The promise allows a second, and covers living records. |
 | Rows that break no promise: the suspend, the slow fsync | They demand less, and all that is promised: P5 allows the second, and "unknown" is true. Neither is unavoidable, since a teammate's clock or a later answer could tell. |
 | The same: the version that falls | The history is outside the second condition. The removed scenario has no violation in four seeds, its own among them. The new test lets an open subscription miss the newer value, which only that condition excuses. |
+
+## Open tests inside a crate's source
+
+`test_known_issues.py` now also finds `should_panic` tests in `src`. That is stricter, and showed one of the claims' that had no row.
+
+## A swapped card
+
+**Needs a second reader.** `--swapped` of the clones' script demands fencing number 2, since a robot whose cards are all others now renews its grants.

@@ -21,8 +21,8 @@ def open_tests() -> set[str]:
     scenarios = [
         path.stem for folder in ("open", "late") for path in ROOT.glob(f"crates/sim/tests/{folder}/*")
     ]
-    sources = "".join(path.read_text() for path in ROOT.glob("crates/*/tests/**/*.rs"))
-    functions = re.findall(r"^#\[should_panic.*\nfn (\w+)", sources, re.MULTILINE)
+    sources = "".join(path.read_text() for path in ROOT.glob("crates/*/**/*.rs"))
+    functions = re.findall(r"^ *#\[should_panic.*\n *fn (\w+)", sources, re.MULTILINE)
     return {*names("open"), *variants("fixed", "Open variants"), *scenarios, *functions}
 
 
