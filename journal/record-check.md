@@ -118,3 +118,35 @@ The fourth open stall drew no objection. In 5003, on 27046209, three waits for `
 
 Retirement, revocation and copies of a node under load; added nodes that run; more than 32 running nodes; two disk faults at once; restores that a node cannot notice; the Rust and C clients and the bridge;
 real radios, collisions and a limited rate. A record of calls cannot judge the shares of wants, thinning and admission, the choice of a radio, or P6 behind 1 GB.
+
+## 0.8.0, after its fixes of losses
+
+A model that wrote none of the fixes added rules to the audit and to the harness: saved endings, `held`, renewals, `level_with`, conflicts, breaks and late records, and withdrawn commands.
+Only the harness demands higher fences after a reboot, a conflict for each last write that loses, and a disk for each lasting time-sensitive record. Each new rule objected to a spoiled record.
+The host's load was 35 to 95 on 32 cores, so **no deadline was judged on processes**. Nothing after 776646a7 was played, but for replays of the failed cases on 4b089964.
+
+| | 272926f6 | a034bcd3 | 776646a7 |
+| --- | --- | --- | --- |
+| Teams of the harness, with disks that drop unsynced data | 21 | 28 | 41 |
+| Audits, seeds 130001 to 130004 | 1, mixed | 1 | 2, one of them mixed |
+| Swarm cases, from 130000001 in all 16 foci | 440 | 2,481 | 3,226 |
+
+The 90 teams saved 100,082 records, and got 2,451,223 events. They made 62,470 reads (46 with conflicts), 27,800 waits, 13,005 calls about tasks (2,447 grants, 985 saved endings), 11,529 of `held` and 13,221 commands (1,476 withdrawn).
+They had 277 power cuts, 250 kills, 126 clean stops, 120 pauses, 969 changes of the links, 69 wipes and 11 restores, but only 9 changes of the team. **None lost a confirmed record or granted a task twice.**
+The audits passed once two of their new rules were mended: damage may spare a stream, and a retired node refuses `held`.
+
+| objection | where | traced to |
+| --- | --- | --- |
+| A far node never got lasting records, with a voter absent. | `living` 130000250 | 272926f6. Fixed in cc0c5894. |
+| A node's own lost records came without `is_late`. | `restarts` 130000077, 234, 518 and 809; `disks` 130001085 | **Open.** In the last, the clock only lags a teammate's. |
+| The same for a token that moves to another node. | 2 teams | **Open:** `moved-token-misses-late-mark`. Only one team was traced. |
+| A token got a value twice. | `room` 130000048 | **Open.** |
+| `OverRate` with air to spare, on 20 Mbps without broadcast. | `full` 130000179 and 272 | Known. |
+| A record was given and not logged. | `restarts` 130000490 and 681 | Both pass on 4b089964, which mends that rule of the checker. |
+| Only late. | 27 cases | |
+| An earlier time-sensitive write won after a quick restart. | 1 team, on 272926f6 | Known then, and fixed in 3314da54. |
+| A mirror ended on an older value. | 1 team | Documented: its client had the floor of a lost write. |
+| A few kB stayed owed beside an absent or one-way teammate, or reads were out of step beside a faint one. | 4 teams | Not traced. No record was missing. One status said "stalled" of a type that is never sent. |
+
+Two answers are as the manual says, and still poor. After an origin's second disk fault, its *new* records were marked late for up to 4 s, and none followed a break.
+And an export gives a lost disk's time-sensitive records after later ones if they came so. The harness was eased for both, and for a grant that keeps its number after `rille resume --claims`.
