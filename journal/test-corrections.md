@@ -772,3 +772,8 @@ This is an independent check by a model, which read the diffs.
 ## A swapped card
 
 **Needs a second reader.** `--swapped` of the clones' script demands fencing number 2, since a robot whose cards are all others now renews its grants.
+
+## A second reader's verdicts on the subscriptions' and pipes' tests
+
+The allowance for a node that has yet to join is sound. The one for a needless mark after a restart was too wide, and is narrowed. The control of `cursor-repeats-last-line` was **eased**, and is not restored:
+after SIGTERM, `rille sub --cursor` repeats a line that a slow reader takes later. P3 allows that, and 0.7.0 did not do it. The others are as strict.

@@ -1,0 +1,30 @@
+# Progress towards 0.8.0
+
+## Losses and wrong answers
+
+Of the 34 rows that 0.7.0 listed, one stands as it was: an offered file goes to all. The others are fixed, have an honest answer and an assumption, or have moved to the page where they belong.
+Independent tests, by models, then found narrower cases, and stalls that the fixes had brought. [The known issues](../docs/known-issues.md) have them all. No work on speed has begun.
+
+These are worse than in 0.7.0, and come first:
+
+| test | brought by | an idea |
+| --- | --- | --- |
+| `dead-voter-stops-confirmations` | [Logging every lasting record](durable-records.md) | Confirm at once if the holder's own log has the earlier records, dated or not. |
+| `woken-team-repeats-values` | The same | Let the feeds of copies supersede each other, in the order of boots. |
+| `unasked-copies-fill-small-budget`, `far-observer-stays-out-of-step` | The same, and reads that wait for a missing value | |
+| `busy-caller-loses-command` | [Withdrawing commands](commands-and-their-callers.md) | One streaming call that sends and waits, and no timer. |
+| Files of a name that a fast clock's forgotten file had | Remembering the names that were taken | |
+| `bridge-stays-deaf-on-localhost-range --own-file` | The bridge's turn to UDP | |
+
+## Written, and not merged
+
+| patch in `patches/` | state |
+| --- | --- |
+| `serve-named-pipe`, `value-twice-after-read-error` | Each cures its open test. Neither has had an independent test, and the core's tests have not run on them. |
+| `offered-files` | A lane that is owed only to askers. It passed four variants once, and then stalled a second asker, probably behind an absent first one. |
+
+## What the checks lack
+
+- A build that reports no conflicts fails `missed-fault.toml`, but passed 652 swarm seeds. The swarm needs a draw for a missed fault.
+- Most new scripts have run a few times, and not ten.
+- Python's two stalls after a fork lie in gRPC's C library. A local transport without HTTP/2 would remove them.
