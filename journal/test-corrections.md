@@ -777,3 +777,19 @@ This is an independent check by a model, which read the diffs.
 
 The allowance for a node that has yet to join is sound. The one for a needless mark after a restart was too wide, and is narrowed. The control of `cursor-repeats-last-line` was **eased**, and is not restored:
 after SIGTERM, `rille sub --cursor` repeats a line that a slow reader takes later. P3 allows that, and 0.7.0 did not do it. The others are as strict.
+
+## Eased on the way to 0.8.0, and not yet restored
+
+A model that had written none of them read these.
+
+| test | how it is eased | what would restore it |
+| --- | --- | --- |
+| `a_history_may_break_off_and_begin_again` | Its pause fell from 5,000 s to 55 s. | The long pause as an open test. It has its row. |
+| The checker's `p2_logged` | It exempts a record's last 3 s and an eighth of its age, and after an origin's reboot any that lives under 240 s. | That margin only for records delivered after the reboot. |
+| `version-falls-after-many-lost-disks` | A subscription may miss the newer value. | The old scenario as a regression. |
+| The audit's fences | Any reboot excuses a higher fence, and then any revocation counts. | Demand unproven hardware, and the renewed fence. |
+| The check that the last write wins or is reported | It allows 4 s after any node's short power cut, for long-lived types too. | Only brief types and inherited leads, on keys that the rebooted node wrote. |
+| `test_known_issues.py` | The README no longer lists every open test, on purpose, so two comparisons went. | |
+
+`--swapped`, the tests of the new types of `rille init`, the newcomers' set-ups and `layout.rs` are as strict as before.
+The reader also found that the two cases of the version clock after a power cut are costs of the design, and not impossible. They are known issues again.
