@@ -168,9 +168,15 @@ impl Store {
     }
 
     /// The guests that have acknowledged the byte at `offset` of an `all` run that is not their own.
+    ///
+    /// An absent relay counts for the chunks of files in any case, since no file is lost until each relay has brought what it carries.
     pub fn guests_holding(&self, no: RunNo, offset: u64) -> NodeSet {
         let guests = (self.teammates() & self.roles().guests()) - NodeSet::of(self[no].name.origin);
-        let holds = |node: &NodeId| (self[no].ack(*node).from..self[no].ack(*node).to).contains(&offset);
+        let is_lane = self.schema[self[no].name.kind].files;
+        let holds = |node: &NodeId| {
+            (self[no].ack(*node).from..self[no].ack(*node).to).contains(&offset)
+                || is_lane && self.roles().of(*node) == Role::Relay && self.absent_guests().contains(*node)
+        };
         guests.iter().filter(|_| self.has_records(no)).filter(holds).collect()
     }
 

@@ -1,8 +1,14 @@
-# A carried file is called lost on an overloaded host
+# A carried file was called lost on an overloaded host
 
-**Open.** At a load of 60 to 80 on 32 cores, `file-on-relay-is-given-up` failed in 11 of 14 runs: both of 0.7.0, and the rest of later builds. It passed in CI at a load of about 40.
+**How it showed.** At a load of 60 to 80 on 32 cores, `file-on-relay-is-given-up` failed in 11 of 14 runs, both of 0.7.0 among them, and once in CI.
 
-In the one run that was examined, the recipient had a quarter of the file's chunks at the end. The script's check that the relay has them all measures the log's files, which filler makes that large anyway.
-So either the relay had only a part, and `lost` was true, or the rest was skipped.
+**Cause.** A busy host splits the team later, so the recipient has heard how long the lane's run is. The origin's new disk then inquires about the hole, and goes on without an absent relay
+that is not known to have the bytes. They became a gap, though the file was still waiting for that relay.
+
+**Fix.** For the chunks of files, an absent relay counts as a holder. As for any guest that holds bytes, the inquiry waits for it only while that holds up neither the origin's further records nor pruning.
+
+**What is left.** A node that is short of room still gives those chunks up. The fix has had no independent test.
 
 **A wrong guess.** The recipient gives up 5 s after it has met the relay, which looked like a timer in place of evidence. Waiting for the relay's report instead changed nothing: two of three runs failed. That change was dropped.
+
+**Test.** `file-on-relay-is-given-up`, with and without `--late-split`. It depends on a race: on a calm host 2 of 12 runs failed without the fix, and none of 12 with it.

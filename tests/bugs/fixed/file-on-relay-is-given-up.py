@@ -2,10 +2,13 @@
 
 A relay has all of a rover's carried file, and is on its way. The rover gets a new disk, and meets the lander first.
 Then the relay comes, and the lander throws its chunks away. --control: the relay comes first.
+--late-split: the lander has heard of chunks before the team splits.
 """
+# Variants: --late-split
 
 import os
 import shutil
+import sys
 import time
 
 from files_lab import CONTROL, Team, made, need, until, verdict
@@ -18,6 +21,7 @@ states = lambda: [(it["state"], it["bytes"]) for it in lander.transfers()]
 is_in = lambda state: any(it[0] == state for it in states())
 assert rover.call("send", "file", made("scan", os.urandom(1_000_000)), "--carry").returncode == 0
 need(states, 20, "the lander hears of the file")
+time.sleep(1 if "--late-split" in sys.argv else 0)
 team.groups([rover, mule], [lander, base])
 need(lambda: any(it["state"] == "receiving" for it in lander.transfers()), 1, "it lacks some")
 time.sleep(18)
