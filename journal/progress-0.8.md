@@ -21,7 +21,6 @@ These are worse than in 0.7.0, and come first:
 | patch in `patches/` | state |
 | --- | --- |
 | `serve-named-pipe`, `value-twice-after-read-error` | Each cures its open test. Neither has had an independent test, and the core's tests have not run on them. |
-| `offered-files` | A lane that is owed only to askers. It passed four variants once, and then stalled a second asker, probably behind an absent first one. |
 
 ## What the checks lack
 

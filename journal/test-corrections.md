@@ -778,6 +778,11 @@ This is an independent check by a model, which read the diffs.
 The allowance for a node that has yet to join is sound. The one for a needless mark after a restart was too wide, and is narrowed. The control of `cursor-repeats-last-line` was **eased**, and is not restored:
 after SIGTERM, `rille sub --cursor` repeats a line that a slow reader takes later. P3 allows that, and 0.7.0 did not do it. The others are as strict.
 
+## A damaged offer
+
+**Needs a second reader.** In `test_a_damaged_copy_never_appears` a second asker had to be told `lost` after the origin's copy was damaged. It now gets the first asker's sound chunk while that is
+unpruned, and so the right file. It asks for a second damaged file instead, which nobody has fetched.
+
 ## Eased on the way to 0.8.0, and not yet restored
 
 A model that had written none of them read these.

@@ -61,6 +61,11 @@ def shelf(node: Node) -> list[Path]:
     return [path for path in node.directory.glob("files/*") if path.name != "taken"]
 
 
+def owed(node: Node, to: Node) -> int:
+    peer = next(peer for peer in node.client.status().peers if peer.node == to.directory.name)
+    return peer.owed_key + peer.owed_mission_critical
+
+
 def fetch(node: Node, source: Path, inbox: Path) -> None:
     node.client.receive_file("file", source.name, into=inbox, timeout=LONG)
     assert (inbox / source.name).read_bytes() == source.read_bytes()
@@ -164,14 +169,39 @@ def test_a_damaged_copy_never_appears(team: list[Node], inbox: Path) -> None:
     source = made(inbox.parent / "image", 1000)
     file = team[0].client.send_file("file", source, offer=True)
     fetch(team[1], source, inbox)
-    for node in team[:2]:
-        made(node.directory / f"files/{file.id:016x}", 1001)
+    # Nobody has fetched this one, so no sound chunk of it is about.
+    unsent = team[0].client.send_file("file", source, name="unsent", offer=True)
+    for node, id in ((team[0], file.id), (team[1], file.id), (team[0], unsent.id)):
+        made(node.directory / f"files/{id:016x}", 1001)
     assert "damaged" in command(team[1], "receive", "file", "image", "--into", inbox, status=1)
     with pytest.raises(OSError, match="damaged"):
         team[1].client.receive_file("file", "image", into=inbox)
     with pytest.raises(rille.Invalid, match="no longer has a sound copy"):
-        team[2].client.receive_file("file", "image", into=inbox, timeout=LONG)
+        team[2].client.receive_file("file", "unsent", into=inbox, timeout=LONG)
     assert not list(inbox.iterdir())
+
+
+@pytest.mark.parametrize("carry", [False, True])
+def test_a_carrier_brings_an_offered_file(stopped: list[Node], inbox: Path, carry: bool) -> None:
+    origin, carrier, far = stopped
+    # Without `carry` only a window is written ahead.
+    source = made(inbox.parent / "image", 3_000_000 if carry else 100_000)
+    origin.start()
+    carrier.start()
+    origin.client.send_file("file", source, offer=True, carry=carry)
+    eventually(lambda: states(carrier) == [Transfer.STATE_OFFERED])
+    origin.kill()
+    far.start()
+    eventually(lambda: states(far) == [Transfer.STATE_OFFERED])
+    with pytest.raises(TimeoutError):
+        far.client.receive_file("file", "image", into=inbox, timeout=3)
+    eventually(lambda: owed(far, carrier) == 0)
+    far.kill()
+    origin.start()
+    eventually(lambda: owed(origin, far) == owed(carrier, far) > source.stat().st_size)
+    origin.kill()
+    far.start()
+    fetch(far, source, inbox)
 
 
 def test_a_carrier_brings_a_file_whose_origin_it_met_before(stopped: list[Node], inbox: Path) -> None:

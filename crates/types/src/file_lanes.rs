@@ -2,6 +2,7 @@
 //!
 //! A stream is ordered, so a chunk waits for all that its origin has written to the same type, however far that has yet to go.
 //! Files of very different sizes therefore take different *lanes*: copies of their type under other names.
+//! Offered files share one more, which is owed only to the nodes that ask.
 //! The declared type takes no chunk, since it may have plain records, which must not be pruned as early.
 
 use crate::{Team, TypeDef, TypeId};
@@ -11,8 +12,20 @@ use crate::{Team, TypeDef, TypeId};
 const LANES: [(u64, &str); 4] =
     [(64 << 10, "<64K"), (2 << 20, "<2M"), (64 << 20, "<64M"), (u64::MAX, ">64M")];
 
-/// How many of a type's lanes count towards the limit on types. With the last, a team has up to 124, and frames have room for 128.
+const OFFERED: &str = "<offered";
+
+/// How many lanes a type has, and how many of them count towards the limit on types.
+pub(crate) const ALL_LANES: usize = LANES.len() + 1;
 pub(crate) const COUNTED_LANES: usize = LANES.len() - 1;
+
+fn suffixes() -> impl Iterator<Item = &'static str> {
+    LANES.iter().map(|(_, suffix)| *suffix).chain([OFFERED])
+}
+
+/// The type that has the chunks of the files which are offered as `kind`.
+pub fn offer_lane(kind: &str) -> String {
+    format!("{kind}{OFFERED}")
+}
 
 /// The type that has the chunks of a file which is sent as `kind`.
 pub fn file_lane(kind: &str, size: u64) -> String {
@@ -21,21 +34,26 @@ pub fn file_lane(kind: &str, size: u64) -> String {
 
 impl TypeDef {
     pub(crate) fn lanes(&self) -> impl Iterator<Item = Self> {
-        let lanes = LANES.iter().filter(|_| self.files);
-        lanes.map(|(most, _)| Self { name: file_lane(&self.name, *most), ..self.clone() })
+        let lanes = suffixes().filter(|_| self.files);
+        lanes.map(|suffix| Self { name: format!("{}{suffix}", self.name), ..self.clone() })
     }
 }
 
 impl Team {
     /// The name by which applications know one of this team's types. Only a lane's is not its own.
     pub fn declared_name<'a>(&self, def: &'a TypeDef) -> &'a str {
-        let mut names = LANES.iter().filter_map(|(_, suffix)| def.name.strip_suffix(suffix));
+        let mut names = suffixes().filter_map(|suffix| def.name.strip_suffix(suffix));
         names.find(|name| self.types.iter().any(|of| of.files && of.name == *name)).unwrap_or(&def.name)
     }
 
     /// Whether a type holds chunks of files.
     pub fn is_lane(&self, def: &TypeDef) -> bool {
         def.files && self.declared_name(def) != def.name
+    }
+
+    /// Whether it holds those of offered files.
+    pub fn is_offer_lane(&self, def: &TypeDef) -> bool {
+        def.name.ends_with(OFFERED) && self.is_lane(def)
     }
 
     /// Keeps the lanes of a type off the radios that do not carry it.

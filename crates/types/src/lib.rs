@@ -20,7 +20,7 @@ mod transport;
 mod type_table;
 mod version;
 
-pub use file_lanes::file_lane;
+pub use file_lanes::{file_lane, offer_lane};
 pub use ids::{BootId, MAX_NODES, NodeId, TypeId};
 pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::file_lanes::COUNTED_LANES;
+use crate::file_lanes::{ALL_LANES, COUNTED_LANES};
 use crate::team_checks::check_names;
 use crate::{
     DurationText, FILE_NOTES, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef,
@@ -13,6 +13,8 @@ use crate::{
 
 /// The most types that a team can declare.
 pub const MAX_TYPES: usize = 100;
+/// The most with all lanes. Frames have room for 128.
+const MAX_TYPES_AND_LANES: usize = 124;
 /// Long enough to mean "never", and short enough for no sum of times to overflow.
 const LONGEST_EXPIRY: Duration = Duration::from_hours(1000 * 366 * 24);
 
@@ -166,8 +168,9 @@ impl TypeTable {
 /// Checks a file's `[[type]]` tables.
 pub fn check_types(tables: &[TypeTable], nodes: &[String], radio: &Radio) -> Result<Vec<TypeDef>, Mistake> {
     let has_files = tables.iter().any(|table| table.files);
-    let lanes = COUNTED_LANES * tables.iter().filter(|table| table.files).count();
-    let most = MAX_TYPES.saturating_sub(usize::from(has_files) + lanes);
+    let of_files = tables.iter().filter(|table| table.files).count();
+    let left = |most: usize, lanes| most.saturating_sub(usize::from(has_files) + lanes * of_files);
+    let most = left(MAX_TYPES, COUNTED_LANES).min(left(MAX_TYPES_AND_LANES, ALL_LANES));
     if tables.len() > most {
         let team = if has_files { "a team with these types for files" } else { "a team" };
         let cause = format!("there are {} types, and {team} can have {most}", tables.len());

@@ -67,7 +67,9 @@ impl Bulk {
         let mut overdue = Vec::new();
         for (no, Stuck { idle_since, hurried_until, .. }) in self.holes.stuck.clone() {
             let is_overdue = idle_since + patience < cx.now;
-            if (is_overdue || cx.now < hurried_until) && self.skip_pruned(cx, no) {
+            if (is_overdue || cx.now < hurried_until || cx.store.is_for_askers(no))
+                && self.skip_pruned(cx, no)
+            {
                 self.holes.stuck.entry(no).and_modify(|stuck| stuck.hurried_until = cx.now + patience);
             } else if is_overdue {
                 overdue.push((idle_since, no));
@@ -121,6 +123,7 @@ impl Bulk {
         }
         let (run, nodes) = (&cx.store[no], &self.views[no as usize].nodes);
         let is_owed = match cx.store.is_carried(no) {
+            _ if cx.store.is_for_askers(no) => false,
             true => cx.store.acked_by_all(no) <= run.prefix(),
             false => cx.store.has_records(no) && !cx.store.is_guest(),
         };
@@ -135,13 +138,14 @@ impl Bulk {
 
     /// The next bytes of a run that all have pruned who would send them. A holder on a faint link leaves that to the well heard.
     ///
-    /// That is enough for claim messages, which a snapshot makes up for, and for what only an observer lacks.
+    /// That is enough for claim messages, which a snapshot makes up for, for offered files, and for what only an observer lacks.
     fn pruned_by_suppliers(&self, cx: &Context, no: RunNo) -> Option<Range<u64>> {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         // The others prune without regard to an observer, which would lose more for each moment that it waits.
         // Calls wait for claim messages, and lose nothing by a gap.
         let is_patient = cx.store.role() != Role::Observer
             && cx.store.has_records(no)
+            && !cx.store.is_for_askers(no)
             && cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
             true => (cx.store.teammates() | cx.links.neighbours, cx.store.awaited()),

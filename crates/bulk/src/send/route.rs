@@ -47,12 +47,12 @@ impl Bulk {
         let direct = everyone - faint.iter().filter(has_way).collect();
         let mut routes = Routes { takers: direct, owed: everyone, ways: Vec::new(), scale: 1.0 };
         let readers = everyone & store.roles().readers();
-        let to = store.schema[store[no].name.kind].to;
+        let to = store.addressees(no);
         let Some(to) = to.or((store.has_carriers(no) && readers != everyone).then_some(readers)) else {
             return routes;
         };
         // By its listeners alone a type for few would lose to every type for all. The full ratio would undo priorities.
-        routes.scale = ((readers.len() - 1) as f32 / to.len() as f32).sqrt().max(1.0);
+        routes.scale = ((readers.len() - 1) as f32 / to.len().max(1) as f32).sqrt().max(1.0);
         routes.owed = store.owed_to(no) | store.targets(no);
         if store.has_carriers(no) {
             routes.takers &= routes.owed;

@@ -283,6 +283,15 @@ impl Bulk {
         cx.bulk_runs().into_iter().for_each(|no| self.introduce(cx, no));
     }
 
+    /// Has these runs offered anew, and the neighbours told what this node needs of them now.
+    pub fn addressees_changed(&mut self, cx: &Context, runs: &[RunNo]) {
+        self.add_views(cx);
+        for &no in runs {
+            self.introduce(cx, no);
+            self.wake(no);
+        }
+    }
+
     /// Has a carrier let go of what has been delivered, and ask again for what a keeper has lost.
     pub(crate) fn tend_carried(&mut self, cx: &mut Context) {
         self.hearsay.faint = faint(cx);

@@ -1,6 +1,8 @@
 //! What the core knows of files, which lie outside the log and share its disk.
 
-use rille_types::{NodeId, TypeId};
+use std::collections::BTreeMap;
+
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::Node;
 
@@ -35,6 +37,19 @@ impl Node {
             let mut unacked = recipients.map(|node| run.ack(node).to..run.end);
             unacked.any(|range| !range.is_empty() && self.store.held(no).overlaps(&range))
         })
+    }
+
+    /// The teammates to which no way is known.
+    pub fn out_of_reach(&self, now: Time) -> NodeSet {
+        self.links.out_of_reach(now, self.store.teammates())
+    }
+
+    /// Says which nodes ask for offered files, by lane and origin. From now on those lanes are owed to no others.
+    pub fn set_askers(&mut self, now: Time, askers: BTreeMap<(TypeId, NodeId), NodeSet>) {
+        let changed = self.store.set_askers(now, askers);
+        let (bulk, cx) = self.bulk(now);
+        bulk.addressees_changed(&cx, &changed);
+        self.wake_subscriptions(&changed);
     }
 
     /// Says how many bytes of each type have yet to be written for each recipient, so that status counts them as owed.

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use rille_client::proto::peer::Link;
 use rille_client::{Client, Record, Status, check_file_name};
-use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, epoch_of};
+use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, TypeId, epoch_of};
 
+use super::askers::Askers;
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
 use super::table::{OfFile, Table};
 
@@ -41,6 +42,7 @@ pub struct Catalog {
     pub cancelled_ms: u64,
     /// The highest time of this node's files.
     pub latest_ms: u64,
+    pub askers: Askers,
 }
 
 impl Catalog {
@@ -54,6 +56,7 @@ impl Catalog {
             heard_at: BTreeMap::new(),
             news: BTreeSet::new(),
             latest_ms: 0,
+            askers: Askers::default(),
             team,
             me,
             manifests,
@@ -129,6 +132,26 @@ impl Catalog {
 
     pub fn file_type(&self, kind: &str) -> Option<&TypeDef> {
         self.team.types_without_lanes().find(|def| def.files && def.name == kind)
+    }
+
+    /// The lane and the origin of a file's chunks.
+    pub fn stream(&self, file: &Manifest) -> Option<(TypeId, NodeId)> {
+        self.team.type_id(&file.lane()).zip(self.team.node_id(&file.origin))
+    }
+
+    /// Whether a teammate is owed the chunks in a file's stream.
+    pub fn is_owed_chunks(&self, file: &Manifest, node: &str) -> bool {
+        let asks = |(stream, node)| self.askers.of_stream(stream).contains(node);
+        self.awaited(file).any(|it| it == node)
+            && (!file.offered || self.stream(file).zip(self.team.node_id(node)).is_some_and(asks))
+    }
+
+    /// Those of which one must have a chunk before it leaves the window. `None` stands for any voter or member that is owed it.
+    pub fn pacers(&self, file: &Manifest) -> Vec<Option<String>> {
+        let Some(stream) = self.stream(file).filter(|_| file.offered) else { return vec![None] };
+        let (askers, keepers) = (self.askers.of_stream(stream), self.roles.keepers());
+        let observers = (askers - keepers).iter().map(|node| Some(self.team.nodes[node.index()].clone()));
+        observers.chain((!(askers & keepers).is_empty()).then_some(None)).collect()
     }
 
     /// The nodes that are owed the files which `origin` sends as `kind`.

@@ -2,7 +2,7 @@
 //! it resumes with the node and serves every language.
 //!
 //! A file is one key of the `latest` type [`rille_types::FILE_NOTES`]: its origin's value is the manifest, and each
-//! recipient's says how far it has got. Its chunks are records of its type's [lane](rille_types::file_lane) for its size. The origin writes them in *passes*, and
+//! recipient's says how far it has got. Its chunks are records of its type's [lane](rille_types::file_lane) for its size, or of that for offers. The origin writes them in *passes*, and
 //! ends each with a marker in the same stream. A recipient that reads a marker has seen all that it will get of that pass,
 //! and asks for the rest. An ask counts only for the origin's last pass, so no chunk that is still on its way is sent again.
 //!
@@ -12,6 +12,7 @@
 //! - The origin keeps its copy until there is an unretired recipient, and each has had it whole or has declined it.
 //! - A call, a note or a chunk visits only its own file, and those of its name. The others wait for a *review*.
 
+mod askers;
 mod calls;
 mod catalog;
 mod check;

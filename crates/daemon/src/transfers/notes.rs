@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rille_client::proto::transfer::State;
+use rille_types::{file_lane, offer_lane};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -57,7 +58,7 @@ impl Manifest {
 
     /// The type of its chunks and markers.
     pub fn lane(&self) -> String {
-        rille_types::file_lane(&self.kind, self.size)
+        if self.offered { offer_lane(&self.kind) } else { file_lane(&self.kind, self.size) }
     }
 }
 
@@ -85,6 +86,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether its writer is fetching the file. Any node answers a loss, with a note that speaks of no sending.
+    pub fn asks(&self) -> bool {
+        self.stage == Stage::Receiving && (self.sent_ms > 0 || !self.knows_of_loss)
+    }
+
     /// Whether a program may have had the file, which has `size` bytes, before it was removed.
     pub fn is_taken(&self, size: u64) -> bool {
         self.stage == Stage::Removed && self.bytes == size && !self.is_dropped_unread

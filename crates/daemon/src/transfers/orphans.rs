@@ -75,9 +75,7 @@ impl Worker {
 
     /// True also while the node cannot tell.
     fn ask_of_stream(&self, file: &Manifest, question: fn(&Node, NodeId, TypeId) -> bool) -> bool {
-        let team = &self.catalog.team;
-        let stream = team.node_id(&file.origin).zip(team.type_id(&file.lane()));
-        let ask = |(origin, lane)| self.shared.with_boot(|boot, _| question(&boot.node, origin, lane));
-        stream.is_some_and(|stream| ask(stream).unwrap_or(true))
+        let ask = |(lane, origin)| self.shared.with_boot(|boot, _| question(&boot.node, origin, lane));
+        self.catalog.stream(file).is_some_and(|stream| ask(stream).unwrap_or(true))
     }
 }

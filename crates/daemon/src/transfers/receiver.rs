@@ -212,9 +212,12 @@ impl Receiver {
     }
 
     fn expect(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId) {
-        let is_removed = catalog.progress(id, &catalog.me).is_some_and(|own| own.stage == Stage::Removed);
+        let own = catalog.progress(id, &catalog.me);
+        let is_removed = own.is_some_and(|own| own.stage == Stage::Removed);
+        // A lost disk may have asked, and the team goes by its note.
+        let is_asked = own.is_some_and(Progress::asks);
         if let Some((manifest, _)) = catalog.manifests.get(&id)
-            && !(manifest.offered || is_removed || self.files.contains_key(&id))
+            && !(manifest.offered && !is_asked || is_removed || self.files.contains_key(&id))
             && catalog.is_for_me(manifest)
         {
             self.begin(shelf, id, manifest);

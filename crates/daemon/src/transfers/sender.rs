@@ -12,6 +12,7 @@ use rille_types::{FILE_NOTES, NodeId, TypeId, Urgency};
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, yield_now};
+use tokio_util::sync::CancellationToken;
 
 use super::catalog::Catalog;
 use super::notes::{FileId, Manifest, Note, Piece, Source, Stage};
@@ -85,11 +86,13 @@ pub struct Sender {
     pub files: Table<Outgoing>,
     /// The highest time of those that it has had.
     pub latest_ms: u64,
-    /// Those that have had chunks to write, by lane and by whether they are carried. In each set all may write, or none.
-    turns: BTreeMap<(String, bool), BTreeSet<FileId>>,
+    /// Those that have had chunks to write, by lane and by whether they are carried or small. In each set all may write, or none.
+    turns: BTreeMap<(String, bool, bool), BTreeSet<FileId>>,
     last_turn: FileId,
     /// Each wait for a chunk's replication gives its type, and the bytes that it takes of the window.
     waits: JoinSet<(String, f64)>,
+    /// Ends those for offered files.
+    askers_changed: CancellationToken,
     unreplicated: BTreeMap<String, f64>,
     /// The bytes of the chunks that a crash would have written again.
     unsaved: u64,
@@ -187,7 +190,10 @@ impl Sender {
             if let Some(file) =
                 self.files.get(&id).filter(|it| it.has_chunks() && catalog.manifests.contains_key(&id))
             {
-                self.turns.entry((file.manifest.lane(), file.manifest.carry)).or_default().insert(id);
+                self.turns
+                    .entry((file.manifest.lane(), file.manifest.carry, is_small(&file.manifest)))
+                    .or_default()
+                    .insert(id);
             }
             consume_budget().await;
         }
@@ -217,7 +223,9 @@ impl Sender {
         if catalog.file_type(&file.manifest.kind).is_none() && !file.is_cancelled {
             return Ok(());
         }
-        if file.queue.is_empty() {
+        if file.manifest.offered && catalog.askers.of_file(id).is_empty() {
+            file.queue.clear();
+        } else if file.queue.is_empty() {
             let asks = notes.iter().filter_map(|note| note.ask.as_ref()).filter(|ask| ask.pass == file.pass);
             let asked =
                 asks.flat_map(|ask| &ask.ranges).map(|range| range.start..range.end.min(file.manifest.size));
@@ -300,7 +308,7 @@ impl Sender {
     pub fn next_turn(&mut self, catalog: &Catalog) -> Option<FileId> {
         let first = self.last_turn.wrapping_add(1);
         let mut heads = Vec::new();
-        for ((lane, _), ids) in &mut self.turns {
+        for ((lane, ..), ids) in &mut self.turns {
             while let Some(&id) = ids.range(first..).next().or(ids.first()) {
                 if let Some(file) = self.files.get(&id).filter(|file| file.has_chunks()) {
                     heads.push((id, lane.clone(), &file.manifest));
@@ -320,7 +328,7 @@ impl Sender {
     /// An absent recipient is owed every chunk, which must leave the disk to other records. A file of one chunk is like those.
     fn has_room(&self, catalog: &Catalog, file: &Manifest) -> bool {
         let is_key = catalog.file_type(&file.kind).is_some_and(|def| def.urgency == Urgency::Key);
-        let is_recipient = |peer: &&Peer| catalog.awaited(file).any(|node| node == peer.node);
+        let is_recipient = |peer: &&Peer| catalog.is_owed_chunks(file, &peer.node);
         let owed = |peer: &Peer| {
             let unwritten = self.unwritten.iter().filter(|((lane, node), _)| {
                 catalog.team.nodes[node.index()] == peer.node
@@ -330,7 +338,7 @@ impl Sender {
             owed.saturating_sub(unwritten.map(|(_, bytes)| bytes).sum())
         };
         let share = self.status.disk_used.saturating_add(self.status.disk_room) / 4;
-        file.size <= *CHUNK_BYTES.end()
+        is_small(file)
             || self.status.peers.iter().filter(is_recipient).all(|peer| owed(peer) + self.uncounted <= share)
     }
 
@@ -403,12 +411,23 @@ impl Sender {
             let counts = self.status.types.iter().find(|counts| counts.name == *kind);
             let ratio =
                 counts.map_or(1.0, |counts| counts.written_bytes as f64 / counts.sent_bytes.max(1) as f64);
-            let (client, bytes) =
-                (catalog.client.clone(), length as f64 / ratio.clamp(1.0, MOST_COMPRESSION));
+            let bytes = length as f64 / ratio.clamp(1.0, MOST_COMPRESSION);
             *self.unreplicated.entry(receipt.id.kind.clone()).or_default() += bytes;
             // However it ends, the chunk is no longer waited for. A recipient that lacks it asks again.
+            let ended =
+                if file.manifest.offered { self.askers_changed.clone() } else { CancellationToken::new() };
+            let wait = |node: Option<String>| {
+                let (client, receipt) = (catalog.client.clone(), receipt.clone());
+                async move {
+                    match node {
+                        Some(node) => drop(client.wait_received(&receipt, &node).await),
+                        None => drop(client.wait_replicated(&receipt).await),
+                    }
+                }
+            };
+            let mut waits: JoinSet<_> = catalog.pacers(&file.manifest).into_iter().map(wait).collect();
             self.waits.spawn(async move {
-                let _ = client.wait_replicated(&receipt).await;
+                ended.run_until_cancelled(waits.join_next()).await;
                 (receipt.id.kind, bytes)
             });
         }
@@ -418,6 +437,11 @@ impl Sender {
         } else {
             Ok(())
         }
+    }
+
+    /// Empties the windows of offered files, whose chunks are now owed to others.
+    pub fn end_offered_waits(&mut self) {
+        std::mem::take(&mut self.askers_changed).cancel();
     }
 
     /// Returns once a chunk has left the window.
@@ -455,6 +479,10 @@ fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
         && (catalog.knows_roles || catalog.addressees(file).filter(is_unretired).all(is_done))
         && catalog.recipients(&file.kind, &file.origin).filter(is_unretired).any(is_done)
         && catalog.awaited(file).filter(is_unretired).all(is_done)
+}
+
+fn is_small(file: &Manifest) -> bool {
+    file.size <= *CHUNK_BYTES.end()
 }
 
 fn window_bytes(catalog: &Catalog) -> f64 {

@@ -137,10 +137,12 @@ impl Worker {
             };
             self.note_outcome(outcome);
             self.answer_waiting();
-            let news = std::mem::take(&mut self.catalog.news);
+            let news = Vec::from_iter(std::mem::take(&mut self.catalog.news));
+            self.follow_askers(&news);
             self.sender.files.unsettle(news.iter().copied());
             self.receiver.files.unsettle(news);
             if self.failure.is_none() && !self.catalog.is_relay() {
+                self.follow_askers(&Vec::from_iter(self.receiver.files.unsettled.clone()));
                 let sent = self.sender.settle(&mut self.catalog, &self.shelf).await;
                 let received = self.receiver.settle(&mut self.catalog, &self.shelf).await;
                 self.note_outcome(sent.and(received));
@@ -181,6 +183,8 @@ impl Worker {
         // Only now, since this node's note may say that it has had a file.
         self.refresh().await?;
         self.take_on_all().await?;
+        self.follow_askers(&Vec::from_iter(self.all_ids()));
+        self.serve_askers();
         let saved = self.save_taken().await;
         self.note_outcome(saved);
         Ok((client.subscribe([FILE_NOTES], Start::Token(past.token().clone())).await?, chunks))
@@ -274,6 +278,7 @@ impl Worker {
             self.last_failure = None;
         }
         self.early.drop_old();
+        self.serve_askers();
         let freed = self.uploads.drop_abandoned(&self.shelf);
         let acknowledged = self.acknowledge(chunks).await;
         let saved = self.sender.save(&self.shelf).await;
@@ -305,6 +310,7 @@ impl Worker {
         self.sender.files.unsettle_all();
         self.receiver.files.unsettle_all();
         self.catalog.note_losses();
+        self.follow_askers(&Vec::from_iter(self.catalog.manifests.keys().copied()));
         self.shared.set_file_problems(self.problems());
         let tidied = self.sender.tidy(&mut self.catalog).await;
         tidied.and(if is_retired { Ok(()) } else { self.settle_orphans().await })

@@ -20,6 +20,8 @@ const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
 const FIRST_CLAIMS_STEP_BYTES: u64 = 32 << 10;
 /// Once there is a gap anyway, this much does.
 const CLAIMS_STEP_BYTES: u64 = 4 << 10;
+/// And this much of offered files, all of which the next asker is sent.
+const OFFERED_STEP_BYTES: u64 = 64 << 10;
 /// Finding that a value is current takes about as long as reading this much.
 const LOOK_UP_BYTES: u64 = 512;
 
@@ -54,7 +56,11 @@ impl Store {
     /// Whether a run of chunks or claim messages has a whole step of bytes that are owed to nobody.
     fn is_spent(&self, no: RunNo) -> bool {
         let claims_step = if self[no].pruned == 0 { FIRST_CLAIMS_STEP_BYTES } else { CLAIMS_STEP_BYTES };
-        let step = if self[no].name.kind == self.schema.claims { claims_step } else { STEP_BYTES };
+        let step = match () {
+            () if self[no].name.kind == self.schema.claims => claims_step,
+            () if self.is_for_askers(no) => OFFERED_STEP_BYTES,
+            () => STEP_BYTES,
+        };
         !self.is_carried(no) && self.unwanted_end(no, Pruning::Spent) >= self[no].pruned + step
     }
 

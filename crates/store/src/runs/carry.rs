@@ -28,7 +28,7 @@ impl Store {
     /// The unretired nodes that are owed a run, with its origin.
     pub fn owed_to(&self, no: RunNo) -> NodeSet {
         let name = self[no].name;
-        let recipients = self.schema[name.kind].to.unwrap_or(self.schema.team.everyone());
+        let recipients = self.addressees(no).unwrap_or(self.schema.team.everyone());
         // Relays read claim messages too, for the roster.
         let readers = if name.kind == self.schema.claims { NodeSet::ANYBODY } else { self.roles().readers() };
         ((recipients | NodeSet::of(name.origin)) & readers) - self.retired
@@ -37,7 +37,7 @@ impl Store {
     /// Whether some nodes may be only carriers of a run. Every node keeps `latest` values, which take bounded room.
     pub fn has_carriers(&self, no: RunNo) -> bool {
         let (kind, schema) = (self[no].name.kind, &self.schema);
-        let is_for_some = schema[kind].to.is_some() || self.has_guests() && kind != schema.claims;
+        let is_for_some = self.addressees(no).is_some() || self.has_guests() && kind != schema.claims;
         is_for_some && schema[kind].policy == Policy::All && schema.is_bulk(kind)
     }
 
@@ -65,8 +65,7 @@ impl Store {
         let name = self[no].name;
         self.has_carriers(no)
             && name.origin != self.me
-            && (self.role() == Role::Relay
-                || self.schema[name.kind].to.is_some_and(|to| !to.contains(self.me)))
+            && (self.role() == Role::Relay || self.addressees(no).is_some_and(|to| !to.contains(self.me)))
     }
 
     /// Follows the changes that the team file has made to the types' recipients. Format 1 had none. Format 2 did not note

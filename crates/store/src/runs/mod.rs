@@ -10,6 +10,7 @@
 //! - Nothing is acknowledged beyond its end, and no acknowledgement takes a gap for a record.
 
 pub(super) mod acks;
+mod askers;
 pub(super) mod boots;
 mod branches;
 pub(super) mod carry;
@@ -66,6 +67,7 @@ pub struct Runs {
     pledges: Pledges,
     given_up: GivenUpByRun,
     last_records: missing::LastRecords,
+    askers: askers::Askers,
 }
 
 impl Runs {
@@ -88,6 +90,7 @@ impl Runs {
             pledges: Pledges::load(log),
             given_up: GivenUpByRun::default(),
             last_records: Default::default(),
+            askers: Default::default(),
         }
     }
 
