@@ -88,6 +88,7 @@ fn setup() -> Setup {
         clocks_are_right: true,
         further_radios: Vec::new(),
         distant_radios: Vec::new(),
+        routes: Vec::new(),
         spells: Default::default(),
         expiries: Default::default(),
         coded: Vec::new(),

@@ -18,7 +18,11 @@ pub struct Facts {
 
 impl Facts {
     pub fn new(setup: Setup) -> Self {
-        Self { history: History::new(&setup.team), world: World::new(&setup.team, &setup.cast), setup }
+        Self {
+            history: History::new(&setup.team),
+            world: World::new(&setup.team, &setup.cast, &setup.routes),
+            setup,
+        }
     }
 
     pub fn team_size(&self) -> usize {

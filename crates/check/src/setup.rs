@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_scenario::{Access, FaultKind, Load, PlannedWant, Scenario, Trouble};
+use rille_scenario::{Access, FaultKind, Load, PlannedWant, Routing, Scenario, Trouble};
 use rille_types::{NodeSet, Team, Time, TypeId};
 
 use crate::promises::p6_deadline::DEADLINE;
 use crate::spells::NEIGHBOUR_LATENCY;
-use crate::{Cast, Expiries, Spells};
+use crate::{Cast, Expiries, Routes, Spells};
 
 /// On a calm radio, no more than this share of frames is lost, held up or damaged, even within a burst.
 const CALM_LOSS: f64 = 0.15;
@@ -30,6 +30,8 @@ pub struct Setup {
     pub further_radios: Vec<String>,
     /// The places of the radios whose latency makes no neighbours for the 500 ms.
     pub distant_radios: Vec<usize>,
+    /// For each radio, how it forwards frames. One that is left out forwards none.
+    pub routes: Vec<Option<Routes>>,
     /// When a node's disk or link is beyond what the promises assume.
     pub spells: Spells,
     /// When nodes change a type's expiry.
@@ -85,6 +87,7 @@ impl Setup {
                     scenario.radios.len() > 1 && scenario.radios[*radio].settings.latency >= NEIGHBOUR_LATENCY
                 })
                 .collect(),
+            routes: scenario.radios.iter().map(Routes::of).collect(),
             spells: Spells::of(scenario),
             expiries: Expiries::of(scenario),
             coded: scenario
@@ -118,7 +121,7 @@ impl Setup {
 fn age_doubt(scenario: &Scenario) -> Duration {
     let on_air = scenario.radios.iter().map(|radio| radio.settings).map(|radio| {
         let is_held = radio.mischief.delay + radio.mischief.duplicate > 0.0;
-        radio.latency + radio.jitter + radio.send_jitter + radio.mischief.delay_by * u32::from(is_held)
+        radio.longest_delay(scenario.nodes.len()) + radio.mischief.delay_by * u32::from(is_held)
     });
     let of_faults = scenario.faults.iter().map(|fault| match fault.kind {
         FaultKind::Pause => fault.length,
@@ -159,7 +162,8 @@ fn is_calm(scenario: &Scenario) -> bool {
     scenario.check_deadline
         && scenario.radios.len() == 1
         && radio.access != Access::CarrierSense
-        && (radio.latency + radio.jitter + radio.send_jitter).is_zero()
+        && radio.routing == Routing::None
+        && radio.longest_delay(scenario.nodes.len()).is_zero()
         && spoilt_share(scenario) <= CALM_LOSS
         && scenario.slowest_sync() == scenario.sync
 }

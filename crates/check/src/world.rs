@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_types::{MAX_RADIOS, NodeId, NodeSet, Team, Time, TypeId};
 
 use crate::keepers::Keepers;
-use crate::{Cast, NodeChange};
+use crate::{Cast, NodeChange, Routes};
 
 /// A node is awake this long after it gets power or is resumed.
 pub const WAKING: Duration = Duration::from_secs(1);
@@ -19,11 +19,22 @@ pub struct Moment {
     pub places: Vec<Place>,
     /// With several radios, the neighbours of each node on each.
     by_radio: Vec<Vec<NodeSet>>,
+    /// For each radio that forwards, the nodes that a short path joins to each.
+    near: Vec<Option<Vec<NodeSet>>>,
 }
 
 impl Moment {
     pub fn neighbours_on(&self, radio: usize, node: NodeId) -> NodeSet {
         self.by_radio.get(radio).map_or(self.places[node.index()].neighbours, |nodes| nodes[node.index()])
+    }
+
+    /// Those of them that are promised the 500 ms.
+    pub fn near_on(&self, radio: usize, node: NodeId) -> NodeSet {
+        let neighbours = self.neighbours_on(radio, node);
+        self.near
+            .get(radio)
+            .and_then(Option::as_ref)
+            .map_or(neighbours, |near| neighbours & near[node.index()])
     }
 
     /// The neighbours of `node` on the radios that carry a type.
@@ -71,6 +82,11 @@ struct Motion {
 /// Every change so far.
 pub struct World {
     /// For each radio and node, the nodes in its range.
+    ranges: Vec<Vec<NodeSet>>,
+    routes: Vec<Option<Routes>>,
+    /// The nodes whose radios have power. A node that is only stopped is among them.
+    forwarding: NodeSet,
+    /// The same as `ranges`, with the nodes that forwarding joins.
     radios: Vec<Vec<NodeSet>>,
     /// The radios that carry every type.
     full_radios: Vec<usize>,
@@ -102,10 +118,13 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(team: &Team, cast: &Cast) -> Self {
+    pub fn new(team: &Team, cast: &Cast, routes: &[Option<Routes>]) -> Self {
         let size = team.nodes.len();
         let everyone = NodeSet::all(size);
         let mut world = Self {
+            ranges: vec![vec![everyone; size]],
+            routes: routes.to_vec(),
+            forwarding: everyone,
             radios: vec![vec![everyone; size]],
             full_radios: team
                 .radios()
@@ -141,14 +160,35 @@ impl World {
         }
     }
 
-    pub fn set_links(&mut self, at: Time, radios: Vec<Vec<NodeSet>>) {
-        if radios != self.radios {
-            let on_any = |node: usize| radios.iter().fold(NodeSet::EMPTY, |reach, links| reach | links[node]);
-            self.links = (0..self.links.len()).map(on_any).collect();
-            self.radios = radios;
+    pub fn set_links(&mut self, at: Time, ranges: Vec<Vec<NodeSet>>) {
+        if ranges != self.ranges {
+            self.ranges = ranges;
+            self.follow_routes();
             self.begin_moment(at);
         }
         self.remember_links();
+    }
+
+    fn follow_routes(&mut self) {
+        self.radios.clone_from(&self.ranges);
+        for (links, routes) in self.radios.iter_mut().zip(&self.routes) {
+            routes.iter().for_each(|routes| *links = routes.reach(links, self.forwarding));
+        }
+        let on_any =
+            |node: usize| self.radios.iter().fold(NodeSet::EMPTY, |reach, links| reach | links[node]);
+        self.links = (0..self.links.len()).map(on_any).collect();
+    }
+
+    fn set_radio_power(&mut self, node: NodeId, on: bool) {
+        if on {
+            self.forwarding.insert(node)
+        } else {
+            self.forwarding.remove(node)
+        }
+        if self.routes.iter().any(Option::is_some) && !self.ever_linked.is_empty() {
+            self.follow_routes();
+            self.remember_links();
+        }
     }
 
     pub fn ever_linked(&self, node: NodeId) -> NodeSet {
@@ -164,6 +204,9 @@ impl World {
     }
 
     pub fn change(&mut self, at: Time, node: NodeId, change: NodeChange) {
+        if let NodeChange::PowerOff | NodeChange::PowerOn = change {
+            self.set_radio_power(node, change == NodeChange::PowerOn);
+        }
         let mut lose_disk = |back_to| self.losses.push(DiskLoss { node, at, back_to, cause: change });
         match change {
             NodeChange::PowerOff | NodeChange::Stop => {
@@ -253,7 +296,10 @@ impl World {
             places[node.index()].neighbours =
                 self.full_radios.iter().flat_map(|radio| by_radio[*radio][node.index()].iter()).collect();
         }
-        self.moments.push(Moment { since, awake, usable, places, by_radio });
+        let near = self.routes.iter().zip(&self.ranges);
+        let near =
+            near.map(|(routes, links)| routes.map(|routes| routes.near(links, self.forwarding))).collect();
+        self.moments.push(Moment { since, awake, usable, places, by_radio, near });
         self.spread_motions(since);
     }
 

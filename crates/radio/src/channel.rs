@@ -11,7 +11,8 @@ use rille_types::{NodeId, NodeSet, Time};
 use crate::access::{Arbiter, Medium, NEVER_NS, arbiter};
 use crate::links::Links;
 use crate::queues::Queues;
-use crate::{Mischief, Settings, Speed};
+use crate::routing::Journey;
+use crate::{Mischief, Routing, Settings, Speed};
 
 /// What a node gives to its radio.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +43,7 @@ pub enum Dropped {
     Oversized,
     /// The channel does not carry broadcast.
     NoBroadcast,
-    /// The sender's queue is full.
+    /// The sender's queue is full, or has no room for all copies of a flood.
     QueueFull,
 }
 
@@ -60,10 +61,10 @@ pub enum Event<Tag> {
     },
 }
 
-/// One use of the channel. Each try of a unicast frame is one.
+/// One use of the channel. Each hop is one, and each try of a unicast hop.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Transmission<Tag> {
-    /// The frame.
+    /// The frame, as its node sent it.
     pub frame: Arc<Frame<Tag>>,
     /// When it left the air.
     pub end: Time,
@@ -77,10 +78,13 @@ pub struct Transmission<Tag> {
     pub collided: NodeSet,
     /// Those whose radio received it.
     pub heard: NodeSet,
-    /// Those that get it now. The others get it later, or have had it from an earlier try.
+    /// Those that get it now. The others get it later, have had it already, or only forward it.
     pub delivered: NodeSet,
     /// Zero for the first try.
     pub retry: u32,
+    /// The next hops that found their radios' queues full.
+    pub forwarders_drops: u32,
+    pub(crate) journey: Option<Arc<Journey<Tag>>>,
 }
 
 struct Straggler<Tag> {
@@ -106,7 +110,7 @@ pub struct Channel<Tag> {
     detours: BTreeMap<NodeId, Duration>,
 }
 
-impl<Tag: Send + Sync + 'static> Channel<Tag> {
+impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
     /// A quiet channel for `nodes` nodes.
     pub fn new(nodes: usize, settings: Settings, seed: u64) -> Self {
         let mut medium = Medium {
@@ -187,9 +191,13 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
             return Err(Dropped::QueueFull);
         }
         let ready = now + self.up_to(settings.send_jitter);
-        self.medium.queues.push(frame, nanos(ready));
+        let mut drops = 0;
+        match settings.routing {
+            Routing::None => self.medium.queues.push(frame, nanos(ready), None),
+            _ => drops = self.medium.start_journey(frame, nanos(ready)),
+        }
         self.arbiter.queued(nanos(now), from, &mut self.medium);
-        Ok(())
+        if drops == 0 { Ok(()) } else { Err(Dropped::QueueFull) }
     }
 
     /// The frames that a node's radio holds, counting one that is on the air and those on their way to it.
@@ -215,7 +223,10 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
 
     /// The frame of the next event and who will get it, if that is certain while nothing but sending happens.
     pub fn foresee(&self) -> Option<(&Arc<Frame<Tag>>, NodeSet)> {
-        self.arbiter.foresee(&self.medium).filter(|_| self.holds_nothing() && self.delivers_at_once())
+        let is_one_hop = self.medium.settings.routing == Routing::None;
+        self.arbiter
+            .foresee(&self.medium)
+            .filter(|_| is_one_hop && self.holds_nothing() && self.delivers_at_once())
     }
 
     /// The next event that is due.
@@ -244,6 +255,10 @@ impl<Tag: Send + Sync + 'static> Channel<Tag> {
 
     fn advance(&mut self, now: Time) {
         while let Some(mut sent) = self.arbiter.advance(nanos(now), &mut self.medium) {
+            let end_ns = nanos(sent.end);
+            for forwarder in self.medium.forward(&mut sent, end_ns).iter() {
+                self.arbiter.queued(end_ns, forwarder, &mut self.medium);
+            }
             if !self.delivers_at_once() {
                 let on_time = |&to: &NodeId| !self.hold_back(sent.end, to, &sent.frame);
                 sent.delivered = sent.delivered.iter().filter(on_time).collect();

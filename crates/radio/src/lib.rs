@@ -10,7 +10,9 @@ mod channel;
 pub mod datagram;
 mod links;
 mod queues;
+mod routing;
 mod settings;
 
 pub use channel::{Channel, Dropped, Event, Frame, Transmission};
+pub use routing::Routing;
 pub use settings::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings, Speed};

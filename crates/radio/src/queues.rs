@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rille_types::{NodeId, NodeSet};
 
 use crate::Frame;
+use crate::routing::Journey;
 
 pub(crate) struct Queued<Tag> {
     pub frame: Arc<Frame<Tag>>,
@@ -13,6 +14,8 @@ pub(crate) struct Queued<Tag> {
     pub ready_ns: u64,
     /// The tries that have failed.
     pub retry: u32,
+    /// On a radio that forwards, what this hop is part of.
+    pub journey: Option<Arc<Journey<Tag>>>,
 }
 
 pub(crate) struct Queues<Tag> {
@@ -43,9 +46,14 @@ impl<Tag> Queues<Tag> {
         self.waiting.iter().filter_map(|node| self.head(node))
     }
 
-    pub fn push(&mut self, frame: Frame<Tag>, ready_ns: u64) {
+    pub fn push(&mut self, frame: Frame<Tag>, ready_ns: u64, journey: Option<Arc<Journey<Tag>>>) {
         self.waiting.insert(frame.from);
-        self.queues[frame.from.index()].push_back(Queued { frame: Arc::new(frame), ready_ns, retry: 0 });
+        self.queues[frame.from.index()].push_back(Queued {
+            frame: Arc::new(frame),
+            ready_ns,
+            retry: 0,
+            journey,
+        });
     }
 
     /// Ends a try of the frame at `place` in the queue of `node`. A unicast frame stays for another, unless it is acknowledged or

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Routing;
+
 /// What IPv4 and UDP add to every payload.
 pub const IP_UDP_HEADER_BYTES: usize = 28;
 
@@ -34,6 +36,10 @@ pub struct Settings {
     pub jitter: Duration,
     /// The longest time from a node to its radio, uniform. Frames keep their order.
     pub send_jitter: Duration,
+    /// Who forwards frames.
+    pub routing: Routing,
+    /// From the end of a hop until the radio that heard it may send it on.
+    pub hop_latency: Duration,
     /// Faults beyond loss.
     pub mischief: Mischief,
 }
@@ -42,6 +48,11 @@ impl Settings {
     /// The size on the air of a frame with this payload.
     pub fn packet_bytes(&self, payload: &[u8]) -> usize {
         payload.len() + self.header_bytes
+    }
+
+    /// The longest that a frame takes between two of so many nodes, beside its time in queues and on the air.
+    pub fn longest_delay(&self, nodes: usize) -> Duration {
+        self.send_jitter + self.hop_latency * (self.routing.most_hops(nodes) - 1) + self.latency + self.jitter
     }
 
     /// That of broadcast frames, and of links that have none of their own.
@@ -101,6 +112,8 @@ impl Default for Settings {
             latency: Duration::ZERO,
             jitter: Duration::ZERO,
             send_jitter: Duration::ZERO,
+            routing: Routing::None,
+            hop_latency: Duration::from_micros(500),
             mischief: Mischief::default(),
         }
     }

@@ -17,7 +17,9 @@ macro_rules! embed {
 }
 
 const BUILTIN: &[(&str, &str)] = embed!(
+    "access-point",
     "backlog",
+    "cellular",
     "chain-wifi",
     "chatter",
     "demo",
@@ -33,11 +35,18 @@ const BUILTIN: &[(&str, &str)] = embed!(
     "kestrel-wifi",
     "laggy",
     "old-warnings",
+    "orchard",
     "overload",
+    "pasture",
     "patchy",
     "patchy-short",
     "patchy-wifi",
+    "platoon",
+    "quarry",
+    "quarry-wifi",
     "reunion",
+    "ridge",
+    "routed-mesh",
     "star-unicast",
     "star-wifi",
     "survey",

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_radio::IP_UDP_HEADER_BYTES;
+use rille_radio::{Access, IP_UDP_HEADER_BYTES, Routing};
 use rille_types::{Policy, TeamRadio, Time, TypeId};
 
 use crate::{Load, Scenario};
@@ -39,15 +39,22 @@ impl Scenario {
         frames * overhead.as_secs_f64() + (bytes + frames * headers) * 8.0 / rate_bps
     }
 
-    /// The bytes of records that one link delivers in a second, in full frames.
+    /// The bytes of records that one link or path delivers in a second, in full frames.
     pub fn payload_rate(&self) -> f64 {
         let bytes = self.team.radio.mtu as f64 - HEADER_BYTES;
-        bytes * (1.0 - self.radio().loss).max(0.01) / self.airtime(bytes)
+        let hops = self.radio().routing.most_hops(self.nodes.len());
+        bytes * (1.0 - self.radio().loss).max(0.01) / self.airtime(bytes) / f64::from(hops)
     }
 
-    /// How many frames it takes to address every teammate once.
+    /// How many frames it takes to address every teammate once, with the hops of a radio that forwards.
     pub fn copies(&self) -> f64 {
-        if self.radio().broadcast { 1.0 } else { self.nodes.len() as f64 - 1.0 }
+        let (radio, nodes) = (self.radio(), self.nodes.len() as f64);
+        let hops = if radio.access == Access::Duplex { 1 } else { radio.routing.most_hops(self.nodes.len()) };
+        match radio.routing {
+            _ if !radio.broadcast => (nodes - 1.0) * f64::from(hops),
+            Routing::Mesh { flood_copies } => nodes * f64::from(flood_copies),
+            _ => hops.into(),
+        }
     }
 
     /// The loss of the worst link.
@@ -95,7 +102,7 @@ impl Scenario {
             + longest * (copies + most_tries)
             + 2.0 * self.airtime(0.0) * most_tries;
         // That exchange and the record itself cross the radio's delays.
-        let delays = 3.0 * (radio.latency + radio.jitter + radio.send_jitter).as_secs_f64();
+        let delays = 3.0 * radio.longest_delay(self.nodes.len()).as_secs_f64();
         saving + delays + sending / (1.0 - busy.min(MOST_ACCEPTED))
     }
 

@@ -62,6 +62,11 @@ pub struct RadioTable {
     pub unicast_retries: u32,
     #[serde(deserialize_with = "any_case")]
     pub access: Access,
+    #[serde(deserialize_with = "any_case")]
+    pub routing: RoutingKind,
+    pub hub: Option<String>,
+    pub flood_copies: Option<u32>,
+    pub hop_latency: Option<DurationText>,
     pub latency: DurationText,
     pub jitter: DurationText,
     pub send_jitter: DurationText,
@@ -70,6 +75,14 @@ pub struct RadioTable {
     pub delay: f64,
     pub max_delay: DurationText,
     pub damage: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RoutingKind {
+    None,
+    Mesh,
+    Hub,
 }
 
 impl Default for RadioTable {
@@ -90,6 +103,10 @@ impl Default for RadioTable {
             broadcast: plain.broadcast,
             unicast_retries: plain.unicast_retries,
             access: plain.access,
+            routing: RoutingKind::None,
+            hub: None,
+            flood_copies: None,
+            hop_latency: None,
             latency: DurationText(plain.latency),
             jitter: DurationText(plain.jitter),
             send_jitter: DurationText(plain.send_jitter),

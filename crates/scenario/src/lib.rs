@@ -22,7 +22,7 @@ mod wants;
 pub use builtin::{LoadError, builtin_names};
 pub use demand::HEADER_BYTES;
 pub use radios::{Radios, Reach};
-pub use rille_radio::Access;
+pub use rille_radio::{Access, Routing};
 pub use scenario::*;
 pub use tasks::TaskKeeper;
 pub use timeline::{Change, Timeline, WAKE_UP};

@@ -77,9 +77,13 @@ impl Air {
                 .show(now, Observation::Failure(from, format!("sent {size} bytes, with an MTU of {mtu}")));
         }
         if !self.radios.send(now, radio, frame) {
-            judge.show(now, Observation::QueueDrop(radio));
-            self.queue_drops += 1;
+            self.note_drop(now, radio, judge);
         }
+    }
+
+    fn note_drop(&mut self, now: Time, radio: usize, judge: &mut Judge) {
+        judge.show(now, Observation::QueueDrop(radio));
+        self.queue_drops += 1;
     }
 
     /// The next frame that arrives now.
@@ -88,6 +92,7 @@ impl Air {
             (radio, Event::Sent(sent)) => (radio, sent),
             (_, Event::Straggler { to, frame }) => return Some((frame, NodeSet::of(to))),
         };
+        (0..sent.forwarders_drops).for_each(|_| self.note_drop(now, radio, judge));
         let frame = rille_check::Frame {
             radio,
             payload_bytes: sent.frame.payload.len() as u32,

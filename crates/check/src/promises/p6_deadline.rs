@@ -159,7 +159,7 @@ fn judge(
     for radio in facts.setup.team.radios().filter(|radio| radio.carries(kind)) {
         equipped |= radio.nodes;
         if !facts.setup.distant_radios.contains(&radio.index) {
-            neighbours |= throughout(DEADLINE, &|moment| moment.neighbours_on(radio.index, origin));
+            neighbours |= throughout(DEADLINE, &|moment| moment.near_on(radio.index, origin));
         }
     }
     let beyond =

@@ -71,6 +71,7 @@ pub fn setup() -> Setup {
         clocks_are_right: false,
         further_radios: Vec::new(),
         distant_radios: Vec::new(),
+        routes: Vec::new(),
         spells: Default::default(),
         expiries: Default::default(),
         coded: Vec::new(),

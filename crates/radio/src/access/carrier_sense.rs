@@ -216,7 +216,8 @@ impl<Tag> CarrierSense<Tag> {
                 return None;
             }
         };
-        let retry = medium.queues.head(from).expect("a frame is queued while it is sent").retry;
+        let queued = medium.queues.head(from).expect("a frame is queued while it is sent");
+        let (retry, journey) = (queued.retry, queued.journey.clone());
         let listeners = frame.addressed_among(in_range);
         let heard = medium.links.survivors(from, listeners, &mut medium.rng) & intact;
         let is_copy = self.stations[from.index()].was_heard;
@@ -240,6 +241,8 @@ impl<Tag> CarrierSense<Tag> {
             heard,
             delivered: if is_copy { NodeSet::EMPTY } else { heard },
             retry,
+            forwarders_drops: 0,
+            journey,
         })
     }
 }

@@ -34,7 +34,11 @@ pub(crate) struct Medium<Tag> {
 
 impl<Tag> Medium<Tag> {
     pub fn speed_of(&self, frame: &Frame<Tag>) -> Speed {
-        frame.to.and_then(|to| self.speeds.get(&(frame.from, to))).copied().unwrap_or(self.settings.speed())
+        frame.to.map_or(self.settings.speed(), |to| self.speed_of_link(frame.from, to))
+    }
+
+    pub fn speed_of_link(&self, from: NodeId, to: NodeId) -> Speed {
+        self.speeds.get(&(from, to)).copied().unwrap_or(self.settings.speed())
     }
 
     /// The least that `time_ns` gives for any speed that a frame can have.

@@ -7,6 +7,7 @@ use rille_types::{NodeSet, Time};
 
 use super::Medium;
 use crate::queues::Queued;
+use crate::routing::Journey;
 use crate::{Frame, Transmission};
 
 pub(super) struct OnAir<Tag> {
@@ -15,6 +16,7 @@ pub(super) struct OnAir<Tag> {
     /// Whether its sender has lost power, and with it the queue.
     pub aborted: bool,
     retry: u32,
+    journey: Option<Arc<Journey<Tag>>>,
     airtime_ns: u64,
     overhead: Duration,
 }
@@ -24,7 +26,8 @@ impl<Tag> OnAir<Tag> {
         let (frame, speed) = (queued.frame.clone(), medium.speed_of(&queued.frame));
         let airtime_ns = speed.airtime_ns(medium.settings.packet_bytes(&frame.payload));
         let (end_ns, overhead) = (start_ns + airtime_ns, speed.frame_overhead);
-        Self { frame, end_ns, aborted: false, retry: queued.retry, airtime_ns, overhead }
+        let (retry, journey) = (queued.retry, queued.journey.clone());
+        Self { frame, end_ns, aborted: false, retry, journey, airtime_ns, overhead }
     }
 
     /// The nodes that would hear it if it ended now, but for loss.
@@ -52,6 +55,8 @@ impl<Tag> OnAir<Tag> {
             heard,
             delivered: heard,
             retry: self.retry,
+            forwarders_drops: 0,
+            journey: self.journey,
         }
     }
 }

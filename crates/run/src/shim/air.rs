@@ -97,6 +97,8 @@ impl Air {
                     sent.delivered.iter().for_each(|to| self.deliver(radio, to, &sent.frame));
                     self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
                     self.observe(sent.end - sent.airtime, self.account(radio, &sent));
+                    (0..sent.forwarders_drops)
+                        .for_each(|_| self.observe(sent.end, Observation::QueueDrop(radio)));
                 }
                 Event::Straggler { to, frame } => self.deliver(radio, to, &frame),
             }

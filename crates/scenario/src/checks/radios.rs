@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_radio::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings};
+use rille_radio::{Access, IP_UDP_HEADER_BYTES, Mischief, Routing, Settings};
 use rille_types::{FurtherRadioTable, Mistake, Radio, RateSetting, Team, TeamRadio};
 
 use super::SHARE;
-use super::values::{RATES, length, period, within};
-use crate::file::{OutagesTable, RadioTable, ScenarioFile, Scope};
+use super::values::{RATES, length, node, period, within};
+use crate::file::{OutagesTable, RadioTable, RoutingKind, ScenarioFile, Scope};
 use crate::{Outages, RadioSpec};
 
 /// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
@@ -38,13 +38,13 @@ impl ScenarioFile {
         let mut told = team.radios();
         let first = self
             .radio
-            .check(told.next().expect("a team has a radio"))
+            .check(team, told.next().expect("a team has a radio"))
             .map_err(|mistake| mistake.within("radio"))?;
         let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
         let mut radios =
             vec![RadioSpec { outages: outages.map_err(|mistake| mistake.within("outages"))?, ..first }];
         for (radio, table) in told.zip(self.radios.values()) {
-            let spec = within("damage", table.damage, 0.0..=0.0).and_then(|_| table.check(radio));
+            let spec = within("damage", table.damage, 0.0..=0.0).and_then(|_| table.check(team, radio));
             radios.push(spec.map_err(|mistake| mistake.within(format_args!("radios.{}", radio.name)))?);
         }
         self.add_topology(team, &mut radios)?;
@@ -68,18 +68,53 @@ impl RadioTable {
         })
     }
 
-    fn check(&self, told: TeamRadio) -> Result<RadioSpec, Mistake> {
+    fn check(&self, team: &Team, told: TeamRadio) -> Result<RadioSpec, Mistake> {
         let outages = self.outages.as_ref().map(OutagesTable::check).transpose();
         Ok(RadioSpec {
             name: (told.index > 0).then(|| told.name.to_owned()),
             nodes: told.nodes,
-            settings: self.settings()?,
+            settings: self.settings(self.routing(team, told)?)?,
             outages: outages.map_err(|mistake| mistake.within("outages"))?,
             topology: Vec::new(),
         })
     }
 
-    fn settings(&self) -> Result<Settings, Mistake> {
+    fn routing(&self, team: &Team, told: TeamRadio) -> Result<Routing, Mistake> {
+        let keys = [
+            ("hub", self.hub.is_some() && self.routing != RoutingKind::Hub, r#""hub""#),
+            ("flood_copies", self.flood_copies.is_some() && self.routing != RoutingKind::Mesh, r#""mesh""#),
+            (
+                "hop_latency",
+                self.hop_latency.is_some() && self.routing == RoutingKind::None,
+                r#""mesh" or "hub""#,
+            ),
+        ];
+        if let Some((key, _, kinds)) = keys.into_iter().find(|(_, is_needless, _)| *is_needless) {
+            let fix = format!("leave it out, or set `routing` to {kinds}");
+            return Err(Mistake::new(key, format!("this `routing` has no `{key}`"), fix));
+        }
+        match (self.routing, &self.hub) {
+            (RoutingKind::None, _) => Ok(Routing::None),
+            (RoutingKind::Mesh, _) => Ok(Routing::Mesh {
+                flood_copies: within("flood_copies", self.flood_copies.unwrap_or(1), 1..=8)?,
+            }),
+            (RoutingKind::Hub, None) => Err(Mistake::new(
+                "routing",
+                "this `routing` needs `hub`",
+                "name the node at which the hub stands",
+            )),
+            (RoutingKind::Hub, Some(name)) => match node(team, "hub", name)? {
+                hub if told.nodes.contains(hub) => Ok(Routing::Hub(hub)),
+                _ => Err(Mistake::new(
+                    "hub",
+                    format!("{name:?} does not have this radio"),
+                    "add it to `nodes`",
+                )),
+            },
+        }
+    }
+
+    fn settings(&self, routing: Routing) -> Result<Settings, Mistake> {
         let max_delay = length("max_delay", self.max_delay)?;
         Ok(Settings {
             rate_bps: within("rate_bps", self.rate_bps, RATES)?,
@@ -92,6 +127,10 @@ impl RadioTable {
             broadcast: self.broadcast,
             unicast_retries: within("unicast_retries", self.unicast_retries, 0..=100)?,
             access: self.access,
+            routing,
+            hop_latency: self
+                .hop_latency
+                .map_or(Ok(Settings::default().hop_latency), |time| length("hop_latency", time))?,
             latency: length("latency", self.latency)?,
             jitter: length("jitter", self.jitter)?,
             send_jitter: length("send_jitter", self.send_jitter)?,

@@ -49,6 +49,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         }
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Docks => return draw.case_with_docks(seed),
+        Focus::Networks => return draw.case_on_network(seed),
         Focus::Large => return draw.large_case(seed),
     }
     let head = draw.head(seed);

@@ -23,6 +23,8 @@ pub enum Focus {
     Hops,
     /// A case of another focus, with long backlogs and links on which unicast is far faster than broadcast.
     Docks,
+    /// A case with docks, mostly with `"auto"`, and on a mesh that routes or through a hub.
+    Networks,
     /// Teams of 33 to 128 places, with a line of relays, and faults of disks.
     Large,
     /// Each of the others in turn, with further radios.

@@ -13,6 +13,7 @@ mod guests;
 mod keys;
 mod living;
 mod messages;
+mod networks;
 mod radios;
 mod report;
 mod restarts;
