@@ -37,10 +37,17 @@ impl Draw {
             let hop_latency = self.any_scale(0.001..=0.03);
             self.set("hop_latency", time(hop_latency));
         }
-        let is_declared = self.chance(0.3);
-        self.set("declared", is_declared);
-        let keys = std::mem::take(&mut self.tables);
-        let text = docked.replacen("[radio]\n", &format!("[radio]\n{keys}"), 1);
+        let with = |text: &str, keys: &str| text.replacen("[radio]\n", &format!("[radio]\n{keys}"), 1);
+        let declared = with(&docked, &std::mem::take(&mut self.tables));
+        let measured = with(&declared, "declared = false\n");
+        // The loads were drawn for the limits that follow from the declared rate.
+        let takes_loads = Scenario::parse(&measured).is_ok_and(|case| {
+            case.loads.iter().all(|load| {
+                let most = |case: &Scenario| case.team.types[load.kind.index()].limits.map(|it| it.max_bytes);
+                most(&case).is_none_or(|most| *load.bytes.end() <= most) || most(&case) == most(&plain)
+            })
+        });
+        let text = if takes_loads && self.chance(0.8) { measured } else { declared };
         let routed = Scenario::parse(&text).expect("a drawn scenario is valid");
         let deadline = |is_checked: bool| format!("check_deadline = {is_checked}\n");
         let settle = |seconds: f64| format!("settle = {}\n", time(seconds));

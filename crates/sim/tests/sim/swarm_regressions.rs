@@ -35,6 +35,7 @@ in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::R
 in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, 20));
 in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, 5));
 in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, 50));
+in_parts!(the_first_cases_on_networks_give_no_wrong_answer: assert_clean(Focus::Networks, 1..=16, 50));
 in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, 10));
 in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, 10));
 in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
