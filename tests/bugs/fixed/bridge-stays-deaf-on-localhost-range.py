@@ -7,10 +7,11 @@ the transports itself. Expected: messages pass both ways, and no DDS reaches the
 --peer: ROS_STATIC_PEERS names a host on the radio, to which the bridge must announce itself.
 --mixed: the range is the default, but another program uses only UDP. The turn must cost that one no message. --control: neither.
 --own-transports, --own-file, --own-profile: the bridge has the robot's FASTDDS_BUILTIN_TRANSPORTS, FASTDDS_ENVIRONMENT_FILE or profile.
+The profile keeps it from UDP, and so do those transports with --wide, which has the default range. It must then end with an error.
 """
-# Variants: --advised, --peer, --mixed, --kilted
-# Open variants: --own-transports, --own-file, --own-profile
+# Variants: --advised, --peer, --mixed, --kilted, --own-transports, --own-file, --own-profile, --own-transports --wide
 
+import os
 import re
 import subprocess
 import sys
@@ -20,7 +21,8 @@ from clients_lab import CONTROL, robots
 from connectors_lab import SOURCED, need, spans, until, verdict
 
 ADVISED, PEER, MIXED = (it in sys.argv and not CONTROL for it in ("--advised", "--peer", "--mixed"))
-IS_LOCAL = not CONTROL and not MIXED
+WIDE = "--wide" in sys.argv and not CONTROL
+IS_LOCAL = not CONTROL and not MIXED and not WIDE
 RADIO = """ip link add radio type veth peer name air && ip link set air up && ip link set radio up
 ip address add 10.9.0.1/24 dev radio && ip route add default dev radio
 nft 'table ip lab { chain out { type filter hook output priority 0; oifname radio ip protocol udp counter; }; }'"""
@@ -44,6 +46,8 @@ for option, variable, text in [
 if "--own-transports" in sys.argv and not CONTROL:
     env["FASTDDS_BUILTIN_TRANSPORTS"] = "LARGE_DATA"
 rover.start_bridge(prefix=apart + SOURCED, env=env)
+if WIDE:
+    os.environ.update(env)
 program = rover.program()
 notes, heard = program.publisher("/notes"), program.subscriber("/n0/notes")
 lander.put("finding", "/notes", "theirs")
@@ -64,7 +68,12 @@ def passes() -> bool:
     return "note" in stored("/notes") and heard.texts == ["theirs"]
 
 
-holds = until(passes, 70)
+holds = until(lambda: passes() or rover.bridge.poll() is not None, 70)
+if WIDE or "--own-profile" in sys.argv and not CONTROL:
+    verdict(
+        rover.bridge.poll() == 1 and "/dev/shm (--ipc=host)" in rover.warnings().splitlines()[-1],
+        f"the bridge's exit status is {rover.bridge.poll()}; log: {rover.warnings()!r}",
+    )
 passes()
 counted = lambda: [int(it) for it in stored("/counts") if it != "hello"]
 until(lambda: time.sleep(0.5) or counted() == sent, 10)
@@ -73,6 +82,7 @@ on_radio = int(
 )
 verdict(
     holds
+    and rover.bridge.poll() is None
     and counted() == sent
     and (not IS_LOCAL or bool(on_radio) == PEER)
     and ("over UDP" in rover.warnings()) != ADVISED,
