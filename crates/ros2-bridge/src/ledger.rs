@@ -4,11 +4,13 @@
 //! Transient-local publishers offer their history to the next run of the bridge, and the [spool](crate::spool) offers its
 //! messages. So how far each has been saved is kept in a file.
 
+use std::collections::{BTreeSet, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rille_client::{Client, Error, Event, NewRecord, Start, Token};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::bridge::Bridge;
@@ -16,6 +18,7 @@ use crate::drops::Drops;
 use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Life, Position, Positions, PublisherId};
+use crate::reach::Reaches;
 use crate::routes::Route;
 use crate::state::StateFile;
 
@@ -23,6 +26,9 @@ use crate::state::StateFile;
 const SEARCH: Duration = Duration::from_secs(3);
 /// The pause before a node is asked again about a write.
 const RETRY: Duration = Duration::from_millis(200);
+
+/// The boot and the number of one of the node's own records.
+type Place = (u64, u64);
 
 pub struct Ledger<'a> {
     client: Client,
@@ -38,6 +44,16 @@ struct Entries {
     /// The turn of the last message that is saved.
     turn: u64,
     open: Option<Attempt>,
+    /// A log that has all up to this record has all that is saved.
+    #[serde(deserialize_with = "unless_missing")]
+    last_record: Option<Place>,
+    #[serde(deserialize_with = "unless_missing")]
+    reaches: Reaches,
+}
+
+/// The file of version 0.7.0 ends before such a field.
+fn unless_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(file: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(file).unwrap_or_default())
 }
 
 impl Entries {
@@ -121,6 +137,53 @@ impl<'a> Ledger<'a> {
         Ok(true)
     }
 
+    /// Whether the node's log proves that one of these payloads has never been saved. One with a gap or a break proves nothing.
+    pub async fn lacks_one(&self, payloads: &[Bytes]) -> Result<bool, Error> {
+        let Route { kind, topic, .. } = self.route;
+        if !self.route.has_backlog() {
+            return Ok(false);
+        }
+        let types = self.client.status().await?.types;
+        let max_bytes = types.iter().find(|it| it.name == *kind).map_or(0, |it| it.max_bytes);
+        // A larger one would have been dropped.
+        let mut lacking: HashSet<_> = payloads.iter().filter(|it| it.len() as u64 <= max_bytes).collect();
+        let (mut events, mut is_whole) = (self.client.replay([kind], Start::beginning()).await?, false);
+        while !lacking.is_empty()
+            && let Some(event) = events.next().await?
+        {
+            match event {
+                Event::Gap(place) if place.origin == self.me => return Ok(false),
+                Event::Record(record) if record.id.origin == self.me => {
+                    if record.follows_break || record.is_late {
+                        return Ok(false);
+                    }
+                    // A node that is being refilled may have only the start.
+                    is_whole |=
+                        self.entries.last_record.is_none_or(|it| it == (record.id.boot, record.id.seq));
+                    if record.key == *topic {
+                        lacking.remove(&record.payload);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(is_whole && !lacking.is_empty())
+    }
+
+    pub fn reaches(&self) -> &Reaches {
+        &self.entries.reaches
+    }
+
+    /// They are stored with the next write.
+    pub fn note_reaches(&mut self, reaches: &Reaches) {
+        let Entries { saved, reaches: noted, .. } = &mut self.entries;
+        if !noted.is_empty() {
+            let firsts: BTreeSet<_> = saved.iter().map(|it| it.life.first).collect();
+            noted.retain(|first, _| firsts.contains(first));
+        }
+        noted.extend(reaches);
+    }
+
     pub fn saved(&self) -> &Positions {
         &self.entries.saved
     }
@@ -159,11 +222,13 @@ impl<'a> Ledger<'a> {
                 .await?;
             receipts.next().await.unwrap_or_else(|| Err(Error::OutcomeUnknown("the node has stopped".into())))
         };
-        let outcome = write.await.map(drop);
+        let outcome = write.await;
+        let last = outcome.iter().flatten().last().map(|it| (it.id.boot, it.id.seq));
+        let outcome = outcome.map(drop);
         if let Err(Error::OutcomeUnknown(_)) = outcome {
             return if self.settle().await { Ok(()) } else { outcome };
         }
-        self.close(outcome.is_ok()).await;
+        self.close(last).await;
         outcome
     }
 
@@ -171,52 +236,54 @@ impl<'a> Ledger<'a> {
     async fn settle(&mut self) -> bool {
         let Some(attempt) = &self.entries.open else { return false };
         let drops = Drops::default();
-        let is_saved = loop {
-            match self.is_saved(attempt).await {
-                Ok(is_saved) => break is_saved,
+        let last = loop {
+            match self.last_if_saved(attempt).await {
+                Ok(last) => break last,
                 Err(cause) => drops.note_delay(&self.route.topic, "bridge", cause),
             }
             sleep(RETRY).await;
         };
-        self.close(is_saved).await;
-        is_saved
+        self.close(last).await;
+        last.is_some()
     }
 
-    async fn is_saved(&self, attempt: &Attempt) -> Result<bool, Error> {
+    async fn last_if_saved(&self, attempt: &Attempt) -> Result<Option<Place>, Error> {
         // A replay has only what is saved, and an empty batch waits for that.
         if let Err(cause @ Error::OutcomeUnknown(_)) = self.client.write_batch([]).await {
             return Err(cause);
         }
-        match self.has_first(attempt).await {
+        match self.search(attempt).await {
             // If the node has the type, the token is a former team's or the log is damaged. A repeat is better than a loss.
-            Err(_) => self.client.replay([&self.route.kind], Start::Now).await.map(|_| false),
+            Err(_) => self.client.replay([&self.route.kind], Start::Now).await.map(|_| None),
             answer => answer,
         }
     }
 
-    /// A batch is saved whole or not at all, so its first message stands for it.
-    async fn has_first(&self, attempt: &Attempt) -> Result<bool, Error> {
+    /// The node's last record, if it has the batch. That is saved whole or not at all, so its first message stands for it.
+    async fn search(&self, attempt: &Attempt) -> Result<Option<Place>, Error> {
         let key = latches::key(&self.route.topic, attempt.first_place);
         let start = Start::Token(Token::from_bytes(&attempt.after)?);
-        let mut events = self.client.replay([&self.route.kind], start).await?;
-        while let Some(event) = events.next().await? {
+        let (mut events, mut last) = (self.client.replay([&self.route.kind], start).await?, None);
+        // An error after the first message changes nothing.
+        while let Some(event) = events.next().await.or_else(|cause| last.map(|_| None).ok_or(cause))? {
             // A node that is being refilled gets its earlier boots' messages, which may have the same payload.
             if let Event::Record(record) = event
                 && record.id.origin == self.me
                 && attempt.boot.is_none_or(|boot| boot == record.id.boot)
-                && record.key == key
-                && crc32fast::hash(&record.payload) == attempt.first_checksum
+                && (last.is_some()
+                    || record.key == key && crc32fast::hash(&record.payload) == attempt.first_checksum)
             {
-                return Ok(true);
+                last = Some((record.id.boot, record.id.seq));
             }
         }
-        Ok(false)
+        Ok(last)
     }
 
-    async fn close(&mut self, is_saved: bool) {
-        if let Some(attempt) = self.entries.open.take().filter(|_| is_saved) {
+    /// The attempt is saved if there is a `last` record.
+    async fn close(&mut self, last: Option<Place>) {
+        if let Some(attempt) = self.entries.open.take().filter(|_| last.is_some()) {
             self.entries.saved.extend(attempt.positions);
-            self.entries.turn = attempt.turn;
+            (self.entries.turn, self.entries.last_record) = (attempt.turn, last);
         }
         self.store().await;
     }
@@ -225,5 +292,19 @@ impl<'a> Ledger<'a> {
         if let Some(file) = &self.file {
             file.store(&self.entries).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_of_version_0_7_0_opens() {
+        let mut saved = Positions::default();
+        saved.advance(Position { publisher: [1; 16], number: 4, place: None, life: Life::at(4, 40) });
+        let file = postcard::to_stdvec(&(saved, 9_u64, None::<Attempt>)).unwrap();
+        let entries: Entries = postcard::from_bytes(&file).unwrap();
+        assert_eq!((entries.saved.of([1; 16]), entries.turn, entries.last_record), (Some(4), 9, None));
     }
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crate::positions::{Life, Position, Positions, PublisherId};
 use crate::rcl::{Gid, Sample};
 
+#[derive(Clone)]
 pub struct Message {
     pub position: Position,
     /// Whether its publisher's numbers leave none out.
