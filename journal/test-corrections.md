@@ -783,13 +783,17 @@ after SIGTERM, `rille sub --cursor` repeats a line that a slow reader takes late
 **Needs a second reader.** In `test_a_damaged_copy_never_appears` a second asker had to be told `lost` after the origin's copy was damaged. It now gets the first asker's sound chunk while that is
 unpruned, and so the right file. It asks for a second damaged file instead, which nobody has fetched.
 
+## The bridge's histories, and its deafness
+
+**Needs a second reader.** `a_history_may_break_off_and_begin_again` pauses for 5,000 s again. Its helper now plays the node's log, which the bridge asks.
+`bridge-stays-deaf-on-localhost-range --own-profile` was open, and demanded that messages pass. It now demands that the bridge ends with an error that names the cure.
+
 ## Eased on the way to 0.8.0, and not yet restored
 
 A model that had written none of them read these.
 
 | test | how it is eased | what would restore it |
 | --- | --- | --- |
-| `a_history_may_break_off_and_begin_again` | Its pause fell from 5,000 s to 55 s. | The long pause as an open test. It has its row. |
 | The checker's `p2_logged` | It exempts a record's last 3 s and an eighth of its age, and after an origin's reboot any that lives under 240 s. | That margin only for records delivered after the reboot. |
 | `version-falls-after-many-lost-disks` | A subscription may miss the newer value. | The old scenario as a regression. |
 | The audit's fences | Any reboot excuses a higher fence, and then any revocation counts. | Demand unproven hardware, and the renewed fence. |

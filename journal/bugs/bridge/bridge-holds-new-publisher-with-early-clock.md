@@ -11,3 +11,5 @@
 **Cost.** Without marks, the history of a frozen publisher with a lease of over a minute is saved twice, and logged. A new publisher whose stamps fall into the old one's life waits 60 s then, where 0.7.0 waited 12.
 
 **Tests.** `bridge-holds-new-publisher-with-early-clock`, which failed twice of twice without the fix. `a_history_may_break_off_and_begin_again` had a listed publisher pause for 5,000 s, which demanded the hold. It now pauses for 55 s.
+
+[The node's log](bridge-saves-broken-history-twice.md) has replaced the 60 s.

@@ -21,3 +21,5 @@ A robot with its own `FASTDDS_ENVIRONMENT_FILE` no longer gets the turn, and nei
 
 **Test.** `bridge-stays-deaf-on-localhost-range`, which fails without the fix, also with `--mixed`. It counts the packets that reach the radio.
 By hand, a preloaded `set_listener` that blocks at its first call stood in for the spin. The bridge went on saving, and ended 3 s after SIGTERM. The real spin was not reproduced.
+
+[A later fix](bridge-stays-deaf-with-own-settings.md) has replaced the file and the error.

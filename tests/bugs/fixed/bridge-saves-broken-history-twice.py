@@ -20,9 +20,9 @@ from connectors_lab import HERE, End, Program, need, spans, verdict
 
 PAUSE = "--pause" in sys.argv
 TOTAL = 300 if PAUSE else 17_300
-STATE = Path(os.environ["XDG_STATE_HOME"])
 lander, rover = robots(2, [{"name": "/scans", "type": "finding", "qos": "transient-local"}])
 lander.node.stop()
+STATE = Path(os.environ["XDG_STATE_HOME"])
 stored = lambda: [int(text) for text in rover.stored("finding", "/scans")]
 (profile := rover.file.with_name("own.xml")).write_text(
     '<profiles xmlns="http://www.eprosima.com"><participant profile_name="same" is_default_profile="true">'
