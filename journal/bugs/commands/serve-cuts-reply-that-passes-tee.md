@@ -11,10 +11,11 @@ a filter of the program, and is waited for, unless an older process feeds it, as
 
 **Weighed and not built.** A fixed wait cuts a slow filter's output in silence, and delays each reply beside a job. A flag for "may not be whole" in the reply would be true of every job, so callers would ignore it.
 
-**Cost.** No reply comes if a job keeps the program's filter running, has a pipe as its input, or is another user's and keeps the output. A filter that reads a named pipe by its argument passes for a job.
+**Cost.** No reply comes if a job keeps the program's filter running, has a pipe as its input, or is another user's and keeps the output.
 
 **Test.** `serve-cuts-reply-that-passes-tee`, with three variants. All four fail on 6b5e05c5.
 
-**Still open.** A model tester had replies cut behind a named pipe: `serve-cuts-reply-behind-named-pipe`. In `slow <pipe | tee &` an older process feeds `tee`, and `awk … pipe &` has no such standard input.
-To follow a pipeline to its start, and to count a named pipe on any descriptor, cured both in a trial.
+**What the first fix missed.** A model tester had replies cut behind a named pipe: `serve-cuts-reply-behind-named-pipe`. In `slow <pipe | tee &` an older process feeds `tee`, and `awk … pipe &` has no such standard input.
+A pipeline is now followed to its start, and a named pipe counts on any descriptor that can read it. A review added those that can write too (`--both-ways`),
+and stopped comparing a named pipe's inode with those of other file systems. A process that has read a named pipe to its end, closed it and gone to sleep is a background job like any other.
 A here-document is a pipe too, so a job that has one holds the reply up. It looks like `>(x=$(cat); sleep 1; echo $x)`.

@@ -8,7 +8,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use procfs::process::{FDPermissions, FDTarget, Process, all_processes};
+use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rille_client::clock;
 use rille_types::MAX_RECORD_BYTES;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -90,18 +90,11 @@ impl Printed {
 /// Names a process that writes to the pipe `output`, and may be fed by a program that has exited. `None` if all are jobs.
 fn possible_filter(output: u64, is_early: bool) -> Option<String> {
     let processes: Vec<_> = all_processes().into_iter().flatten().flatten().filter_map(Writer::of).collect();
-    let writers = |pipe| processes.iter().filter(move |process| process.pipes.contains(&pipe));
-    let is_filter = |process: &&Writer| {
-        let input = std::fs::metadata(format!("/proc/{}/fd/0", process.age.1));
-        let stream = input.ok().filter(|it| it.file_type().is_fifo() || it.file_type().is_socket());
-        // In `job | tee &` the job starts first, and the program never writes to that pipe.
-        stream.is_some_and(|stream| !writers(stream.ino()).any(|feeder| feeder.age < process.age))
-            || is_early && !process.is_asleep
-    };
-    match writers(output).next() {
-        None => Some("another user's process".into()),
-        Some(_) => writers(output).find(is_filter).map(|process| format!("{:?}", process.name)),
+    let mut writers = processes.iter().filter(|process| process.pipes.contains(&output)).peekable();
+    if writers.peek().is_none() {
+        return Some("another user's process".into());
     }
+    writers.find(|process| process.may_be_fed(&processes, is_early)).map(|it| format!("{:?}", it.name))
 }
 
 struct Writer {
@@ -111,19 +104,38 @@ struct Writer {
     is_asleep: bool,
     /// The inodes of those that it can write to.
     pipes: Vec<u64>,
+    /// The inode of its standard input, if that is a pipe without a name.
+    input: Option<u64>,
+    /// The descriptors that may be a named pipe which it reads, or a socket as its standard input.
+    other_inputs: Vec<i32>,
 }
 
 impl Writer {
     fn of(process: Process) -> Option<Self> {
-        let stat = process.stat().ok()?;
-        let written = process.fd().ok()?.flatten().filter(|fd| fd.mode().contains(FDPermissions::WRITE));
-        let pipes =
-            written.filter_map(|fd| if let FDTarget::Pipe(inode) = fd.target { Some(inode) } else { None });
-        Some(Self {
-            name: stat.comm,
-            age: (stat.starttime, stat.pid),
-            is_asleep: stat.state == 'S',
-            pipes: pipes.collect(),
-        })
+        let Stat { comm: name, starttime, pid, state, .. } = process.stat().ok()?;
+        let (mut pipes, mut input, mut other_inputs) = (Vec::new(), None, Vec::new());
+        for fd in process.fd().ok()?.flatten() {
+            match fd.target {
+                FDTarget::Pipe(inode) if fd.mode().contains(FDPermissions::WRITE) => pipes.push(inode),
+                FDTarget::Pipe(inode) if fd.fd == 0 => input = Some(inode),
+                FDTarget::Socket(_) if fd.fd == 0 => other_inputs.push(fd.fd),
+                FDTarget::Path(_) if fd.mode().contains(FDPermissions::READ) => other_inputs.push(fd.fd),
+                _ => {}
+            }
+        }
+        Some(Self { name, age: (starttime, pid), is_asleep: state == 'S', pipes, input, other_inputs })
+    }
+
+    /// Whether the program may have written to it, or to an earlier stage of its pipeline.
+    fn may_be_fed(&self, all: &[Self], is_early: bool) -> bool {
+        let file = |fd| std::fs::metadata(format!("/proc/{}/fd/{fd}", self.age.1)).map(|it| it.file_type());
+        is_early && !self.is_asleep
+            || self.other_inputs.iter().flat_map(file).any(|it| it.is_fifo() || it.is_socket())
+            || self.input.is_some_and(|pipe| {
+                // In `job | tee &` the job starts first, and the program never writes to that pipe.
+                let mut stages =
+                    all.iter().filter(|it| it.age < self.age && it.pipes.contains(&pipe)).peekable();
+                stages.peek().is_none() || stages.any(|stage| stage.may_be_fed(all, is_early))
+            })
     }
 }
