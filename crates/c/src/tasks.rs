@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int};
 
 use rille_client::proto::task::State;
-use rille_client::{ClaimWatch, Ending, RevokeOutcome, Terms};
+use rille_client::{ClaimWatch, Client as RustClient, Ending, RevokeOutcome, Terms};
 
 use crate::arguments::{required, text};
 use crate::client::Client;
@@ -150,7 +150,7 @@ unsafe fn ask<A: Into<Answer>>(
     task: *const c_char,
     timeout_ms: i32,
     outcome: *mut *const Outcome,
-    call: impl AsyncFnOnce(&rille_client::Client, &str) -> rille_client::Result<A>,
+    call: impl AsyncFnOnce(&RustClient, &str) -> rille_client::Result<A>,
 ) -> Code {
     unsafe {
         give("outcome", outcome, |storage| {
@@ -184,7 +184,7 @@ pub unsafe extern "C" fn rille_claim(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe { ask(client, "claim", task, timeout_ms, outcome, async |client, task| client.claim(task).await) }
+    unsafe { ask(client, "claim", task, timeout_ms, outcome, RustClient::claim) }
 }
 
 /// Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that
@@ -196,9 +196,7 @@ pub unsafe extern "C" fn rille_release(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe {
-        ask(client, "release", task, timeout_ms, outcome, async |client, task| client.release(task).await)
-    }
+    unsafe { ask(client, "release", task, timeout_ms, outcome, RustClient::release) }
 }
 
 /// Like `rille_release`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
@@ -209,11 +207,7 @@ pub unsafe extern "C" fn rille_release_no_wait(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe {
-        ask(client, "release", task, timeout_ms, outcome, async |client, task| {
-            client.release_no_wait(task).await
-        })
-    }
+    unsafe { ask(client, "release", task, timeout_ms, outcome, RustClient::release_no_wait) }
 }
 
 /// Finishes a task for good. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again. Free the outcome with
@@ -225,9 +219,7 @@ pub unsafe extern "C" fn rille_complete(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe {
-        ask(client, "complete", task, timeout_ms, outcome, async |client, task| client.complete(task).await)
-    }
+    unsafe { ask(client, "complete", task, timeout_ms, outcome, RustClient::complete) }
 }
 
 /// Like `rille_complete`, but if `rille_held` lists the task, it gives `RILLE_SAVED` once the node has fsynced the request. Any thread.
@@ -238,11 +230,7 @@ pub unsafe extern "C" fn rille_complete_no_wait(
     timeout_ms: i32,
     outcome: *mut *const Outcome,
 ) -> Code {
-    unsafe {
-        ask(client, "complete", task, timeout_ms, outcome, async |client, task| {
-            client.complete_no_wait(task).await
-        })
-    }
+    unsafe { ask(client, "complete", task, timeout_ms, outcome, RustClient::complete_no_wait) }
 }
 
 /// Takes a task away from the node that has it, and with `reopen` also a completed one. It leaves alone a grant with a
