@@ -44,7 +44,7 @@ So a renewed value says how far it was raised, in a new variant that other value
 
 **Cost.** One round for each held task after a reboot, only on such machines. A `revoke` with the old number is then refused, and names the holder.
 
-**What is left.** A copy of a machine's memory has its kernel's boot too, and is the same run to everybody. A clone that loses its log between its takeover and its renewal keeps the old number.
+**What is left.** A copy of a machine's memory has its kernel's boot too, and is the same run to everybody. A clone that lost its log before its renewal kept the old number, [which is mended](bugs/claims/clone-keeps-number-after-lost-disk.md).
 
 ## The check
 

@@ -802,3 +802,8 @@ A model that had written none of them read these.
 
 `--swapped`, the tests of the new types of `rille init`, the newcomers' set-ups and `layout.rs` are as strict as before.
 The reader also found that the two cases of the version clock after a power cut are costs of the design, and not impossible. They are known issues again.
+
+## Fencing numbers after `rille resume --claims`
+
+Three tests of `claims/src/tests/copies.rs`, `a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word` and `known-10-double-grant-to-clone` demanded that a copy gets its original's number after the operator's word. They now demand [a higher one](bugs/claims/clone-keeps-number-after-lost-disk.md).
+The oracle and the checker allow "unknown" for a completion as for a release: after four revocations. Both changes need a second reader.

@@ -107,7 +107,7 @@ impl Claims {
         }
         self.propose_roster();
         // A claim before the takeover would make a copy's grant pass for this boot's.
-        if self.past.may_be_shared() || self.is_taking_over() {
+        if self.past.may_be_shared() || self.is_taking_over() || self.shared_fences.is_incomplete() {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();
@@ -182,7 +182,7 @@ impl Claims {
     fn confirm(&mut self, task: &str, goal: Goal) {
         self.note_view(task);
         self.endings.stir(task);
-        self.shared_fences.forget(task);
+        self.woken |= self.shared_fences.forget(task);
         let value = self.tasks.get(task).chosen_value();
         if value.owner == Owner::Holder(self.config.me) {
             self.calls.confirmed.insert(task.into(), value.fence);

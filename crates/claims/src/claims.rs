@@ -202,6 +202,7 @@ impl Claims {
             self.calls.stir_all();
         }
         self.finish_takeover();
+        self.complete_shared_fences();
         self.accept_intents();
         self.advance_calls();
         self.advance_succession();
@@ -350,8 +351,8 @@ impl Claims {
             // A claim that a crash has cut off may have been granted, which `held` must then show.
             let is_cut_off =
                 || self.tasks.get(task).open_ballot().is_some_and(|it| it.node == self.config.me);
-            let may_be_mine =
-                self.view(task).state == TaskState::Unconfirmed || just_recovered && is_cut_off();
+            let may_be_mine = self.view(task).state == TaskState::Unconfirmed
+                || just_recovered && (is_cut_off() || self.shared_fences.of(task) > 0);
             if may_be_mine && !self.calls.jobs.contains_key(task) {
                 self.calls.push(task.clone(), Job::new(Goal::Confirm, None));
             }

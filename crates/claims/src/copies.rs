@@ -75,6 +75,8 @@ impl Claims {
     pub(crate) fn hear_generation(&mut self, node: NodeId, generation: Generation) {
         if self.generations.learn(node, generation) && node == self.config.me {
             self.note_unknown_run(self.last_run_may_go_on());
+            let is_renewing = self.generations.fingerprints(node).any(|it| it.has(Fingerprint::RENEWING));
+            self.expect_shared_fences(is_renewing);
         }
     }
 
@@ -97,7 +99,10 @@ impl Claims {
             return;
         }
         let known = || self.generations.fingerprints(self.config.me);
-        let merged = self.config.fingerprint.keeping(known());
+        let mut merged = self.config.fingerprint.keeping(known());
+        if !merged.is_empty() && !self.shared_fences.is_empty() {
+            merged.insert(Fingerprint::RENEWING, 0);
+        }
         let has_changed = !merged.is_empty() && !known().eq([&merged]);
         if self.own_grants.as_mut().is_some_and(OwnGrants::begin_takeover) || has_changed {
             self.start_generation(merged);

@@ -37,6 +37,8 @@ impl Fingerprint {
     pub const VIRTUAL: u8 = 15;
     /// Present if a process that has started from the same path may still be running.
     pub const PATH_IN_USE: u8 = 16;
+    /// Present in what a node tells the team while it has grants to renew, so that its next disk inherits that duty.
+    pub(crate) const RENEWING: u8 = 17;
     /// The serial numbers of the board and its processor.
     const BOARD: [u8; 5] = [3, 4, 5, 8, 9];
 
@@ -130,7 +132,7 @@ impl Fingerprint {
         shared.into_iter().any(|hash| is_trusted(self, hash) && is_trusted(other, hash))
     }
 
-    fn has(&self, source: u8) -> bool {
+    pub(crate) fn has(&self, source: u8) -> bool {
         !self.values(source).is_empty()
     }
 

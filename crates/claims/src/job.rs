@@ -94,12 +94,12 @@ pub struct Job {
     round: Option<Round>,
     patience: Option<Patience>,
     rounds_started: u32,
-    /// The grant to this node that one of its rounds has found.
+    /// The first fencing number of the grant to this node that one of its rounds has found.
     held: Option<u64>,
     /// One of its rounds has proposed a change, which teammates may carry through without this node.
     pub has_proposed: bool,
     /// The grant that one of its rounds proposed to take away. It takes away no later one.
-    taken: Option<(NodeId, u64)>,
+    taken: Option<Value>,
 }
 
 impl Job {
@@ -130,7 +130,7 @@ impl Job {
             needs_majority: self.needs_majority,
             held: self.held,
             has_proposed: self.has_proposed,
-            taken: self.taken,
+            taken: self.taken.take(),
             ..Self::new(self.goal, self.call)
         };
     }
@@ -252,11 +252,11 @@ impl Job {
                 round.value = Some(next.clone());
                 self.least_ballot = Some(Some(ballot));
                 self.has_proposed |= next != base;
-                self.held = base.grant_of(me).or(self.held);
+                self.held = base.grant_of(me).map(|_| base.first_fence()).or(self.held);
                 // A retired node's tasks are free already.
                 let is_free = matches!(base.owner, Owner::Holder(holder) if context.retired.contains(holder));
                 if matches!(self.goal, Goal::Revoke(_)) && next != base && !is_free {
-                    self.taken = base.node().map(|node| (node, base.fence));
+                    self.taken = Some(base);
                 }
                 Some(Step::Say(Fact::Accepted(Proposal { ballot, value: next })))
             }
@@ -316,7 +316,7 @@ impl Job {
 
     fn may_take(&self, terms: Revocation, value: &Value) -> bool {
         terms.fence.is_none_or(|fence| value.fence == fence)
-            && self.taken.is_none_or(|(_, fence)| value.first_fence() <= fence)
+            && self.taken.as_ref().is_none_or(|taken| value.first_fence() <= taken.fence)
     }
 
     /// The answer, given a fresh value that the goal leaves alone. `None` while its holder's retirement is open, or this node may hold nothing yet.
@@ -324,15 +324,18 @@ impl Job {
         let me = context.config.me;
         // A grant that has been completed or renewed in the meantime has not been taken away.
         let taken =
-            self.taken.filter(|&(_, fence)| value.owner == Owner::Nobody || value.first_fence() > fence);
-        if let Some((from, fence)) = taken {
-            return Some(match value.ender(fence) {
-                Ender::Revoker(node) if node == me => Outcome::Revoked { from, fence },
+            self.taken.as_ref().filter(|it| value.owner == Owner::Nobody || value.first_fence() > it.fence);
+        if let Some((taken, from)) = taken.and_then(|it| Some((it, it.node()?))) {
+            return Some(match value.ender(taken.first_fence()) {
+                Ender::Revoker(node) | Ender::Reopener(node) if node == me => {
+                    Outcome::Revoked { from, fence: taken.fence }
+                }
                 // Another call has freed the task during this one.
-                Ender::Revoker(_) | Ender::Holder => Outcome::Done,
+                Ender::Revoker(_) | Ender::Reopener(_) | Ender::Holder => Outcome::Done,
                 Ender::Forgotten => Outcome::Unknown,
             });
         }
+        let ender = self.held.map(|fence| value.ender(fence));
         Some(match (self.goal, value.owner.clone()) {
             (Goal::NextRoster, _) => return None,
             (_, Owner::Holder(holder)) if holder == me && !context.may_hold => return None,
@@ -340,14 +343,12 @@ impl Job {
             (Goal::Claim, Owner::Holder(holder)) if holder == me => Outcome::Granted { fence: value.fence },
             (Goal::Claim | Goal::Revoke(_), Owner::Holder(holder)) => Outcome::Refused { holder },
             (Goal::Complete, Owner::Finisher(by)) if by == me => Outcome::Done,
+            (Goal::Complete, _) if matches!(ender, Some(Ender::Reopener(_))) => Outcome::Done,
+            (Goal::Release | Goal::Complete, _) if ender == Some(Ender::Forgotten) => Outcome::Unknown,
             (Goal::Claim | Goal::Complete | Goal::Revoke(_), Owner::Finisher(by)) => {
                 Outcome::AlreadyCompleted { by }
             }
-            (Goal::Release, _) => match self.held.map(|fence| value.ender(fence)) {
-                Some(Ender::Holder) => Outcome::Done,
-                Some(Ender::Forgotten) => Outcome::Unknown,
-                Some(Ender::Revoker(_)) | None => Outcome::NotHolder,
-            },
+            (Goal::Release, _) if ender == Some(Ender::Holder) => Outcome::Done,
             (Goal::Revoke(_), _) => Outcome::Done,
             _ => Outcome::NotHolder,
         })

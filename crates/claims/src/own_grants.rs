@@ -48,15 +48,8 @@ impl Claims {
     /// Starts to watch for foreign grants, unless this boot can show that the last one has ended, and that one had taken over.
     pub(crate) fn watch_grants(&mut self) {
         let may_be_copy = self.last_run_may_go_on();
-        // A round that is open may have been this disk's.
-        let mut possible = BTreeMap::new();
-        for (task, register) in self.tasks.iter().filter(|_| may_be_copy) {
-            let value = register.accepted_value();
-            let next = || value.fence.max(self.shared_fences.of(task)).saturating_add(1);
-            let fence = register.open_ballot().map(|_| next()).or(value.grant_of(self.config.me));
-            possible.extend(fence.map(|fence| (task.clone(), fence)));
-        }
-        possible.iter().for_each(|(task, fence)| self.shared_fences.raise(task, *fence));
+        let possible = if may_be_copy { self.note_shared_fences() } else { BTreeMap::new() };
+        self.expect_shared_fences(self.shared_fences.is_incomplete());
         if self.own_grants.is_none() && may_be_copy {
             self.expect_only(possible);
         }

@@ -137,7 +137,8 @@ impl Claims {
         if was_waiting {
             (self.has_ruled_out_copy, self.woken, self.own_grants) = (true, true, None);
             self.outputs.push_back(Key::Asked.remove());
-            self.shared_fences.clear();
+            // The word may be mistaken, and the fencing numbers must guard the work even then.
+            self.expect_shared_fences(true);
             self.calls.stir_all();
         }
         was_waiting

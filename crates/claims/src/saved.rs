@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use crate::own_grants::OwnGrants;
 use crate::peers::Head;
 use crate::register::Register;
-use crate::renewals::SharedFences;
 use crate::roster::Roster;
 use crate::wire::{decode, encode};
 use crate::{Claims, Output, SNAPSHOT_SPACING};
@@ -108,7 +107,7 @@ impl Claims {
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
             Key::Ending(task) => self.endings.restore(task, decode(value)?),
-            Key::SharedFences => self.shared_fences = SharedFences::restore(decode(value)?),
+            Key::SharedFences => self.shared_fences = decode(value)?,
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }

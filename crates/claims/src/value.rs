@@ -26,8 +26,15 @@ pub struct Value {
     pub fence: u64,
     /// How far renewals have raised that during the present grant, or the completed one.
     raised_by: u64,
-    /// The last grants that have been taken away, oldest first, each with the node that has done it.
-    revocations: Vec<(u64, NodeId)>,
+    /// The last grants that have been taken away, oldest first.
+    revocations: Vec<Revoked>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Revoked {
+    first_fence: u64,
+    by: NodeId,
+    was_completed: bool,
 }
 
 /// Who has ended a grant.
@@ -36,6 +43,8 @@ pub enum Ender {
     /// Its holder, or that one's retirement.
     Holder,
     Revoker(NodeId),
+    /// Its holder has completed it, and this node has reopened the task.
+    Reopener(NodeId),
     Forgotten,
 }
 
@@ -67,14 +76,17 @@ impl Value {
 
     pub fn revoked_by(&self, node: NodeId) -> Self {
         let kept = &self.revocations[self.revocations.len().saturating_sub(MOST_REVOCATIONS - 1)..];
-        Self { revocations: [kept, &[(self.fence, node)]].concat(), ..Self::free(self.fence) }
+        let was_completed = matches!(self.owner, Owner::Finisher(_));
+        let revoked = Revoked { first_fence: self.first_fence(), by: node, was_completed };
+        Self { revocations: [kept, &[revoked]].concat(), ..Self::free(self.fence) }
     }
 
-    /// Who has ended the grant with this fencing number, which must have ended.
+    /// Who has ended the grant with this first fencing number, which must have ended.
     pub fn ender(&self, fence: u64) -> Ender {
-        match self.revocations.iter().find(|(revoked, _)| *revoked == fence) {
-            Some(&(_, node)) => Ender::Revoker(node),
-            None if self.revocations.len() >= MOST_REVOCATIONS && self.revocations[0].0 > fence => {
+        match self.revocations.iter().find(|it| it.first_fence == fence) {
+            Some(it) if it.was_completed => Ender::Reopener(it.by),
+            Some(it) => Ender::Revoker(it.by),
+            None if self.revocations.len() >= MOST_REVOCATIONS && self.revocations[0].first_fence > fence => {
                 Ender::Forgotten
             }
             None => Ender::Holder,
@@ -103,7 +115,7 @@ impl Value {
     }
 }
 
-/// Up to 0.6.0 a value had no revocations, and one without any is encoded as it was then.
+/// A value takes the first of these that can hold it. Up to 0.6.0 there were four, and 0.7.0 had five.
 #[derive(Serialize, Deserialize)]
 enum EncodedOwner {
     Nobody,
@@ -111,14 +123,19 @@ enum EncodedOwner {
     Finisher(NodeId),
     Roster(Box<Roster>),
     AfterRevocations(Vec<(u64, NodeId)>, Owner),
-    Renewed(u64, Vec<(u64, NodeId)>, Owner),
+    Full(u64, Vec<Revoked>, Owner),
 }
 
 impl From<Value> for (EncodedOwner, u64) {
     fn from(Value { owner, fence, raised_by, revocations }: Value) -> Self {
         let encoded = match owner {
-            owner if raised_by > 0 => EncodedOwner::Renewed(raised_by, revocations, owner),
-            owner if !revocations.is_empty() => EncodedOwner::AfterRevocations(revocations, owner),
+            owner if raised_by > 0 || revocations.iter().any(|it| it.was_completed) => {
+                EncodedOwner::Full(raised_by, revocations, owner)
+            }
+            owner if !revocations.is_empty() => EncodedOwner::AfterRevocations(
+                revocations.iter().map(|it| (it.first_fence, it.by)).collect(),
+                owner,
+            ),
             Owner::Nobody => EncodedOwner::Nobody,
             Owner::Holder(node) => EncodedOwner::Holder(node),
             Owner::Finisher(node) => EncodedOwner::Finisher(node),
@@ -132,9 +149,14 @@ impl From<(EncodedOwner, u64)> for Value {
     fn from((encoded, fence): (EncodedOwner, u64)) -> Self {
         let owner = match encoded {
             EncodedOwner::AfterRevocations(revocations, owner) => {
-                return Self { owner, revocations, ..Self::free(fence) };
+                let revoked = |(first_fence, by)| Revoked { first_fence, by, was_completed: false };
+                return Self {
+                    owner,
+                    revocations: revocations.into_iter().map(revoked).collect(),
+                    ..Self::free(fence)
+                };
             }
-            EncodedOwner::Renewed(raised_by, revocations, owner) => {
+            EncodedOwner::Full(raised_by, revocations, owner) => {
                 return Self { owner, fence, raised_by, revocations };
             }
             EncodedOwner::Nobody => Owner::Nobody,

@@ -53,6 +53,8 @@ problems = clone.status()["problems"]
 clone.call("resume", "--claims")
 resumed = clone.ask("claim", "site-7", timeout=60)
 lab.verdict(
-    "granted" not in answers and "resume --claims" in str(problems) and resumed == first,
+    "granted" not in answers
+    and "resume --claims" in str(problems)
+    and resumed.get("fence", 0) > first["fence"],
     f"the first robot is answered {first}, and the second {answers}; it says {problems}, and after the word {resumed}",
 )

@@ -263,8 +263,10 @@ impl Claims {
             }
             (Request::Claim(_), Outcome::Refused { .. }) => {}
             (_, Outcome::Retired | Outcome::Unknown) if self.retiring.contains(node) => {}
-            (Request::Release(title) | Request::Revoke(title, _), Outcome::Unknown)
-                if self.revocations_beside(index, &title) >= rille_claims::MOST_REVOCATIONS => {}
+            (
+                Request::Release(title) | Request::Complete(title) | Request::Revoke(title, _),
+                Outcome::Unknown,
+            ) if self.revocations_beside(index, &title) >= rille_claims::MOST_REVOCATIONS => {}
             (request, outcome) => objections.push(format!("asked {request:?} and was answered {outcome:?}")),
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));

@@ -35,6 +35,13 @@ fn start(world: &mut World, disk: Option<Disk>, hashes: &[(u8, u32)]) {
     world.lose_past(D, group([D]));
 }
 
+/// The last answer to `D`, which must be a grant above the first.
+fn renewed(world: &World) -> Outcome {
+    let answer = world.answers[D.index()].clone();
+    assert!(matches!(answer, Some(Outcome::Granted { fence: 2.. })), "{answer:?}");
+    answer.unwrap()
+}
+
 fn blank() -> Disk {
     Disk::default().showing(DiskState::Behind)
 }
@@ -57,8 +64,10 @@ fn a_copy_neither_votes_nor_answers_until_the_operators_word() {
         assert!(world.tell(D, Claims::rule_out_copy));
         world.settle(team);
         assert_eq!(world.answers[D.index()], Some(GRANTED));
+        call(world, D, claim());
+        let granted = renewed(world);
         start(world, None, place);
-        assert_eq!(call(world, D, claim()), GRANTED);
+        assert_eq!(call(world, D, claim()), granted);
 
         // The original turns up after all.
         start(world, Some(disks[1].clone()), &HOME);
@@ -172,7 +181,7 @@ fn hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original() {
         }
         assert!(world.claims(D).votes() && world.tell(D, Claims::rule_out_copy));
         world.settle(world.team());
-        assert_eq!(world.answers[D.index()], Some(GRANTED));
+        renewed(world);
     }
 }
 
@@ -220,7 +229,29 @@ fn a_clone_is_not_given_what_its_original_was_granted_after_the_cloning() {
         }
         assert!(world.tell(D, Claims::rule_out_copy));
         world.settle(world.team());
-        assert_eq!(world.answers[D.index()], Some(GRANTED));
+        renewed(world);
+    }
+}
+
+#[test]
+fn neither_a_lost_disk_nor_an_operators_word_gives_a_clone_its_originals_number() {
+    for trips in 0..12 {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &guest(1));
+        assert_eq!(call(world, D, claim()), GRANTED);
+        start(world, None, &guest(2));
+        for _ in 0..trips {
+            world.trip(world.team());
+        }
+        start(world, Some(blank()), &guest(2));
+        world.settle(world.team());
+        world.tell(D, Claims::rule_out_copy);
+        start(world, None, &guest(2));
+        call(world, D, claim());
+        let answer = renewed(world);
+        // The duty has ended with the renewal.
+        start(world, Some(blank()), &guest(2));
+        assert_eq!(call(world, D, claim()), answer);
     }
 }
 

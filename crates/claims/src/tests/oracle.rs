@@ -122,13 +122,6 @@ impl Oracle {
         }
     }
 
-    /// The node has had a disk fault, or an operator's word that no copy runs.
-    pub fn excuse_renewals(&mut self, node: NodeId) {
-        for task in self.tasks.values_mut() {
-            task.must_renew.remove(node);
-        }
-    }
-
     /// From now on the call may take effect.
     fn give_turn(&mut self, number: u64) {
         let call = self.calls.get_mut(&number).expect("an open call");
@@ -226,7 +219,7 @@ impl Task {
             (Request::Claim(name), &Outcome::Granted { fence }) => {
                 return self.grant(call, name, fence, leaving);
             }
-            (Request::Release(_) | Request::Revoke(..), Outcome::Unknown) => {
+            (Request::Release(_) | Request::Complete(_) | Request::Revoke(..), Outcome::Unknown) => {
                 return require(self.revocations_asked >= crate::MOST_REVOCATIONS, "a needless doubt");
             }
             (Request::Revoke(name, terms), outcome) => {

@@ -5,7 +5,10 @@ use rand_pcg::Pcg64;
 use rille_types::{BootId, NodeId, NodeSet, Time};
 
 use super::world::{Disk, World};
-use crate::{Claims, Config, DiskState, Obstacle, Outcome, Output, Request, Revocation, TaskState, TaskView};
+use crate::{
+    Claims, Config, DiskState, MOST_REVOCATIONS, Obstacle, Outcome, Output, Request, Revocation, TaskState,
+    TaskView,
+};
 
 pub const A: NodeId = NodeId(0);
 pub const B: NodeId = NodeId(1);
@@ -448,7 +451,6 @@ fn of_calls_that_race_to_end_a_grant_exactly_one_is_told_that_it_has() {
 }
 
 #[test]
-#[should_panic(expected = "left: (Some(NotHolder)")]
 fn a_completion_that_is_reopened_before_its_answer_is_done() {
     for is_heard in [true, false] {
         let (world, others) = (&mut World::settled(3, 1, None), group([B, C]));
@@ -461,6 +463,27 @@ fn a_completion_that_is_reopened_before_its_answer_is_done() {
         assert_eq!(call_within(world, others, B, reopen), Some(Outcome::Revoked { from: A, fence: 1 }));
         world.settle(world.team());
         let expected = if is_heard { Outcome::Done } else { Outcome::NotHolder };
+        assert_eq!((&world.answers[A.index()], &world.verdict), (&Some(expected), &Ok(())));
+    }
+}
+
+#[test]
+fn a_completion_that_is_overtaken_is_done_whoever_completes_next_or_is_unknown_once_forgotten() {
+    let complete = || Request::Complete("task-17".into());
+    for (reopenings, expected) in
+        [(MOST_REVOCATIONS, Outcome::Done), (MOST_REVOCATIONS + 1, Outcome::Unknown)]
+    {
+        let (world, others) = (&mut World::settled(3, 1, None), group([B, C]));
+        assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+        world.ask(A, complete());
+        (0..3).for_each(|_| assert!(world.trip(world.team())));
+        for _ in 0..reopenings {
+            let reopen = Request::Revoke("task-17".into(), Revocation { fence: None, reopen: true });
+            assert!(matches!(call_within(world, others, B, reopen), Some(Outcome::Revoked { .. })));
+            assert!(matches!(call_within(world, others, C, claim()), Some(Outcome::Granted { .. })));
+            assert_eq!(call_within(world, others, C, complete()), Some(Outcome::Done));
+        }
+        world.settle(world.team());
         assert_eq!((&world.answers[A.index()], &world.verdict), (&Some(expected), &Ok(())));
     }
 }

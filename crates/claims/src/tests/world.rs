@@ -171,9 +171,10 @@ impl World {
 
     /// An operator's word to a running node.
     pub fn tell<T>(&mut self, node: NodeId, word: fn(&mut Claims) -> T) -> T {
+        let may_be_copy = self.claims(node).may_be_copy();
         let answer = word(self.machine_mut(node).claims.as_mut().expect("the node is up"));
-        if self.claims(node).has_ruled_out_copy() {
-            self.oracle.excuse_renewals(node);
+        if may_be_copy && !self.claims(node).may_be_copy() {
+            self.oracle.may_be_copy(node);
         }
         self.run(node);
         answer
@@ -267,7 +268,6 @@ impl World {
     pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
         self.crash(node);
         self.machine_mut(node).disk = disk;
-        self.oracle.excuse_renewals(node);
         self.faulted |= NodeSet::of(node) - self.voteless;
         self.recovering_from_fault |= NodeSet::of(node) - self.voteless;
     }
