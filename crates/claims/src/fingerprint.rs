@@ -55,15 +55,10 @@ impl Fingerprint {
     /// The sources in which the two differ.
     pub fn differences(&self, other: &Self) -> BTreeSet<u8> {
         let may_swap_parts = self.witnessed_parts(other) >= 2;
-        let differs = |&source: &u8| {
-            let (mine, theirs) = (self.values(source), other.values(source));
-            match source {
-                Self::NETWORK_CARDS if may_swap_parts => false,
-                Self::NETWORK_CARDS | Self::DISKS if !may_swap_parts => {
-                    !mine.is_subset(&theirs) && !theirs.is_subset(&mine)
-                }
-                _ => source < Self::DOUBTED && mine.is_disjoint(&theirs),
-            }
+        let differs = |&source: &u8| match source {
+            Self::NETWORK_CARDS if may_swap_parts => false,
+            Self::NETWORK_CARDS | Self::DISKS if !may_swap_parts => self.has_replaced(other, source),
+            _ => source < Self::DOUBTED && self.values(source).is_disjoint(&other.values(source)),
         };
         let mut differences: BTreeSet<_> =
             (&self.sources() & &other.sources()).into_iter().filter(differs).collect();
@@ -110,11 +105,16 @@ impl Fingerprint {
     }
 
     /// A board's maker may have given all its boards one number that looks real, so only a disk is enough by itself.
-    /// Nothing is enough if all cards are others: a swap looks just like a second board whose serial numbers are counterfeit.
+    /// Nothing is enough if a card has been replaced: that looks just like a second board whose serial numbers are counterfeit.
     fn shows_same_hardware(&self, other: &Self) -> bool {
-        let [mine, theirs] = [self, other].map(|it| it.values(Self::NETWORK_CARDS));
-        let has_other_cards = !mine.is_empty() && !theirs.is_empty() && mine.is_disjoint(&theirs);
-        !has_other_cards && (self.has_witness(other, Self::DISKS) || self.witnessed_parts(other) >= 2)
+        !self.has_replaced(other, Self::NETWORK_CARDS)
+            && (self.has_witness(other, Self::DISKS) || self.witnessed_parts(other) >= 2)
+    }
+
+    /// Whether each has a value that the other lacks, whatever else they share.
+    fn has_replaced(&self, other: &Self, source: u8) -> bool {
+        let (mine, theirs) = (self.values(source), other.values(source));
+        !mine.is_subset(&theirs) && !theirs.is_subset(&mine)
     }
 
     /// How many of the board, the disks and the cards have a witness.

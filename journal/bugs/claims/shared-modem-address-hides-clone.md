@@ -13,6 +13,7 @@ And a boot forgot a card that it had not seen, if it saw another.
 - Two witnesses outweigh a swapped card. Nothing outweighs another board or a wholly other disk.
 - If all cards are others, witnesses prove nothing. An independent test found that two boards with one serial number and one CID shared a task and its fencing number, though 0.7.0 had told them apart by their cards (`--counterfeit`).
   Now such a boot is like a virtual machine's: it [renews](../../endings-and-renewals.md) the tasks that its disk held, and waits if its node has others. So swapping a robot's only card raises its fencing numbers.
+- That rule asked for *all* cards to be others, so a shared modem brought the find back (`shared-modem-hides-counterfeit-clone`). One replaced card is now enough, as for a difference.
 
 **Weighed and not built.** A list of known shared addresses is never complete. Counting any two shared values fails for a USB bridge beside a modem.
 Letting the board alone outweigh a card would have made a clone of two boards with one placeholder, which 0.7.0 told apart.

@@ -438,6 +438,19 @@ fn a_card_that_is_swapped_or_found_late_needs_no_operator() {
     }
 }
 
+#[test]
+fn a_shared_card_beside_a_replaced_one_does_not_give_a_clone_its_originals_number() {
+    let board_and_disk = [(8, 31), (Fingerprint::DISKS, 30)];
+    for shared in [vec![(Fingerprint::DOUBTED, 40)], vec![]] {
+        let more = [&board_and_disk[..], &[(Fingerprint::NETWORK_CARDS, 40)], &shared].concat();
+        let world = &mut World::settled(4, 1, None);
+        for (kernel_boot, card, fence) in [(1, 41, 1), (2, 41, 1), (3, 42, 2)] {
+            start(world, None, &with_cards(kernel_boot, &[card], &more));
+            assert_eq!(call(world, D, claim()), Outcome::Granted { fence });
+        }
+    }
+}
+
 /// Five voters with a virtual machine `D`, and its clone, which is off.
 fn team_with_clone() -> (World, Machine) {
     let mut world = World::settled(5, 1, None);
