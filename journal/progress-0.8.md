@@ -20,7 +20,7 @@ These are worse than in 0.7.0, and come first:
 
 | patch in `patches/` | state |
 | --- | --- |
-| `serve-named-pipe`, `value-twice-after-read-error` | Each cures its open test. Neither has had an independent test, and the core's tests have not run on them. |
+| `value-twice-after-read-error` | It cures its open test. It has had no independent test, and the core's tests have not run on it. |
 
 ## What the checks lack
 
