@@ -9,10 +9,10 @@
 use std::ops::RangeInclusive;
 
 use rille_types::{NodeId, TypeId, Version};
-use rille_wire::Scope;
 pub use rille_wire::key::{deleted_key, plain_key, tombstone_key};
+use rille_wire::{Listed, Scope};
 
-use super::tree::{ids_in, ids_of_key, is_tombstone, origin_of};
+use super::tree::{Coverage, ids_in, ids_of_key, is_tombstone, origin_of};
 use crate::Store;
 use crate::deltas::payload::Payload;
 use crate::record::Content;
@@ -66,9 +66,12 @@ impl Store {
         found.filter(|(_, rank)| !hider.is_some_and(|it| it.hides(*rank))).map(|(entry, _)| entry)
     }
 
-    /// An entry or an early value that the tombstone with this id in a neighbour's tree would remove.
+    /// An entry or an early value that the tombstone with this id in a neighbour's tree would hide, or be the [conflict](super::conflicts) of.
     pub fn deleted_by(&self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
-        self.with_ids(kind, ids_of_key(id)).find(|entry| entry.version < version)
+        let is_later = |entry: &Current| {
+            entry.version.time() < version.time() && self[entry.run].name.origin != origin_of(id)
+        };
+        self.with_ids(kind, ids_of_key(id)).find(|entry| entry.version < version || is_later(entry))
     }
 
     /// Whether any tombstone in a bucket of the tree could remove one.
@@ -80,11 +83,13 @@ impl Store {
         self.tree(kind, Scope::All).within(ids.clone()).chain(self.early.within(kind, ids))
     }
 
-    /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it replaces an entry here. That entry gives its key.
+    /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it [bears on](Self::deleted_by) an entry here. That entry gives its key.
     /// Like an own deletion, it may take some of the last room.
     pub fn copy_tombstone(&mut self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
         let is_valid = is_tombstone(id) && self.schema.team.everyone().contains(origin_of(id));
-        let deleted = self.deleted_by(kind, id, version)?;
+        let listed = Listed { id, version, checksum: [0; 2], is_passed: false };
+        let is_lacking = self.tree(kind, Scope::All).coverage(&listed) == Coverage::Lacking;
+        let deleted = self.deleted_by(kind, id, version).filter(|_| is_lacking)?;
         let fits = self.disk_room() > self.room_kept_from_deletion();
         let key = tombstone_key(plain_key(&(is_valid && fits).then(|| self.fetch(deleted))??.key));
         let content = Content { key, version: version.number(), payload: Payload::plain(Default::default()) };

@@ -1,6 +1,6 @@
 //! What a node still takes once a neighbour's `latest` values have filled it, and what its reads say.
 
-use rille_core::Keys;
+use rille_core::{Conflict, Keys};
 use rille_types::{TypeDef, TypeId, Urgency};
 
 use crate::team::*;
@@ -50,6 +50,33 @@ fn a_full_node_takes_the_deletions_of_its_keys_behind_those_of_others() {
         team.run(seconds);
         let stale = held[..20].iter().filter(|key| team.get(1, LATEST, key).is_some()).count();
         assert_eq!(stale, 0, "{rate_bps} {}", unknown.len());
+    }
+}
+
+#[test]
+fn a_full_node_reports_a_later_deletion_that_has_missed_a_fault() {
+    let mut team = Script::new(3, BUDGET);
+    team.team.disk_budget = Some(256 << 20);
+    [0, 2].into_iter().for_each(|node| team.restart(node));
+    team.run(3);
+    team.group(&[0, 1]);
+    team.replace_disk(0, team.disks[0].copy_files());
+    team.run(5);
+    let held = write_keys(&mut team, "cell", 700, 5700);
+    let unknown = write_keys(&mut team, "other", 300, 100);
+    team.run(30);
+    assert!(team.get(1, LATEST, &held[19]).is_some() && team.get(1, LATEST, &unknown[0]).is_none());
+    team.wall_ms += 60_000;
+    team.write(2, LATEST, "large", &[7; 400_000]);
+    for key in unknown.iter().chain(&held[..20]) {
+        team.nodes[2].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
+    }
+    team.run(1);
+    team.group(&[1, 2]);
+    team.run(20);
+    for key in &held[..20] {
+        let values = team.read(1, LATEST, Keys::One(key.clone()));
+        assert!(matches!(values.conflicts[..], [Conflict::Deletion(_)]), "{key}: {:?}", values.conflicts);
     }
 }
 
