@@ -140,7 +140,7 @@ impl Store {
 
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
         table::drop_undecodable(&mut self.log);
-        self.wall_ms = wall_ms;
+        (self.wall_ms, self.versions.wall_read_at) = (wall_ms, self.now);
         self.review_bound(wall_ms);
         table::save(&mut self.log, &[table::CLOCK], &self.clock.saved());
         self.versions.save(&mut self.log, self.me);

@@ -14,6 +14,7 @@ pub const IDENTITY: u8 = b'I';
 /// Present while the node is catching up, with the numbers of the types that it has regained.
 pub const BEHIND: u8 = b'B';
 /// The [`Standing`](super::Standing), and the highest bulk `latest` version that this node has given out.
+/// With a node and a name: a hold that has ended.
 pub const STANDING: u8 = b'e';
 /// The [hold](super::values::hold), if it must last through a restart.
 pub const HOLD: u8 = b'h';

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rille_store::values::clock::Stamp;
 use rille_store::{Section, Stage, Store, refined};
 use rille_types::{NodeId, Time, TypeId};
 use rille_wire::intervals::Class;
@@ -227,7 +228,9 @@ impl Urgent {
         for (kind, key, first) in
             slots.map(|((kind, key, _), first, _)| (kind, key.to_owned(), first)).collect::<Vec<_>>()
         {
-            let version = store.restamp_urgent(kind, &key, first, self.hold.was_misled).version;
+            let Some(Stamp { version, .. }) = self.hold.restamp(store, (kind, &key), first, None) else {
+                continue;
+            };
             self.save_floor(now, store, (kind, &key, self.me), version);
             if with_values && self.has_floors(kind) && store.has_room(Class::MissionCritical) {
                 store.raise_survivor(kind, &key, first, version);

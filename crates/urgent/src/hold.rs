@@ -1,7 +1,7 @@
 //! Keeps a boot's time-sensitive `latest` values to itself until a teammate has greeted it (P4).
 //!
 //! A node that has lost its past cannot know which versions it has used. The first [`Greeting`] tells it, and lets it start an
-//! epoch as the bulk hold (`store/values/hold`) does. The held values are then written again, above that past.
+//! epoch as the bulk hold (`store/values/hold`) does. The held values are then written again, above that past, and keep their times.
 //!
 //! A new log does not wait, or a team's first meeting would take a round longer. Its echoes say that it is new, and a teammate
 //! that has met its node before opens no session on those.
@@ -21,9 +21,10 @@ mod names;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_link::Links;
+use rille_store::values::clock::Stamp;
 use rille_store::{Section, Stage, Store, epoch_of, refined};
 use rille_types::{BootId, NodeId, PerNode, Time, TypeId, Version};
-use rille_wire::{Greeting, Record};
+use rille_wire::{Draft, Envelope, Greeting, Item, Record, ValueItem};
 
 use self::names::{EarlierHold, HoldNames};
 use super::Urgent;
@@ -32,6 +33,9 @@ use super::floors::floor_key;
 
 /// The length of a type's prefix. The keys of that length in the hold's section are those of [doubts](super::doubts).
 const PREFIX_BYTES: usize = size_of::<u16>();
+
+/// The size of the item that asks about a hold.
+const QUESTION_BYTES: usize = 4;
 
 pub struct ValueHold {
     stage: ValueStage,
@@ -44,7 +48,11 @@ pub struct ValueHold {
     pub(super) names: HoldNames,
     tops: PerNode<OriginTop>,
     /// Whether the values that are written again have been sent to retired nodes.
-    pub was_misled: bool,
+    was_misled: bool,
+    /// The highest version of the lost past that the teammate had whose greeting ends the hold.
+    past_top: u64,
+    /// The held values that need no other version.
+    standing: BTreeSet<(TypeId, u64)>,
 }
 
 /// The highest versions that have come from an origin: of the boot that wrote the last, and of any before that.
@@ -117,6 +125,8 @@ impl ValueHold {
             names,
             tops: PerNode::default(),
             was_misled: false,
+            past_top: 0,
+            standing: BTreeSet::new(),
         };
         if stage == ValueStage::Behind {
             if saved.is_none() || was_new {
@@ -124,7 +134,44 @@ impl ValueHold {
             }
             hold.save(store);
         }
+        if matches!(stage, ValueStage::Behind | ValueStage::NewLog) {
+            hold.names.doubt(store, stage == ValueStage::NewLog || saved.is_some() && !was_new);
+        }
         hold
+    }
+
+    /// Asks whether the holds on the disk have ended, until a greeting has answered that.
+    pub fn ask(&mut self, draft: &mut Draft) {
+        if matches!(self.stage, ValueStage::Behind | ValueStage::NewLog) {
+            for name in self.names.questions(draft.room() / 2 / QUESTION_BYTES) {
+                draft.push(&Item::Value(ValueItem::AskEnded(*name)));
+            }
+        }
+    }
+
+    /// Takes such questions. They come before any session, since the first greeting must answer them.
+    pub fn take_questions(&mut self, Envelope { sender, boot, .. }: Envelope, items: &[Item]) {
+        for item in items {
+            if let Item::Value(ValueItem::AskEnded(name)) = item {
+                self.names.take_question(sender, boot, *name);
+            }
+        }
+    }
+
+    /// The version under which a value that was `held` under another is written again, or `None` if that one stands.
+    pub fn restamp(
+        &mut self,
+        store: &mut Store,
+        (kind, key): (TypeId, &str),
+        held: u64,
+        born: Option<Time>,
+    ) -> Option<Stamp> {
+        let stamp = match self.was_misled {
+            true => Some(store.restamp_sent(kind, key)),
+            false => store.restamp_urgent(kind, key, held, born, self.past_top),
+        };
+        self.standing.extend(stamp.is_none().then_some((kind, held)));
+        stamp
     }
 
     /// Settles which values of earlier boots are held, by the first greeting.
@@ -233,7 +280,7 @@ impl Urgent {
         store.note_greeter(from, greeting);
         let first_version = misled_from.into_iter().chain(held_from).min()?;
         (self.hold.stage, self.hold.first_version) = (ValueStage::Ending, first_version);
-        self.hold.was_misled = misled_from.is_some();
+        (self.hold.was_misled, self.hold.past_top) = (misled_from.is_some(), greeting.top);
         if self.hold.was_misled {
             self.hold.finals.clear();
         }
@@ -259,14 +306,18 @@ impl Urgent {
         Some(values)
     }
 
-    /// Ends the hold. The held values of `rewritten` types never leave, since their copies are about to be published.
+    /// Ends the hold. The held values of `rewritten` types never leave, since their copies are about to be published, unless they stand.
     pub fn end_hold(&mut self, now: Time, rewritten: &[TypeId]) {
         self.hold.stage = ValueStage::Ended;
-        self.thinning.retain(|kind, _| !rewritten.contains(kind));
+        let standing = std::mem::take(&mut self.hold.standing);
+        for (kind, thinning) in self.thinning.iter_mut().filter(|(kind, _)| rewritten.contains(kind)) {
+            thinning.start_again(|version| standing.contains(&(*kind, version)));
+        }
         let finals: BTreeSet<_> = self.hold.finals.values().collect();
         let own = self.feeds.iter_mut().filter(|feed| feed.is_own && rewritten.contains(&feed.kind));
-        for part in own.flat_map(|feed| &mut feed.parts) {
+        for (kind, part) in own.flat_map(|feed| std::iter::repeat(feed.kind).zip(&mut feed.parts)) {
             if part.record_seq >= self.hold.first_version
+                && !standing.contains(&(kind, part.record_seq))
                 && (part.record_boot == self.boot || !finals.contains(&part.record_seq))
             {
                 (part.superseded, part.expires) = (true, part.expires.min(now));

@@ -233,7 +233,7 @@ impl Urgent {
         let is_below_ceiling =
             store.hear_urgent((now, self.born_at(now, &record)), record.id.kind, &record.key, stamp);
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
-        self.hold.names.take_value(store, record.id.origin, self.feeds[feed].boot, record.version);
+        self.hold.names.take_value(store, record.id.origin, self.feeds[feed].boot);
         self.feeds[feed].note_version(&record, first);
         self.supersede_past(&record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was

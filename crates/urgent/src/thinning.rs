@@ -60,6 +60,12 @@ impl Thinning {
         self.held.insert(version.record.key.clone(), Outgoing { since, ..version });
     }
 
+    /// Forgets what has left, and the held versions that are not `kept`.
+    pub fn start_again(&mut self, is_kept: impl Fn(u64) -> bool) {
+        self.held.retain(|_, version| is_kept(version.record.version));
+        *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
+    }
+
     pub fn age(&mut self) {
         self.held.values_mut().for_each(Outgoing::age);
     }

@@ -25,3 +25,5 @@ The test is `a_value_in_the_image_of_a_new_log_stays_below_its_successor`.
 It floods with the epoch, so a node that knows the epoch soon knows the name. One that knows neither starts the same epoch again, in which the held value keeps its time, and so stays below its successor.
 The greeting could not be mended instead, since only neighbours exchange it. Each name adds 13 bytes to a standing, which a team with faults sends to each new boot. One for each node would not fit a small frame.
 What is left needs later faults of four other nodes too, and is beyond the third condition like the rest. The test is `an_image_that_first_meets_a_far_teammate_stays_below_its_successor`.
+
+That limit has since [been removed](ended-hold-is-forgotten.md).

@@ -84,8 +84,9 @@ impl Bulk {
 
     fn take_value_item(&mut self, cx: &mut Context, from: NodeId, item: &ValueItem) {
         match *item {
-            ValueItem::Standing { standing, asks } => {
-                self.standings.take_standing(cx, from, standing, asks);
+            ValueItem::Standing { standing, digest, ref ended, asks } => {
+                ended.iter().for_each(|hold| cx.store.versions.ended.learn(*hold));
+                self.standings.take_standing(cx, from, (standing, digest), asks);
             }
             ValueItem::Question(boot) => {
                 self.standings.take_question(from, boot);

@@ -90,6 +90,7 @@ impl Node {
             return None;
         }
         let (me, from) = (self.store.me, envelope.sender);
+        self.urgent.hold.take_questions(envelope, items);
         let echo = items.iter().find_map(|item| match item {
             Item::Echo(echo) if echo.node == me => Some(echo),
             _ => None,

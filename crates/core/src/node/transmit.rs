@@ -53,6 +53,7 @@ impl Node {
             && draft.bytes.control == 0;
         // Such a frame leaves only if some of the rest, below, waits for a ride.
         let is_dozing = is_idle_beacon && self.links[radio].doze(now, grant.to);
+        self.urgent.hold.ask(&mut draft);
         self.urgent.dating.fill_state(&self.store, &mut draft);
         let filled = if is_dozing {
             draft.push(&Item::Feedback(Feedback::Withheld));

@@ -452,8 +452,9 @@ impl Node {
         let mut write = Accepted { ends_hold: true, ..Accepted::new(None) };
         for value in values {
             let (kind, born, before) = (value.id.kind, self.urgent.born_at(now, &value), write.encoded.len());
-            let stamp @ Stamp { version, .. } =
-                self.store.restamp_urgent(kind, &value.key, value.version, self.urgent.hold.was_misled);
+            let stamp =
+                self.urgent.hold.restamp(&mut self.store, (kind, &value.key), value.version, Some(born));
+            let Some(stamp @ Stamp { version, .. }) = stamp else { continue };
             let content =
                 Content { key: value.key.clone(), version, payload: Payload::plain(value.payload.clone()) };
             let id = write.add(&mut self.store, kind, &content, None, None);

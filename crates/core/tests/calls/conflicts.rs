@@ -227,3 +227,52 @@ fn a_held_write_keeps_its_time() {
         kinds.into_iter().for_each(|kind| assert_outcome(&mut team, kind, "earlier", Some("later")));
     }
 }
+
+#[test]
+fn a_held_write_keeps_its_time_if_the_first_teammate_is_behind_too() {
+    for case in 0..4 {
+        let [is_restarted, has_earlier_fault] = [1, 2].map(|bit| case & bit > 0);
+        let (mut team, [_, kind]) = if has_earlier_fault { struck(3) } else { met(3) };
+        meet(&mut team);
+        put(&mut team, 0, kind, "lost");
+        team.group(&[]);
+        team.replace_disk(0, SimDisk::new(10));
+        team.replace_disk(1, team.disks[1].copy_files());
+        team.write(0, kind, "other", b"held");
+        put(&mut team, 0, kind, "earlier");
+        put(&mut team, 2, kind, "later");
+        if is_restarted {
+            team.restart_process(0);
+        }
+        pass(&mut team, 10);
+        team.group(&[0, 1]);
+        pass(&mut team, 5);
+        assert_eq!(outcome(&mut team, 1, kind).0, "earlier", "case {case}");
+        meet(&mut team);
+        assert_outcome(&mut team, kind, "later", None);
+        assert_eq!(team.get(2, kind, "other").unwrap(), b"held");
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_before_that_meeting_dates_the_held_write() {
+    let (mut team, [_, kind]) = met(3);
+    team.group(&[0, 2]);
+    put(&mut team, 0, kind, "lost");
+    team.group(&[]);
+    (0..2).for_each(|node| team.replace_disk(node, SimDisk::new(10)));
+    pass(&mut team, 5);
+    for key in ["key", "other"] {
+        let write = Write { kind, key: key.into(), payload: "held".into(), after: 0 };
+        team.nodes[0].write(team.now, 1, vec![write]).unwrap();
+    }
+    pass(&mut team, 2);
+    team.write(2, kind, "other", b"later");
+    pass(&mut team, 5);
+    team.write(0, LATEST, "commit", b"");
+    team.group(&[0, 1]);
+    pass(&mut team, 5);
+    meet(&mut team);
+    assert_outcome(&mut team, kind, "held", None);
+    assert_eq!(team.get(1, kind, "other").unwrap(), b"later");
+}

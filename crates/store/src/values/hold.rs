@@ -252,7 +252,7 @@ impl Store {
 
     /// What an echo tells a node, from which `top` is the highest time-sensitive value.
     pub fn greeting(&self, node: NodeId, top: u64) -> Greeting {
-        let Standing { epoch, met, .. } = self.versions.standing();
+        let Standing { epoch, met } = self.versions.standing();
         Greeting {
             top,
             epoch,
@@ -268,7 +268,7 @@ impl Store {
     /// Returns whether the disk is behind.
     pub fn take_first_greeting(&mut self, from: NodeId, greeting: Greeting, has_more: bool) -> bool {
         let met = if greeting.has_met { NodeSet::of(self.me) } else { NodeSet::EMPTY };
-        self.versions.learn(Standing { epoch: greeting.epoch, met, ..Standing::default() });
+        self.versions.learn(Standing { epoch: greeting.epoch, met });
         self.suspect_past(has_more);
         let is_behind = self.hold_stage() == Some(Stage::Behind);
         if is_behind && !self.is_past_bounded() && self.is_sound(from, greeting) {

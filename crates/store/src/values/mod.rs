@@ -13,6 +13,7 @@ mod contested;
 pub(super) mod current;
 mod damage;
 pub mod digest;
+mod ended;
 pub(super) mod enter;
 pub(super) mod hold;
 pub(super) mod stale;

@@ -9,19 +9,28 @@
 //! - Only a hold's end raises the team's epoch, or later the end of its [bound](super::bound). No version and no floor does, so a client cannot use the epochs up.
 
 use rille_log::Log;
-use rille_types::{FIRST_VERSION, NodeId, NodeSet, Policy, TypeId, Version, version_at};
+use rille_types::{
+    FIRST_VERSION, NodeId, NodeSet, Policy, Time, TypeId, VERSIONS_PER_MS, Version, version_at,
+};
 use rille_wire::{Floor, LAST_EPOCH, MAX_VERSION, Standing};
 use rustc_hash::FxHashMap;
 
 use super::clock::Stamp;
 use super::coarse::refined;
+use super::ended::EndedHolds;
 use super::tombstone::{deleted_key, plain_key, tombstone_key};
 use crate::{Store, table};
+
+/// A wall clock that has gained this many versions on the kernel's has been set.
+const CLOCK_STEP: u64 = 1000 * VERSIONS_PER_MS;
 
 pub struct Versions {
     standing: Standing,
     /// That of the last commit that was begun.
     saved: Standing,
+    pub ended: EndedHolds,
+    /// When the last commit read the wall clock.
+    pub(crate) wall_read_at: Time,
     /// For each origin, the highest version heard from it, [refined].
     tops: Vec<u64>,
     /// The teammates whose tops have risen since the last commit began.
@@ -37,8 +46,7 @@ pub struct Versions {
 
 impl Versions {
     pub fn load(log: &Log, me: NodeId, team_size: usize, types: usize) -> Self {
-        let ((standing, own_top), ended) = table::load_extended(log, &[table::STANDING]).unwrap_or_default();
-        let standing = Standing { ended, ..standing };
+        let (standing, own_top) = table::load(log, &[table::STANDING]).unwrap_or_default();
         // The table's values do not show a top once its key has been deleted.
         let top = |node| table::load(log, &[table::STANDING, node]).unwrap_or(0);
         let mut tops: Vec<_> = (0..team_size as u8).map(top).collect();
@@ -46,6 +54,8 @@ impl Versions {
         Self {
             standing,
             saved: standing,
+            ended: EndedHolds::load(log),
+            wall_read_at: Time::ZERO,
             tops: tops.into_iter().map(refined).collect(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
@@ -55,7 +65,8 @@ impl Versions {
     }
 
     pub fn save(&mut self, log: &mut Log, me: NodeId) {
-        table::save(log, &[table::STANDING], &(self.standing, self.top(me), self.standing.ended));
+        table::save(log, &[table::STANDING], &(self.standing, self.top(me)));
+        self.ended.save(log);
         self.saved = self.standing;
         for node in (std::mem::take(&mut self.risen) - NodeSet::of(me)).iter() {
             table::save(log, &[table::STANDING, node.0], &self.top(node));
@@ -64,7 +75,7 @@ impl Versions {
 
     /// Whether a sleep would forget an epoch, or the end of a hold.
     pub(crate) fn is_unsaved(&self) -> bool {
-        (self.saved.epoch, self.saved.ended) != (self.standing.epoch, self.standing.ended)
+        self.saved.epoch != self.standing.epoch || self.ended.is_unsaved()
     }
 
     pub fn standing(&self) -> Standing {
@@ -209,16 +220,35 @@ impl Store {
         stamp
     }
 
-    /// The version under which a time-sensitive value that was `held` under another is written again. In an epoch that its hold
-    /// has started it keeps its time. One that `may_have_replies` only passes the clock.
-    pub fn restamp_urgent(&mut self, kind: TypeId, key: &str, held: u64, may_have_replies: bool) -> Stamp {
-        let (epoch, wall) = (self.versions.standing.epoch, self.versions.at(self.wall_ms));
-        let is_above_past = epoch_of(held) < epoch && epoch_of(self.clock.lowest_of(false)) <= epoch;
-        if may_have_replies || !is_above_past || !self.has_started_epoch() {
-            return self.stamp_on_clock(kind, key, 0, if may_have_replies { 0 } else { wall });
+    /// The version under which a time-sensitive value that was `held` under another is written again, or `None` if that one stands.
+    /// It keeps its time, unless it must pass the `top` that a teammate has of the lost past.
+    pub fn restamp_urgent(
+        &mut self,
+        kind: TypeId,
+        key: &str,
+        held: u64,
+        born: Option<Time>,
+        top: u64,
+    ) -> Option<Stamp> {
+        let mut version = held.max(moved_to_epoch(held.into(), self.versions.at(0)));
+        // Without an epoch, only its time puts it above the rest of that past, and the clock may have been set since.
+        if let Some(born) = born.filter(|_| !self.has_started_epoch()) {
+            let age_ms = (self.versions.wall_read_at - born).as_millis() as u64;
+            let written = self.versions.at(self.wall_ms.saturating_sub(age_ms));
+            version = if written > version + CLOCK_STEP { written } else { version };
         }
-        let stamp = self.clock.stamp_copy(kind, key, moved_to_epoch(held.into(), self.versions.at(0)), wall);
-        self.note_stamp(kind, key, stamp)
+        if version <= top || epoch_of(self.clock.lowest_of(false)) > self.versions.standing.epoch {
+            return Some(self.stamp_on_clock(kind, key, 0, version.min(self.versions.at(self.wall_ms))));
+        }
+        (version > held).then(|| {
+            let stamp = self.clock.stamp_copy(kind, key, version, self.versions.at(self.wall_ms));
+            self.note_stamp(kind, key, stamp)
+        })
+    }
+
+    /// The same for a value that may have replies, and so only passes the clock.
+    pub fn restamp_sent(&mut self, kind: TypeId, key: &str) -> Stamp {
+        self.stamp_on_clock(kind, key, 0, 0)
     }
 
     /// The version of a new write of a time-sensitive `none` type. It follows the shared types' clock without moving it.

@@ -1,15 +1,15 @@
 //! Names each hold that follows a lost past, so that teammates can tell a disk which has gone back that it has ended since.
 //!
-//! A node's greetings have the name of its last hold. A teammate that takes a value from that boot saves the name, and gives it
-//! back to later boots. The team's [`Standing`] brings the last few to the nodes that were too far for that.
+//! A node's greetings have the name of its last hold. A teammate that takes a value from that boot notes that the hold has ended,
+//! and the whole team learns of that. A boot that finds a hold on its disk asks about it in every frame, so the first greeting has the answer.
 //!
 //! Invariant: a hold is called ended only once its end has been durable, since no teammate can take a value before that.
 
 use std::collections::BTreeMap;
 
 use rille_store::{Section, Store};
-use rille_types::{BootId, NodeId, PerNode, VERSIONS_PER_EPOCH};
-use rille_wire::{EndedHold, Standing};
+use rille_types::{BootId, NodeId, PerNode};
+use rille_wire::EndedHold;
 use serde::{Deserialize, Serialize};
 
 /// The key of the names, in the section of the running time.
@@ -21,11 +21,17 @@ const NAMES: u64 = (1 << 21) - 1;
 pub struct HoldNames {
     own: u32,
     earlier: Option<EarlierHold>,
-    /// Each teammate's last hold that has ended, and the boot that has shown so.
+    /// Format 5 has each teammate's last hold that has ended here, and the boot that has shown so.
     ended: BTreeMap<NodeId, (u32, BootId)>,
     /// What each has last named, and in which boot.
     #[serde(skip)]
     heard: PerNode<(u32, Option<BootId>)>,
+    /// The holds of earlier boots that this one asks about.
+    #[serde(skip)]
+    doubted: Vec<u32>,
+    /// What each teammate's last boot to ask has asked about.
+    #[serde(skip)]
+    asked: PerNode<Option<(BootId, Vec<u32>)>>,
 }
 
 /// The holds that were on the disk when a restore was noticed.
@@ -39,17 +45,44 @@ pub struct EarlierHold {
 }
 
 impl HoldNames {
-    pub fn load(store: &Store) -> Self {
-        store.load(Section::UrgentBoots, KEY).unwrap_or_default()
+    pub fn load(store: &mut Store) -> Self {
+        let mut names: Self = store.load(Section::UrgentBoots, KEY).unwrap_or_default();
+        for (node, (name, _)) in std::mem::take(&mut names.ended) {
+            store.versions.ended.learn(EndedHold { node, name });
+        }
+        names
     }
 
-    /// Whether the hold that this disk is in has a name. A new log's gets one only from the boot that ends it.
-    pub fn is_own(&self, store: &Store, name: u32) -> bool {
+    /// The names that the hold on this disk may have. A new log's gets one only from the boot that ends it.
+    fn own_names(&self, store: &Store) -> Vec<u32> {
         match self.own {
-            0 => {
-                name != 0 && store.boots_with_births(&[]).into_iter().any(|boot| name_after(0, boot) == name)
-            }
-            own => own == name,
+            0 => store.boots_with_births(&[]).into_iter().map(|boot| name_after(0, boot)).collect(),
+            own => vec![own],
+        }
+    }
+
+    pub fn is_own(&self, store: &Store, name: u32) -> bool {
+        self.own_names(store).contains(&name)
+    }
+
+    /// Notes what to ask about, at the start of a boot that is behind or on a new log. `is_continued`: whether its hold began earlier.
+    pub fn doubt(&mut self, store: &Store, is_continued: bool) {
+        self.doubted = if is_continued { self.own_names(store) } else { Vec::new() };
+        self.doubted.extend(self.earlier.iter().flat_map(|earlier| &earlier.names));
+    }
+
+    /// The names that the next frame asks about. With more than `most`, frames take turns.
+    pub fn questions(&mut self, most: usize) -> &[u32] {
+        let count = self.doubted.len().min(most);
+        self.doubted.rotate_left(count);
+        &self.doubted[..count]
+    }
+
+    pub fn take_question(&mut self, node: NodeId, boot: BootId, name: u32) {
+        self.asked[node].take_if(|(asker, _)| *asker != boot);
+        let (_, names) = self.asked[node].get_or_insert((boot, Vec::new()));
+        if !names.contains(&name) {
+            names.push(name);
         }
     }
 
@@ -71,10 +104,9 @@ impl HoldNames {
 
     /// The names in a greeting for a teammate's boot.
     pub fn told_to(&self, store: &Store, node: NodeId, boot: BootId) -> [u32; 2] {
-        let (taken, told) = (self.ended.get(&node), store.versions.standing().ended.into_iter().flatten());
-        let ended =
-            told.filter(|hold| hold.node == node).map(|hold| hold.name).chain(taken.map(|it| it.0)).next();
-        [self.own, ended.filter(|name| taken != Some(&(*name, boot))).unwrap_or(0)]
+        let asked = self.asked[node].iter().filter(|(asker, _)| *asker == boot).flat_map(|(_, names)| names);
+        let has_ended = |name: &u32| store.versions.ended.all().contains(&EndedHold { node, name: *name });
+        [self.own, asked.copied().find(has_ended).unwrap_or(0)]
     }
 
     /// Takes the name in a teammate's greeting. [`take_boot`](Self::take_boot) must follow.
@@ -87,27 +119,10 @@ impl HoldNames {
     }
 
     /// Notes that a value has come in the feed of a `boot`.
-    pub fn take_value(&mut self, store: &mut Store, origin: NodeId, boot: BootId, version: u64) {
-        let (name, named_by) = self.heard[origin];
-        if name != 0
-            && named_by == Some(boot)
-            && self.ended.insert(origin, (name, boot)) != Some((name, boot))
-        {
-            store.save(Section::UrgentBoots, KEY, self);
-            // A wrong floor must not keep this name above those of later holds.
-            let version = version.min(store.versions.at(0) + VERSIONS_PER_EPOCH - 1);
-            let mut news = Standing::default();
-            news.ended[0] = Some(EndedHold { version, node: origin, name });
-            if !store
-                .versions
-                .standing()
-                .ended
-                .iter()
-                .flatten()
-                .any(|it| (it.node, it.name) == (origin, name))
-            {
-                store.versions.learn(news);
-            }
+    pub fn take_value(&mut self, store: &mut Store, origin: NodeId, boot: BootId) {
+        let (name, named_by) = &mut self.heard[origin];
+        if *name != 0 && named_by.take_if(|named_by| *named_by == boot).is_some() {
+            store.versions.ended.learn(EndedHold { node: origin, name: *name });
         }
     }
 }

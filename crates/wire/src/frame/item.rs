@@ -449,6 +449,7 @@ impl<'a> Item<'a> {
             | ItemKind::Digest
             | ItemKind::AskBucket
             | ItemKind::AskCopy
+            | ItemKind::AskEnded
             | ItemKind::Deleted => Self::Value(ValueItem::decode(input, kind, flags)?),
             ItemKind::AskLevel => Self::AskLevel { round: input.byte()? },
             ItemKind::Level => Self::Level {

@@ -111,6 +111,7 @@ kinds! {
     AskLevel = 0xbb, flags: 0;
     Level = 0xbc, flags: 1;
     Deleted = 0xbe, flags: 0;
+    AskEnded = 0xbf, flags: 0;
 
     // Skippable
     Type = 0xd0, flags: 2;

@@ -46,7 +46,7 @@ pub struct Greeting {
     pub is_new: bool,
     /// The nodes whose word on the team's epoch counts for nothing.
     pub retired: NodeSet,
-    /// The name of the sender's last hold after a lost past, and that of the node's last which is known to have ended. Each is 0 if there is none.
+    /// The name of the sender's last hold after a lost past, and one that the node has asked about and that has ended. Each is 0 if there is none.
     pub holds: [u32; 2],
 }
 

@@ -17,8 +17,10 @@ pub const LIST_ENTRIES: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ValueItem {
-    /// `asks`: the listeners are to tell theirs.
-    Standing { standing: Standing, asks: bool },
+    /// `digest`: that of all the ended holds that the sender knows, of which some follow. `asks`: the listeners are to tell theirs.
+    Standing { standing: Standing, digest: u32, ended: Vec<EndedHold>, asks: bool },
+    /// The sender has time-sensitive values of earlier boots in a hold, and asks whether the one of this name has ended since.
+    AskEnded(u32),
     /// The sender is in a hold, and asks about this boot of its own.
     Question(Option<BootId>),
     /// Follows the sender's standing in its frame.
@@ -42,15 +44,11 @@ pub struct Standing {
     pub epoch: u64,
     /// The nodes that have been answered by a teammate, and so may have sent values.
     pub met: NodeSet,
-    /// The last holds of time-sensitive values that are known to have ended, the latest first, with one of each node at most.
-    #[serde(skip)]
-    pub ended: [Option<EndedHold>; 4],
 }
 
-/// A hold that followed a lost past, and a version that its node has given out since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A hold of time-sensitive values that followed a lost past, and whose node has sent values since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EndedHold {
-    pub version: u64,
     pub node: NodeId,
     pub name: u32,
 }
@@ -58,37 +56,8 @@ pub struct EndedHold {
 pub const LAST_EPOCH: u64 = MAX_VERSION / VERSIONS_PER_EPOCH - 1;
 
 impl Standing {
-    fn encode(self, out: &mut Vec<u8>) {
-        out.put_varint(self.epoch * 8 + self.ended.iter().flatten().count() as u64);
-        put_nodes(out, self.met);
-        for hold in self.ended.iter().flatten() {
-            out.push(hold.node.0);
-            out.put_varint(hold.name.into());
-            out.put_varint(hold.version);
-        }
-    }
-
-    fn decode(input: &mut Take) -> Option<Self> {
-        let word = input.varint()?;
-        let mut standing = Self { epoch: word / 8, met: take_nodes(input)?, ..Self::default() };
-        for hold in standing.ended.get_mut(..(word % 8) as usize)? {
-            let (node, name) = (take_node(input)?, input.varint()?.try_into().ok()?);
-            *hold = Some(EndedHold { version: input.wide_varint()?, node, name });
-        }
-        Some(standing)
-    }
-
     pub fn join(self, other: Self) -> Self {
-        let mut nodes = NodeSet::EMPTY;
-        let ended = std::array::from_fn(|_| {
-            let holds = self.ended.iter().chain(&other.ended).flatten();
-            holds
-                .filter(|hold| !nodes.contains(hold.node))
-                .max()
-                .copied()
-                .inspect(|hold| nodes.insert(hold.node))
-        });
-        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met, ended }
+        Self { epoch: self.epoch.max(other.epoch).min(LAST_EPOCH), met: self.met | other.met }
     }
 }
 
@@ -155,9 +124,22 @@ pub struct Listed {
 impl ValueItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Standing { standing, asks } => {
+            Self::Standing { standing, digest, ended, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
-                standing.encode(out);
+                out.put_varint(standing.epoch * 2 + u64::from(*digest != 0));
+                put_nodes(out, standing.met);
+                if *digest != 0 {
+                    out.extend(digest.to_le_bytes());
+                    out.push(ended.len() as u8);
+                    for hold in ended {
+                        out.push(hold.node.0);
+                        out.put_varint(hold.name.into());
+                    }
+                }
+            }
+            Self::AskEnded(name) => {
+                out.push(ItemKind::AskEnded.tag(&[]));
+                out.put_varint((*name).into());
             }
             Self::Question(boot) => {
                 out.push(ItemKind::HoldQuestion.tag(&[boot.is_some()]));
@@ -203,7 +185,16 @@ impl ValueItem {
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
-            ItemKind::Standing => Self::Standing { standing: Standing::decode(input)?, asks: flags[0] },
+            ItemKind::Standing => {
+                let word = input.varint()?;
+                let standing = Standing { epoch: word / 2, met: take_nodes(input)? };
+                let (digest, count) = if word % 2 == 1 { (input.u32()?, input.byte()?) } else { (0, 0) };
+                let hold =
+                    |_| Some(EndedHold { node: take_node(input)?, name: input.varint()?.try_into().ok()? });
+                let ended = (0..count).map(hold).collect::<Option<_>>()?;
+                Self::Standing { standing, digest, ended, asks: flags[0] }
+            }
+            ItemKind::AskEnded => Self::AskEnded(input.varint()?.try_into().ok()?),
             ItemKind::HoldQuestion => Self::Question(if flags[0] { Some(input.boot()?) } else { None }),
             ItemKind::HoldAnswer => Self::Answer {
                 node: take_node(input)?,
@@ -328,17 +319,9 @@ mod tests {
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
         let (node, kind, scope) = (NodeId(127), TypeId(99), Scope::Tombstones);
-        let standing = Standing {
-            epoch: 4095,
-            met: NodeSet::ANYBODY,
-            ended: [
-                Some(EndedHold { version: MAX_VERSION, node: NodeId(31), name: 1 << 20 }),
-                None,
-                None,
-                None,
-            ],
-        };
+        let standing = Standing { epoch: 4095, met: NodeSet::ANYBODY };
         let mut items = vec![
+            ValueItem::AskEnded(1 << 20),
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),
             ValueItem::AskBucket { node, kind, scope, bucket: TreeBucket::ROOT },
@@ -366,7 +349,8 @@ mod tests {
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
             let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
-            items.push(ValueItem::Standing { standing, asks: flag });
+            let ended = vec![EndedHold { node: NodeId(31), name: 1 << 20 }; 2 * usize::from(flag)];
+            items.push(ValueItem::Standing { standing, digest: digest.tombstones, ended, asks: flag });
             items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
             items.push(ValueItem::Answer { node, answer });
             items.push(ValueItem::Listing { node, kind, scope, bucket, contents });

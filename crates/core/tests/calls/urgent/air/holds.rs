@@ -134,3 +134,33 @@ fn an_image_that_first_meets_a_far_teammate_stays_below_its_successor() {
     meet(&mut team);
     assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "the earlier write has won");
 }
+
+#[test]
+fn an_image_stays_below_its_successor_after_any_number_of_later_faults() {
+    for (broadcast, struck) in [(true, vec![3, 4, 5, 6]), (true, vec![0]), (false, [0, 3, 4].repeat(5))] {
+        let (mut team, kind) = team(7, broadcast, Policy::Latest, 600);
+        team.group(&[]);
+        restart_suspected(&mut team, false);
+        write_later(&mut team, kind, b"earlier");
+        let image = team.disks[0].snapshot();
+        team.group(&[0, 1]);
+        team.run(5);
+        write_later(&mut team, kind, b"later");
+        for &node in &struck {
+            team.group(&[1, node]);
+            team.replace_disk(node, team.disks[node].copy_files());
+            team.write(node, kind, "light", b"on");
+            team.run(4);
+        }
+        // Node 2 has met none of them.
+        team.group(&[1, 2]);
+        team.run(5);
+        team.disks[0] = image;
+        [0, 2].into_iter().for_each(|node| team.restart_process(node));
+        team.group(&[0, 2]);
+        team.run(5);
+        team.group(&[0, 1, 2]);
+        team.run(10);
+        assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "after faults of {struck:?}");
+    }
+}
