@@ -807,3 +807,7 @@ The reader also found that the two cases of the version clock after a power cut 
 
 Three tests of `claims/src/tests/copies.rs`, `a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word` and `known-10-double-grant-to-clone` demanded that a copy gets its original's number after the operator's word. They now demand [a higher one](bugs/claims/clone-keeps-number-after-lost-disk.md).
 The oracle and the checker allow "unknown" for a completion as for a release: after four revocations. Both changes need a second reader.
+## The sync of the stamp
+
+**Needs a second reader.** `commits_of_poses_take_one_fsync_and_keep_no_value_waiting_for_good` demanded a second sync for a `latest` write, which [is gone](tail-room.md). `commits_take_one_fsync_while_the_tail_has_room` demands one for every commit.
+`a_backup_that_is_written_in_place_after_a_power_cut_is_noticed` has ten more cases, and truncates after it writes, as rsync does. The failing disk of `outages.rs` now passes on the calls about a file's room, where it said that there was none.

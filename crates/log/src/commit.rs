@@ -82,18 +82,7 @@ impl Log {
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
         let removed = compaction.removed;
-        let plan = Plan {
-            segment,
-            position,
-            bytes,
-            seal,
-            finishes_seal,
-            indexes,
-            removed,
-            reserve,
-            ahead,
-            syncs_stamp: false,
-        };
+        let plan = Plan { segment, position, bytes, seal, finishes_seal, indexes, removed, reserve, ahead };
         Commit(Box::new((writer, plan)))
     }
 

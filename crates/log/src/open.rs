@@ -185,7 +185,7 @@ impl Log {
         let scan = if is_last {
             // A disk that has zeroed the proof gets no benefit of the doubt for zeros in the tail.
             let filled = if is_proof_zeroed(&*self.disk) { bytes.len() as u32 } else { 0 };
-            let proven = proven(&*self.disk, name.salt).unwrap_or(Proven { end: 0, filled });
+            let proven = proven(&*self.disk, name.salt).unwrap_or(Proven { filled, ..Proven::default() });
             scan_tail(name.salt, bytes, proven, bad_blocks)
         } else {
             Scan::closed(name.salt, bytes)

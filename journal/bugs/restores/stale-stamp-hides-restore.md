@@ -1,5 +1,7 @@
 # A power cut left the stamp behind, and hid a restore
 
+[The tail's room](../../tail-room.md) has replaced this fix, and closed what it left.
+
 **How it showed.** Power failed within a second of the first `latest` write since a backup, which `rsync --inplace` then put back. The node noticed nothing, and read the older value.
 
 **Cause.** [The stamp](rsync-checksum-restore-unnoticed.md) is the only sign of that restore, and another thread synced it up to a second after the answer.

@@ -4,8 +4,9 @@ A backup of a's log is taken in its last boot, and put back with `rsync -rc --in
 is catching up, or has the replicated value. `--control` leaves out `-c`.
 --stale-stamp: power fails as soon as the write is saved. Unless strace has seen a sync of the log's stamp by then, that has the time
 that it had in the backup. That shows without `-c` too, so its control is the plain script.
+--teammates-write: the same, but b has written the value, and power fails as soon as a has shown it.
 """
-# Variants: --stale-stamp
+# Variants: --stale-stamp, --teammates-write
 
 import os
 import re
@@ -19,7 +20,8 @@ import values_lab as lab
 
 team = lab.Team("ab")
 a, b = team.start()
-client, trace, is_stale = a.client(), team.home / "trace", "--stale-stamp" in sys.argv
+is_teammates = "--teammates-write" in sys.argv
+client, trace, is_stale = a.client(), team.home / "trace", is_teammates or "--stale-stamp" in sys.argv
 client.wait_replicated(client.write("map.coarse", "k", b"old"), timeout=10) or lab.give_up("not replicated")
 time.sleep(1.5)
 if is_stale:
@@ -31,7 +33,10 @@ if is_stale:
     client.write("diagnostics", "k", b"")
     time.sleep(0.1)
 subprocess.run(["cp", "-a", a.dir / "log", team.home / "backup"], check=True)
-receipt = client.write("map.coarse", "k", b"new")
+receipt = (b.client() if is_teammates else client).write("map.coarse", "k", b"new")
+deadline = time.monotonic() + 10
+while a.value("map.coarse", "k") != b"new":
+    time.monotonic() < deadline or lab.give_up("not delivered")
 if not is_stale:
     client.wait_replicated(receipt, timeout=10) or lab.give_up("not replicated")
     time.sleep(1.5)

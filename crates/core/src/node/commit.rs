@@ -25,9 +25,6 @@ fn delay(class: Class) -> Duration {
     }
 }
 
-/// How long commits of time-sensitive records may keep a `latest` write waiting for the sync of the log's stamp.
-const STAMP_PATIENCE: Duration = Duration::from_secs(1);
-
 const LONGEST_REST: Duration = ms(100);
 
 /// How long received bytes leave the disk alone after a commit: not at all if it was quick, and soon a pose's period,
@@ -44,8 +41,6 @@ pub struct Commits {
     notices: Vec<Notice>,
     /// The neighbours that have [prompted](super::prompts) for it.
     prompters: NodeSet,
-    /// The answers to saved `latest` writes that wait for the stamp, and since when.
-    unstamped: Option<(Time, Vec<Notice>)>,
     running: Option<Running>,
 }
 
@@ -57,8 +52,6 @@ struct Running {
     notices: Vec<Notice>,
     prompters: NodeSet,
     probes: LoggedProbes,
-    /// Whether a power cut after its end could hide that a backup from before it has been put back.
-    leaves_stamp: bool,
 }
 
 impl Commits {
@@ -112,36 +105,17 @@ impl Node {
         let writes = self.writer.stage(&mut self.store, self.urgent.is_active(now, &self.links));
         writes.iter().for_each(|write| write.note_urgent(now, &mut self.store, &mut self.urgent));
         self.commits.due = self.writer.has_backlog().then_some(now);
-        let (ranges, urgent) = (self.store.take_staged(), self.urgent.begin_commit(now, &mut self.store));
-        let (mut commit, mut notices) =
-            (self.store.begin_commit(wall_ms), std::mem::take(&mut self.commits.notices));
-        let syncs_stamp = self.is_stamp_due(now, &writes);
-        if syncs_stamp {
-            commit.sync_stamp();
-            notices.extend(self.commits.unstamped.take().into_iter().flat_map(|(_, answers)| answers));
-        }
         self.commits.running = Some(Running {
             started: now,
-            ranges,
-            urgent,
+            ranges: self.store.take_staged(),
+            urgent: self.urgent.begin_commit(now, &mut self.store),
             writes,
-            notices,
-            leaves_stamp: commit.has_stamp() && !syncs_stamp,
+            notices: std::mem::take(&mut self.commits.notices),
             prompters: std::mem::take(&mut self.commits.prompters),
             probes: self.bulk.probes.take_logged(),
         });
         self.counters.commits += 1;
-        Some(commit)
-    }
-
-    /// A saved `latest` write must not be undone by a restore that leaves no sign (P4). But no pose is to wait for a second
-    /// fsync in its own commit, so a later one takes that.
-    fn is_stamp_due(&self, now: Time, writes: &[Accepted]) -> bool {
-        let since = self.commits.unstamped.as_ref().map(|(since, _)| *since);
-        match writes.iter().any(Accepted::is_urgent) {
-            true => since.is_some_and(|since| since + STAMP_PATIENCE <= now),
-            false => since.is_some() || writes.iter().any(|write| write.has_bulk_latest(&self.schema)),
-        }
+        Some(self.store.begin_commit(wall_ms))
     }
 
     /// Has the next commit start at once, and save what would otherwise wait. The driver calls this before it stops.
@@ -162,7 +136,7 @@ impl Node {
     /// After an error, fail every open call, drop the node and open it again as a new boot.
     pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
         self.store.finish_commit(outcome)?;
-        let Running { started, ranges, urgent, writes, notices, prompters, probes, leaves_stamp } =
+        let Running { started, ranges, urgent, writes, notices, prompters, probes } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
         self.store.note_living(now, &ranges);
@@ -172,13 +146,7 @@ impl Node {
         grown.extend(freed.filter(|no| !grown.contains(no)).collect::<BTreeSet<_>>());
         self.urgent.settle(now, urgent);
         for write in writes {
-            let must_wait = leaves_stamp && write.has_bulk_latest(&self.schema);
-            match self.finish_write(now, write) {
-                Some(answer) if must_wait => {
-                    self.commits.unstamped.get_or_insert((now, Vec::new())).1.push(answer)
-                }
-                answer => self.notices.extend(answer),
-            }
+            self.finish_write(now, write);
         }
         self.notices.extend(notices);
         self.finish_commands_commit(now);
@@ -189,7 +157,7 @@ impl Node {
         for node in prompters.iter().filter(|node| self.bulk.tell_at_once(now, &self.store, *node)) {
             self.prompts.unanswered.insert(node);
         }
-        if self.store.wants_upkeep() || self.commits.unstamped.is_some() {
+        if self.store.wants_upkeep() {
             self.commits.within(now, Duration::ZERO);
         }
         Ok(())

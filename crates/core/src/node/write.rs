@@ -15,7 +15,6 @@ use rille_store::values::tombstone::{deleted_key, tombstone_key};
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
 use rille_urgent::{Coder, Urgent, ValueHold};
 use rille_wire::Greeting;
-use rille_wire::schema::Schema;
 
 use super::Node;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
@@ -113,15 +112,6 @@ impl Accepted {
 
     pub fn coders(&self) -> impl Iterator<Item = Coder> {
         self.urgent.iter().filter_map(|(_, coder, _)| coder.clone())
-    }
-
-    pub fn is_urgent(&self) -> bool {
-        !self.urgent.is_empty()
-    }
-
-    /// Whether an application has written or deleted a shared `latest` key that is not time-sensitive.
-    pub fn has_bulk_latest(&self, schema: &Schema) -> bool {
-        self.call.is_some() && self.kinds().any(|kind| schema.is_bulk_latest(kind))
     }
 
     fn kinds(&self) -> impl Iterator<Item = TypeId> {
@@ -466,12 +456,11 @@ impl Node {
         self.commits.within(now, Duration::ZERO);
     }
 
-    /// Returns the answer to its call.
     pub(super) fn finish_write(
         &mut self,
         now: Time,
         Accepted { call, ends_hold, receipts, urgent, table_bytes, .. }: Accepted,
-    ) -> Option<Notice> {
+    ) {
         self.writer.table_bytes -= table_bytes;
         if ends_hold {
             let mut kinds: Vec<_> = receipts.iter().map(|receipt| receipt.id.kind).collect();
@@ -479,7 +468,7 @@ impl Node {
             self.urgent.end_hold(now, &kinds);
         }
         urgent.into_iter().for_each(|(record, coder, born)| self.urgent.publish(now, record, coder, born));
-        call.map(|call| Notice::Saved(call, receipts))
+        self.notices.extend(call.map(|call| Notice::Saved(call, receipts)));
     }
 
     /// Writes a batch of records that have their versions already.

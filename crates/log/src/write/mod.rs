@@ -63,8 +63,6 @@ pub struct Plan {
     pub reserve: u64,
     /// The room that the tail should have beyond its length.
     pub ahead: u64,
-    /// Whether to sync the [`Stamp`] too.
-    pub syncs_stamp: bool,
 }
 
 /// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
@@ -79,16 +77,6 @@ pub struct Committed {
 }
 
 impl Commit {
-    /// Whether the log keeps a stamp, by which it notices a backup of this boot that is copied over it.
-    pub fn has_stamp(&self) -> bool {
-        self.0.0.stamp.is_some()
-    }
-
-    /// Has no backup from before this commit go unnoticed once it has ended, even after a power cut. That takes one more fsync.
-    pub fn sync_stamp(&mut self) {
-        self.0.1.syncs_stamp = true;
-    }
-
     /// Blocks until everything staged before [`Log::begin_commit`](crate::Log::begin_commit) is durable.
     pub fn run(mut self) -> Committed {
         let (writer, plan) = &mut *self.0;
@@ -123,9 +111,6 @@ impl Writer {
 
         // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
         // next seal or the next open, and a disk that is broken for good fails the next commit.
-        if let Some(stamp) = self.stamp.as_ref().filter(|_| plan.syncs_stamp) {
-            self.disk.sync_times(&stamp.file).ok();
-        }
         for name in &plan.removed {
             self.disk.remove(&name.file()).ok();
             self.disk.remove(&name.index_file()).ok();
@@ -168,6 +153,9 @@ impl Writer {
     /// Returns whether it has synced the proof too.
     fn commit(&mut self, plan: &Plan) -> io::Result<bool> {
         self.proofs.check(&*self.disk, self.tail.as_ref().map(|tail| &*tail.file))?;
+        if let Some(tail) = self.tail.as_mut().filter(|tail| tail.proven_size == 0) {
+            tail.set_aside(plan.ahead, self.free);
+        }
         let written = loop {
             match self.write(plan) {
                 Err(error) if reserve::is_lack_of_room(&error) && self.reserve.release(plan.bytes.len()) => {}
@@ -190,16 +178,22 @@ impl Writer {
             return Err(error);
         }
         let (disk, goes_on) = (&*self.disk, plan.seal.is_none());
-        let proven = Proven { end, filled: tail.size as u32 };
+        let proven = Proven { end, filled: tail.size as u32, capacity: tail.sure_capacity() as u32 };
+        let was_guarded = tail.is_guarded;
+        tail.is_guarded &= proven.capacity > 0;
         self.proofs.write(goes_on.then_some(&*tail.file), plan.segment.salt, proven);
         // New filler is laid before a commit needs it, so its proof can wait for one that follows no other step.
         let syncs_proof =
             u64::from(end) > tail.proven_size || tail.size > tail.proven_size && goes_on && !self.stepped;
         if syncs_proof && self.proofs.sync() {
-            tail.proven_size = tail.size;
+            (tail.proven_size, tail.is_guarded) = (tail.size, proven.capacity > 0);
         }
         if let Some(stamp) = &self.stamp {
             stamp.set(disk, (plan.segment.number, end)).ok();
+            // Only the stamp would show that a backup from just before this commit has been put back.
+            if !was_guarded {
+                disk.sync_times(&stamp.file).ok();
+            }
         }
         disk.sync_soon(SYNCED, self.stamp.as_ref().map(|stamp| &*stamp.file));
         Ok(syncs_proof)

@@ -6,7 +6,8 @@
 //! Invariant: when a commit is reported, the proof's file durably says either that it is synced, or that it was written over
 //! durable filler. So zeros in it are never what a tear has left. The tail is never shorter than the file says, whichever calls fail.
 //!
-//! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices.
+//! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices. One that is copied onto
+//! a closed log takes the room beyond the tail's end, which the second notes too.
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +19,10 @@ use crate::{Disk, DiskFile};
 /// No commit of a node ends beyond this, so a proof that does is forged.
 const LONGEST_SEGMENT: u32 = 1 << 29;
 
-/// The size of the proof's file: a frame's header, and the filled length. A start writes only the header, as 0.5.0 did.
-const PROOF_BYTES: usize = 20;
+/// The size of the proof's file: a frame's header, the filled length and the capacity. A start writes only the header, as 0.5.0 did.
+const PROOF_BYTES: usize = 24;
+/// The same up to 0.7.0, which noted no capacity.
+const OLD_PROOF_BYTES: usize = 20;
 
 /// What the proof's file says of a segment.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +31,8 @@ pub struct Proven {
     pub end: u32,
     /// How far it durably holds commits or filler.
     pub filled: u32,
+    /// The room that its file [durably has](super::TailFile::sure_capacity), and that a file which was written over lacks. Otherwise 0.
+    pub capacity: u32,
 }
 
 /// What was last written to each place, if that succeeded.
@@ -42,11 +47,11 @@ pub struct Proofs {
 impl Proofs {
     /// Notes that a segment is synced and filled so far. Its file is given unless it is sealed.
     pub fn write(&mut self, tail: Option<&dyn DiskFile>, salt: Salt, proven: Proven) {
-        let Proven { end, filled } = proven;
+        let Proven { end, filled, capacity } = proven;
         let proof = proof_of_sync(salt, end);
         self.in_tail = tail.and_then(|file| file.write_at(end.into(), &proof).ok()).map(|()| (end, proof));
         let mut frame = FrameWriter::new(salt, end, Vec::with_capacity(PROOF_BYTES));
-        frame.buffer().extend(filled.to_le_bytes());
+        frame.buffer().extend([filled, capacity].map(u32::to_le_bytes).as_flattened());
         let frame = frame.finish();
         let written = self.file.as_ref().and_then(|file| file.write_at(0, &frame).ok());
         self.in_file = written.and(frame.first_chunk().copied());
@@ -114,12 +119,13 @@ pub fn proven(disk: &dyn Disk, salt: Salt) -> Option<Proven> {
     let proof = read_proof_file(disk).ok()?;
     let end = u32::from_le_bytes(*proof.get(8..)?.first_chunk()?);
     let frame = Frame::parse(salt, end, &proof).filter(|_| end < LONGEST_SEGMENT)?;
-    Some(Proven { end, filled: frame.body.first_chunk().map_or(0, |word| u32::from_le_bytes(*word)) })
+    let word = |index: usize| frame.body.as_chunks().0.get(index).map_or(0, |word| u32::from_le_bytes(*word));
+    Some(Proven { end, filled: word(0), capacity: word(1) })
 }
 
 /// Whether the disk returns zeros for the proof's file, which no power cut alone leaves there.
 pub fn is_proof_zeroed(disk: &dyn Disk) -> bool {
-    read_proof_file(disk).is_ok_and(|proof| proof == [0; PROOF_BYTES])
+    read_proof_file(disk).is_ok_and(|proof| proof.starts_with(&[0; OLD_PROOF_BYTES]))
 }
 
 fn read_proof_file(disk: &dyn Disk) -> io::Result<Vec<u8>> {

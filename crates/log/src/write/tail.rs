@@ -1,7 +1,7 @@
 //! The file of the tail segment, and the room that it keeps ahead of the commits.
 //!
 //! Room that the [reserve](super::Reserve) gives back is of no use where root has taken the blocks that ext4 keeps for it.
-//! Room that the tail already has is.
+//! Room that the tail already has is. That room also [shows a restore](crate::witness), since a tool that writes over the file cuts it off.
 
 use std::io;
 use std::sync::Arc;
@@ -20,11 +20,15 @@ pub struct TailFile {
     pub proven_size: u64,
     /// The length that it has room for.
     capacity: u64,
+    /// Its length at the last sync that has changed that, and the [sure capacity](Self::sure_capacity) since.
+    synced: (u64, u64),
+    /// Whether the proof's file durably notes one.
+    pub is_guarded: bool,
 }
 
 impl TailFile {
     pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
-        Self { file, size, proven_size: 0, capacity }
+        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false }
     }
 
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
@@ -37,7 +41,7 @@ impl TailFile {
     pub fn erase(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
         let (size, capacity) = (file.size()?, file.capacity()?);
         file.write_at(end, &vec![FILLER; size.saturating_sub(end) as usize])?;
-        Ok(Self::new(file, end, capacity))
+        Ok(Self { synced: (size, 0), ..Self::new(file, end, capacity) })
     }
 
     /// The room that it has beyond its length.
@@ -45,7 +49,20 @@ impl TailFile {
         self.capacity.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// Tops that up to `bytes` once a quarter is used, as far as the disk has them to spare. Returns whether it did.
+    /// After a sync: a capacity that no power cut takes, and that is above what a file of its length has once it was cut. Otherwise 0.
+    ///
+    /// Only a sync that records a new length is sure to record the room too. A file system may grant room without taking any.
+    pub fn sure_capacity(&mut self) -> u64 {
+        if self.synced.0 != self.size {
+            // A file's capacity counts the blocks that index it.
+            let margin = 2 * BLOCK + format::in_blocks(self.size / 128);
+            let sure = self.capacity.min(self.file.capacity().unwrap_or(0)).saturating_sub(margin);
+            self.synced = (self.size, if sure >= format::in_blocks(self.size) + margin { sure } else { 0 });
+        }
+        self.synced.1
+    }
+
+    /// Tops its room up to `bytes` once a quarter is used, as far as the disk has them to spare. Returns whether it did.
     pub fn set_aside(&mut self, bytes: u64, free: u64) -> bool {
         let spare = free.saturating_sub(ROOM_FOR_SEAL) / BLOCK * BLOCK;
         let goal = format::in_blocks(self.size + bytes.min(self.room() + spare));

@@ -127,6 +127,12 @@ impl DiskFile for Flaky<dyn DiskFile> {
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.call(Resize)?.allocate(size)
     }
+    fn set_aside(&self, range: Range<u64>) -> io::Result<()> {
+        self.0.set_aside(range)
+    }
+    fn capacity(&self) -> io::Result<u64> {
+        self.0.capacity()
+    }
     fn sync(&self) -> io::Result<()> {
         self.call(Sync)?.sync()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_core::{Keys, Notice, Read, Refusal, Write};
+use rille_core::{Keys, Read, Refusal, Write};
 use rille_log::{Disk, SimDisk};
 use rille_types::{Policy, TypeId};
 
@@ -27,63 +27,101 @@ fn a_power_cut_after_a_restore_that_nobody_synced_loses_nothing() {
     assert_eq!(team.history(0, ALL).iter().flatten().count(), 20);
 }
 
-/// A pair whose first node keeps a stamp, and its type of poses.
-fn stamped() -> (Script, TypeId) {
+/// A pair whose first node keeps a stamp, and its type of poses. `sets_aside`: whether its tail can have room beyond its end.
+fn stamped(sets_aside: bool) -> (Script, TypeId) {
     let mut team = Script::new(2, None);
     team.disks[0].keep_times();
+    if sets_aside {
+        team.disks[0].allow_set_aside();
+    }
     let poses = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
     team.run(5);
     team.write(0, LATEST, "key", b"old");
     team.write(0, poses, "key", b"");
     team.run(1);
-    team.group(&[]);
     (team, poses)
+}
+
+/// Cuts node 0's power, and puts a backup back as `rsync --inplace` does, which skips the files whose bytes never change.
+fn is_noticed_after_power_cut(team: &mut Script, backup: &SimDisk) -> bool {
+    team.group(&[]);
+    team.disks[0].crash(1);
+    for name in backup.list().unwrap().iter().filter(|name| name.ends_with(".log") || *name == "synced") {
+        let (from, to) = (backup.open(name).unwrap(), team.disks[0].open(name).unwrap());
+        let mut bytes = vec![0; from.size().unwrap() as usize];
+        from.read_at(0, &mut bytes).unwrap();
+        to.write_at(0, &bytes)
+            .and_then(|()| to.truncate(bytes.len() as u64))
+            .and_then(|()| to.sync())
+            .unwrap();
+    }
+    team.restart(0);
+    is_catching_up(team)
+}
+
+fn is_catching_up(team: &mut Script) -> bool {
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
+    matches!(team.nodes[0].read(team.now, &read), Err(Refusal::CatchingUp(_)))
 }
 
 #[test]
 fn a_backup_that_is_written_in_place_after_a_power_cut_is_noticed() {
-    for has_pose in [false, true] {
-        let (mut team, poses) = stamped();
-        let backup = team.disks[0].snapshot();
-        let kinds = [LATEST].into_iter().chain(has_pose.then_some(poses));
-        let batch = kinds.map(|kind| Write { kind, key: "key".into(), payload: "new".into(), after: 0 });
-        let call = team.nodes[0].write(team.now, team.wall_ms, batch.collect()).unwrap();
-        team.receipts(0, call);
-        team.disks[0].crash(1);
-        // As `rsync --inplace` does, which skips the files whose bytes never change.
-        for name in backup.list().unwrap().iter().filter(|name| name.ends_with(".log") || *name == "synced") {
-            let (from, to) = (backup.open(name).unwrap(), team.disks[0].open(name).unwrap());
-            let mut bytes = vec![0; from.size().unwrap() as usize];
-            from.read_at(0, &mut bytes).unwrap();
-            to.truncate(0).and_then(|()| to.write_at(0, &bytes)).and_then(|()| to.sync()).unwrap();
+    for (sets_aside, case) in [true, false].into_iter().flat_map(|it| (0..6).map(move |case| (it, case))) {
+        let (mut team, poses) = stamped(sets_aside);
+        // The last commit before the backup uses up the tail's room.
+        if case == 5 {
+            team.write(0, NONE, "", &[1; 3 << 20]);
         }
-        team.restart(0);
-        let read =
-            Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors: Vec::new() };
-        let answer = team.nodes[0].read(team.now, &read);
-        assert!(matches!(answer, Err(Refusal::CatchingUp(_))), "with a pose {has_pose}: {answer:?}");
+        let backup = team.disks[0].snapshot();
+        let (node, kinds) = match case {
+            0 => (0, vec![LATEST]),
+            1 => (0, vec![LATEST, poses]),
+            2 => (0, vec![poses]),
+            3 => (1, vec![LATEST]),
+            _ => (0, vec![ALL]),
+        };
+        let batch =
+            kinds.into_iter().map(|kind| Write { kind, key: "key".into(), payload: "new".into(), after: 0 });
+        let call = team.nodes[node].write(team.now, team.wall_ms, batch.collect()).unwrap();
+        team.receipts(node, call);
+        while node == 1 && team.get(0, LATEST, "key").unwrap() != b"new" {
+            team.step();
+        }
+        assert!(is_noticed_after_power_cut(&mut team, &backup), "case {case}, sets aside {sets_aside}");
     }
 }
 
 #[test]
-fn commits_of_poses_take_one_fsync_and_keep_no_value_waiting_for_good() {
-    let (mut team, poses) = stamped();
-    let write = |kind| vec![Write { kind, key: "key".into(), payload: "new".into(), after: 0 }];
-    let (began, node) = (team.now, &mut team.nodes[0]);
-    let call = node.write(began, team.wall_ms, write(LATEST)).unwrap();
-    let mut syncs = Vec::new();
-    for step in 0..20 {
-        let now = began + Duration::from_millis(100) * step;
-        node.write(now, team.wall_ms, write(poses)).unwrap();
+fn commits_take_one_fsync_while_the_tail_has_room() {
+    let (mut team, poses) = stamped(true);
+    for kind in [LATEST, poses, ALL].repeat(5) {
         let before = team.disks[0].syncs();
-        let outcome = node.poll_commit(now, team.wall_ms).unwrap().run();
-        node.handle_commit(now, outcome).unwrap();
-        syncs.push(team.disks[0].syncs() - before);
-        if std::iter::from_fn(|| node.poll_notice())
-            .any(|it| matches!(it, Notice::Saved(saved, _) if saved == call))
-        {
-            break;
-        }
+        team.write(0, kind, "key", b"new");
+        assert_eq!(team.disks[0].syncs() - before, 1, "{kind:?}");
     }
-    assert_eq!(syncs, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2]);
+}
+
+#[test]
+fn no_power_cut_or_failed_sync_passes_for_a_cut_tail() {
+    let (mut team, _) = stamped(true);
+    team.group(&[]);
+    for round in 0..120 {
+        // It may strike a start too.
+        team.disks[0].halt_after(round * 7 % 190);
+        if let Ok(mut node) = team.try_open(0) {
+            for size in [10, 20_000, 10, 1 << 20, 10].into_iter().cycle().skip(round as usize).take(8) {
+                if round % 4 == 3 && size == 20_000 {
+                    team.disks[0].fail_next_sync();
+                }
+                let write = Write { kind: NONE, key: String::new(), payload: vec![1; size].into(), after: 0 };
+                node.write(team.now, team.wall_ms, vec![write]).unwrap();
+                let outcome = node.poll_commit(team.now, team.wall_ms).unwrap().run();
+                if node.handle_commit(team.now, outcome).is_err() {
+                    break;
+                }
+            }
+        }
+        team.restart(0);
+        assert!(!is_catching_up(&mut team), "round {round}");
+    }
 }

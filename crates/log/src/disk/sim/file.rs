@@ -29,6 +29,9 @@ pub struct SimFile {
     pub modified: Option<u64>,
     /// How often its disk had been given an owner when it was last written.
     pub touches: u64,
+    /// The length that room has been set aside for.
+    pub set_aside: u64,
+    durable_set_aside: u64,
     durable_modified: Option<u64>,
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
@@ -47,11 +50,17 @@ impl SimFile {
             size,
             durable_size: size,
             number: self.number,
+            set_aside: self.durable_set_aside,
+            durable_set_aside: self.durable_set_aside,
             touches: self.touches,
             modified: self.durable_modified,
             durable_modified: self.durable_modified,
             ..Self::default()
         }
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.size.max(self.set_aside).next_multiple_of(BLOCK as u64)
     }
 
     pub fn read(&self, position: u64, out: &mut [u8]) {
@@ -94,7 +103,7 @@ impl SimFile {
             page.bytes[kept..].fill(0);
         }
         self.truncated_to = Some(self.truncated_to.map_or(size, |earlier| earlier.min(size)));
-        self.size = size;
+        (self.size, self.set_aside, self.durable_set_aside) = (size, 0, 0);
     }
 
     /// Returns the number of blocks that went to the device, counting one for a change of size.
@@ -102,6 +111,7 @@ impl SimFile {
         let mut blocks = u64::from(self.size != self.durable_size);
         if blocks > 0 {
             self.sync_times();
+            self.durable_set_aside = self.set_aside;
         }
         if let Some(size) = self.truncated_to.take() {
             self.medium.truncate(size);
@@ -132,7 +142,7 @@ impl SimFile {
 
     /// Keeps none, some or all of the unsynced sectors, and the old size, the new one or one between.
     pub fn crash(&mut self, random: &mut impl Rng) {
-        self.modified = self.durable_modified;
+        (self.modified, self.set_aside) = (self.durable_modified, self.durable_set_aside);
         if self.pages.is_empty() && self.truncated_to.is_none() && self.size == self.durable_size {
             return;
         }

@@ -1,6 +1,7 @@
 //! An open file of a simulated disk, through which the disk's faults strike.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::Rng;
@@ -77,6 +78,21 @@ impl DiskFile for Handle {
         let mut file = lock(&self.file);
         file.size = file.size.max(size);
         Ok(())
+    }
+
+    fn set_aside(&self, range: Range<u64>) -> io::Result<()> {
+        if !lock(&self.state).sets_aside {
+            return Err(ErrorKind::Unsupported.into());
+        } else if self.operate()?.reachable(&self.file, range.end) < range.end {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let mut file = lock(&self.file);
+        file.set_aside = file.set_aside.max(range.end);
+        Ok(())
+    }
+
+    fn capacity(&self) -> io::Result<u64> {
+        Ok(if lock(&self.state).sets_aside { lock(&self.file).capacity() } else { 0 })
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -73,6 +73,7 @@ struct State {
     /// How many files have been made.
     files_made: u64,
     keeps_times: bool,
+    sets_aside: bool,
     fails_writes: bool,
     capacity: Option<u64>,
     most_files: Option<usize>,
@@ -107,7 +108,7 @@ impl State {
     }
 
     fn used(&self) -> u64 {
-        self.names.values().map(|file| lock(file).size.next_multiple_of(BLOCK as u64)).sum()
+        self.names.values().map(|file| lock(file).capacity()).sum()
     }
 
     fn free(&self) -> u64 {
@@ -116,7 +117,7 @@ impl State {
 
     /// The part of `wanted` that a file's size can reach.
     fn reachable(&self, file: &Mutex<SimFile>, wanted: u64) -> u64 {
-        let owned = lock(file).size.next_multiple_of(BLOCK as u64);
+        let owned = lock(file).capacity();
         if wanted <= owned { wanted } else { wanted.min(owned + self.free() / BLOCK as u64 * BLOCK as u64) }
     }
 
@@ -167,6 +168,7 @@ impl SimDisk {
             touches_at_naming: 0,
             files_made: 0,
             keeps_times: false,
+            sets_aside: false,
             fails_writes: false,
             capacity,
             most_files: None,
@@ -211,6 +213,7 @@ impl SimDisk {
         lock(&image.state).touches_at_naming = state.touches_at_naming;
         lock(&image.state).files_made = state.files_made;
         lock(&image.state).keeps_times = state.keeps_times;
+        lock(&image.state).sets_aside = state.sets_aside;
         image
     }
 
@@ -229,6 +232,11 @@ impl SimDisk {
     /// Lets modification times be set from now on, so that the log keeps a stamp.
     pub fn keep_times(&self) {
         lock(&self.state).keeps_times = true;
+    }
+
+    /// Lets room be set aside beyond a file's end from now on.
+    pub fn allow_set_aside(&self) {
+        lock(&self.state).sets_aside = true;
     }
 
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
