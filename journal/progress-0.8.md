@@ -16,12 +16,6 @@ These are worse than in 0.7.0, and come first:
 | Files of a name that a fast clock's forgotten file had | Remembering the names that were taken | |
 | `bridge-stays-deaf-on-localhost-range --own-file` | The bridge's turn to UDP | |
 
-## Written, and not merged
-
-| patch in `patches/` | state |
-| --- | --- |
-| `value-twice-after-read-error` | It cures its open test. It has had no independent test, and the core's tests have not run on it. |
-
 ## What the checks lack
 
 - A build that reports no conflicts fails `missed-fault.toml`, but passed 652 swarm seeds. The swarm needs a draw for a missed fault.

@@ -7,5 +7,5 @@ So what is left is the documented repeat after a late deletion. Which of the fix
 
 **A wrong guess.** A first count from the mirror's events had repeats in 25 of 99 seeds. It did not know that the mirror starts afresh after a disk fault.
 
-**One cause is left:** `room-130000048`. After a deletion, the values of its key that have been passed come again. A read error stops that halfway, a new value of the key comes at its own place meanwhile, and then counts as passed.
-The run that owes them must go first, and while it is stalled, one that reaches a value of that key must wait with it.
+**One cause was left:** `room-130000048`. After a deletion, the values of its key that have been passed come again. A read error stops that halfway, a new value of the key comes at its own place meanwhile, and then counts as passed.
+The run that owes them now goes first, and while it is stalled, one that reaches a value of that key waits with it.

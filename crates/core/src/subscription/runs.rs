@@ -185,9 +185,6 @@ impl RunCursor {
             let position = span.position(mark.seq);
             self.marks.set(store, no, span, position);
             self.resume_at(store, no, position.min(span.end).min(store[no].end));
-            if self.repeating.contains_key(mark) {
-                self.turn = (no, TURN_STEPS);
-            }
             let mut earlier = store.ancestors(no);
             while traced.insert(no)
                 && let Some((parent, len)) = earlier.next()
@@ -277,7 +274,8 @@ impl RunCursor {
                 continue;
             }
             let from = self.turn.0 + RunNo::from(self.turn.1 == 0);
-            let Some(&no) = self.open.range(from..).next().or(self.open.first()) else {
+            let in_turn = self.open.range(from..).next().or(self.open.first()).copied();
+            let Some(no) = self.owing_runs(store).find(|no| self.open.contains(no)).or(in_turn) else {
                 self.reader.rest();
                 return None;
             };
@@ -314,6 +312,13 @@ impl RunCursor {
             let is_waiting = !is_held && matches!(step, Step::Wait { .. });
             let remnant_end = is_waiting.then(|| store.end_of_remnant(no, offset)).flatten();
             let (content, end) = match remnant_end.map_or(step, |end| Step::Gap { end }) {
+                Step::Record { content, .. }
+                    if self.awaits_deletion(store, store[no].name.kind, &content.key) =>
+                {
+                    self.open.remove(&no);
+                    self.stalled.insert(no);
+                    continue;
+                }
                 Step::Record { content, end } => (Some(content), end),
                 // Each boot has a gap of its own, wherever this disk has cut the stream into runs.
                 Step::Gap { end } => (None, end.min(store[no].span_at(offset).end)),
@@ -386,6 +391,19 @@ impl RunCursor {
                 });
             }
         }
+    }
+
+    /// The runs that stand at a deletion with values to follow. They go first, or a value that is passed meanwhile would be owed too.
+    fn owing_runs(&self, store: &Store) -> impl Iterator<Item = RunNo> {
+        let places = self.repeating.keys().filter_map(|it| store.locate(RecordId { seq: it.seq + 1, ..*it }));
+        places.filter(|(no, after)| self.passed(store, *no) + 1 == *after).map(|(no, _)| no)
+    }
+
+    /// Whether one of those is stalled at or before the deletion of a key.
+    fn awaits_deletion(&self, store: &Store, kind: TypeId, key: &str) -> bool {
+        self.owing_runs(store).filter(|no| self.stalled.contains(no)).any(|no| {
+            store.tombstone(kind, key).is_some_and(|it| it.run == no && it.end > self.passed(store, no))
+        })
     }
 
     /// The event for an early value, unless the subscriber has had it.
@@ -463,7 +481,6 @@ impl RunCursor {
         self.promise(store, begin, value);
         self.repeating.insert(begin, next);
         self.passed.insert(no, start);
-        self.turn = (no, TURN_STEPS);
         Some((meaning::owing(begin, next), Some(record)))
     }
 
