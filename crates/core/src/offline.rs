@@ -12,7 +12,7 @@ use rille_store::record::{Content, is_obsolete, take_placement, unnumbered_key};
 use rille_store::runs::reader::{Reader, Step};
 use rille_store::{Store, StoreEvent};
 use rille_types::{BootId, NodeId, Policy, Team, TypeId};
-use rille_urgent::boots_of_copy;
+use rille_urgent::{boots_of_copy, ordered_boots};
 use rille_wire::schema::Schema;
 use rille_wire::{Ancestry, RunName};
 
@@ -182,7 +182,7 @@ impl Archive {
             }
         }
         let records: Vec<_> = steps.iter().filter_map(|(record, _)| *record).collect();
-        let turns = order_boots(&records, &self.named);
+        let turns = order_boots(&records, &self.named, &ordered_boots(&self.store, (kind, origin)));
         let unnumbered: BTreeSet<_> =
             records.iter().filter(|record| record.number.is_none()).map(|record| record.boot).collect();
         steps.sort_by_key(|(record, _)| {
@@ -332,14 +332,19 @@ impl Archive {
     /// Gives a record of a stream with copies the boot, the key and the payload that its origin gave it.
     fn unwrap_copy(&mut self, no: RunNo, id: &mut RecordId, content: &mut Content, saved_ms: u64) -> Logged {
         let mut source = match self.store[no].ancestry {
-            _ if id.origin != self.store.me => Source::Teammate,
-            Ancestry::Proxy => Source::Late,
+            _ if id.origin != self.store.me => Source::Unplaced,
+            Ancestry::Proxy => Source::TakenBack,
             _ => Source::Written,
         };
         let placement = (source != Source::Written).then(|| take_placement(content)).flatten();
         let is_latest = self.store.schema.is_urgent_latest(id.kind);
-        if let Some((boot, earlier, is_late)) = placement.and_then(|it| boots_of_copy(&it, *id, is_latest)) {
-            (id.boot, source) = (boot, if is_late { Source::Late } else { source });
+        if let Some((boot, earlier, may_be_late)) =
+            placement.and_then(|it| boots_of_copy(&it, *id, is_latest))
+        {
+            id.boot = boot;
+            if source == Source::Unplaced {
+                source = Source::Teammate { may_be_late };
+            }
             self.named.entry(boot).or_default().extend(earlier.iter().map(|(boot, _)| *boot));
         }
         let number = content.key.split_once('\0').and_then(|(_, seq)| seq.parse().ok());

@@ -59,6 +59,11 @@ impl UndatedRecords {
         self.own.insert((id.kind, id.boot), (id.seq, Some(*version)));
     }
 
+    /// Whether own records of a boot lack a date.
+    pub fn is_own(&self, kind: TypeId, boot: BootId) -> bool {
+        self.own.get(&(kind, boot)).is_some_and(|(_, version)| version.is_some())
+    }
+
     /// Whether this node has dated own records of a boot since it said that it could not.
     pub fn has_dated(&self, kind: TypeId, boot: BootId) -> bool {
         self.own.get(&(kind, boot)).is_some_and(|(_, version)| version.is_none())

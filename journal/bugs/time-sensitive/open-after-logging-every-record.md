@@ -9,8 +9,5 @@
 | `unasked-copies-fill-small-budget` | 5 MB of alerts kept a 600 kB image out of a budget of 8 MiB. In another run the node then confirmed 430 alerts of 900 bytes, and no more. | Living copies cannot be pruned, though nobody has asked for them. |
 | `far-observer-stays-out-of-step` | `in_step` was false for 38 s after a restart, with an `expiry` of 40 s. | An observer has no copy to date, and only a neighbour's word ends a [missing value](lost-winner-reads-as-in-step.md). |
 
-**An export out of order, seen once and not repeated.** After two faults of a teammate, a node was wiped, wrote alerts 21 to 24 at once, and restarted. Its export and a teammate's had those before the lost disk's 3 to 18.
-The likely cause is that `order_by_arrival` compares versions, and the new disk's first boot had not yet learned the team's epoch. It was not tried on 0.7.0.
-
 **What held.** In random histories of kills, reboots, cuts, lost and restored disks on three or four nodes, no confirmed alert or value was lost, and no alert came twice or expired.
 Nor was any lost in an upgrade from 0.7.0, a raised `expiry`, pruning on a refilled origin, or a handover after reboots or a lost disk. With `hops = 1` a handover rightly stayed open.

@@ -93,6 +93,11 @@ impl LoggedCopies {
         self.notes.iter().filter_map(|note| Some(note.unread.as_ref()?.kind)).collect()
     }
 
+    /// Whether earlier boots' copies of a stream have yet to be read, as a rule for want of a date.
+    pub fn has_unread(&self, kind: TypeId, origin: NodeId) -> bool {
+        self.notes.iter().flat_map(|note| &note.unread).any(|it| (it.kind, it.origin) == (kind, origin))
+    }
+
     /// Whether any copy of a lasting record may still live.
     pub fn has_lasting(&self) -> bool {
         self.notes.iter().any(|note| note.life > BRIEF)

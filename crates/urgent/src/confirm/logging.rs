@@ -102,8 +102,7 @@ impl Urgent {
             // A hold would take a lost value for one of its own after a restart, and survivors are on the disk already.
             let is_early = feed.origin == self.me && (!self.hold.has_ended() || self.revivals.has(feed.kind));
             has_all &= match feed.is_latest {
-                // Only the log's order tells an export which of two disks was the earlier.
-                _ if is_early || self.awaits_relays(now, index) => false,
+                _ if is_early => false,
                 true => (0..feed.parts.len()).all(|position| {
                     !self.feeds[index].parts[position].is_live(now)
                         || self.log_record(
@@ -169,17 +168,6 @@ impl Urgent {
         indices
     }
 
-    /// Whether the logging of a later boot of a feed's stream has begun.
-    fn is_behind_successor(&self, index: usize) -> bool {
-        let feed = &self.feeds[index];
-        let is_successor =
-            |other: &&Feed| other.is_current && (other.kind, other.origin) == (feed.kind, feed.origin);
-        let successor = self.feeds.iter().find(is_successor).filter(|_| !feed.is_current && !feed.is_latest);
-        successor
-            .and_then(|it| it.parts.iter().find(|part| part.record_seq > 0))
-            .is_some_and(|head| head.saved)
-    }
-
     /// Logs the whole records of a stream's feed before part `end`. Returns whether the allowance has sufficed.
     fn log_stream(
         &mut self,
@@ -220,12 +208,14 @@ impl Urgent {
         let is_repeat =
             self.confirmations.logged.has(feed, record, self.date_margin(kind)) && !is_last_survivor;
         if !is_repeat && boot != self.boot {
+            let is_first_hand = feed.has_spoken && feed.is_current && boot == feed.boot;
+            let may_be_late = !feed.is_latest && !is_first_hand && self.copies.has_unread(kind, origin);
             let (placement, key) = match feed.is_latest {
                 true => (Some(self.place_value(store, (index, position), &whole)), record.key.clone()),
                 false => (Placement::in_stream(feed, position, &whole, open), numbered_key(&record.key, seq)),
             };
             let Some(placement) = placement else { return false };
-            let placement = Placement { is_late: self.is_behind_successor(index), ..placement };
+            let placement = Placement { may_be_late, ..placement };
             let (place, feed) = (placement.encode(), &mut self.feeds[index]);
             if !allowance.has_room(
                 store,

@@ -39,9 +39,9 @@ pub(super) struct Placement {
     /// Whether no part that may live lies between it and a hole.
     #[serde(skip)]
     pub follows_hole: bool,
-    /// Whether a later boot of its stream was logged before it. The disk has that behind the fields of format 5.
+    /// Whether undated copies in the log may be of a later boot. The disk has that behind the fields of format 5.
     #[serde(skip)]
-    pub is_late: bool,
+    pub may_be_late: bool,
 }
 
 /// Follows a stream's parts from the oldest, to tell which before each are dead.
@@ -85,34 +85,34 @@ impl Placement {
             is_coded: head.coding != Coding::Plain,
             cut: (head.count > 1).then(|| (head.bytes.len(), checksum.finalize())),
             follows_hole: follows_hole && !head.superseded,
-            is_late: false,
+            may_be_late: false,
         })
     }
 
     /// Its record in the stream of `id`, without the payload.
-    fn head(&self, id: RecordId, is_latest: bool) -> Option<Whole> {
-        Whole::decode(&self.around.concat().into(), RecordId { boot: self.boot, ..id }, is_latest, None)
+    fn head(&self, id: RecordId, may_be_latest: bool) -> Option<Whole> {
+        Whole::decode(&self.around.concat().into(), RecordId { boot: self.boot, ..id }, may_be_latest, None)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_allocvec(&(self, self.is_late)).expect("numbers and bytes")
+        postcard::to_allocvec(&(self, self.may_be_late)).expect("numbers and bytes")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (placement, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { is_late: postcard::from_bytes(rest).unwrap_or_default(), ..placement })
+        Some(Self { may_be_late: postcard::from_bytes(rest).unwrap_or_default(), ..placement })
     }
 }
 
-/// The boot that wrote a copy with this `placement` in the run of `id`, the boots that it names, and whether a later one was logged first.
+/// The boot that wrote a copy with this `placement` in the run of `id`, the boots that it names, and whether undated copies may be of a later one.
 pub fn boots_of_copy(
     placement: &[u8],
     id: RecordId,
-    is_latest: bool,
+    may_be_latest: bool,
 ) -> Option<(BootId, EarlierBoots, bool)> {
     let placement = Placement::decode(placement)?;
-    let whole = placement.head(id, is_latest)?;
-    Some((whole.record.id.boot, whole.earlier.unwrap_or_default(), placement.is_late))
+    let whole = placement.head(id, may_be_latest)?;
+    Some((whole.record.id.boot, whole.earlier.unwrap_or_default(), placement.may_be_late))
 }
 
 impl Urgent {
@@ -146,7 +146,7 @@ impl Urgent {
             is_coded: false,
             cut: (plain.len() > size).then(|| (size, crc32fast::hash(&plain))),
             follows_hole: false,
-            is_late: false,
+            may_be_late: false,
         }
     }
 

@@ -7,6 +7,7 @@ mod copies;
 mod dating;
 mod departures;
 mod expiries;
+mod exports;
 mod feedback;
 mod floors;
 mod freezes;

@@ -1,0 +1,120 @@
+//! An export has the boots of a stream in the order of a replay, whatever their versions and their order in the log.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use rille_core::Node;
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use super::copies::{confirm, meet};
+use super::*;
+use crate::team::{LATEST, records};
+
+const START_MS: u64 = 1_800_000_000_000;
+
+/// A team that has left the first epoch, and has had node 0's record "lost".
+fn after_faults(expiry: u64) -> (Script, TypeId) {
+    let (mut team, kind) = team(3, true, Policy::All, expiry);
+    team.wall_ms = START_MS;
+    for seed in 0..2 {
+        team.write(2, LATEST, "", b"");
+        team.run(6);
+        team.replace_disk(2, SimDisk::new(seed));
+        team.run(6);
+    }
+    confirm(&mut team, kind, "", b"lost");
+    team.run(2);
+    team.wall_ms += 5000;
+    (team, kind)
+}
+
+#[test]
+fn a_new_disks_first_boot_follows_the_lost_disk() {
+    for (is_power_cut, clock_error) in [(false, 0), (false, 60_000), (true, 0), (true, 60_000)] {
+        let (mut team, kind) = after_faults(600);
+        team.group(&[]);
+        team.wall_ms -= clock_error;
+        team.replace_disk(0, SimDisk::new(9));
+        team.write(0, kind, "", b"new");
+        team.run(1);
+        if is_power_cut {
+            team.restart(0)
+        } else {
+            team.restart_process(0)
+        }
+        team.wall_ms += 1000;
+        team.write(0, kind, "", b"next");
+        meet(&mut team, &[0, 1, 2]);
+        let case = format!("{is_power_cut} {clock_error}");
+        assert_eq!(team.export(0, kind), records(["lost", "new", "next"]), "{case}");
+        // Nobody can date what a new disk wrote alone before a power cut.
+        let sent = if is_power_cut { records(["lost", "next"]) } else { records(["lost", "new", "next"]) };
+        (1..3).for_each(|node| assert_eq!(team.export(node, kind), sent, "{case}, node {node}"));
+    }
+}
+
+#[test]
+fn so_it_does_when_the_lost_disks_records_have_expired() {
+    let (mut team, kind) = after_faults(30);
+    team.group(&[]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(30);
+    team.write(0, kind, "", b"new");
+    team.restart_process(0);
+    team.wall_ms += 1000;
+    team.write(0, kind, "", b"next");
+    meet(&mut team, &[0, 1, 2]);
+    assert_eq!(team.export(1, kind), records(["lost", "new", "next"]));
+}
+
+#[test]
+fn what_a_backup_lacks_comes_between_its_records_and_later_ones() {
+    for (before, after) in [(0, 0), (40, 0), (0, 40), (40, 40)] {
+        let (mut team, kind) = team(2, true, Policy::All, 30);
+        team.wall_ms = START_MS;
+        confirm(&mut team, kind, "", b"saved");
+        let backup = team.disks[0].snapshot();
+        team.restart(0);
+        team.run(before + 3);
+        confirm(&mut team, kind, "", b"lost");
+        team.wall_ms -= 60_000;
+        Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
+        team.replace_disk(0, backup);
+        team.run(after + 5);
+        team.restart(0);
+        confirm(&mut team, kind, "", b"new");
+        for node in 0..2 {
+            assert_eq!(team.export(node, kind), records(["saved", "lost", "new"]), "{before} {after} {node}");
+        }
+    }
+}
+
+/// Each lost disk's records reach only some teammates at first. The origin's clock goes back and forth.
+#[test]
+fn no_history_of_lost_disks_shuffles_an_export() {
+    for seed in 0..24 {
+        let mut rng = rand_pcg::Pcg64::seed_from_u64(seed);
+        let (mut team, kind) = team(3, rng.random(), Policy::All, 900);
+        for number in 0..8 {
+            team.wall_ms = START_MS + rng.random_range(0..100_000);
+            team.group([&[0, 1][..], &[0, 2], &[0, 1, 2]][rng.random_range(0..3)]);
+            team.write(0, kind, "", &[number]);
+            team.run(4);
+            match rng.random_range(0..4) {
+                0 => team.restart_process(rng.random_range(0..3)),
+                1 => team.restart(0),
+                _ => team.replace_disk(0, SimDisk::new(9)),
+            }
+        }
+        meet(&mut team, &[0, 1, 2]);
+        team.run(10);
+        for node in 0..3 {
+            for (what, found) in [("history", team.history(node, kind)), ("export", team.export(node, kind))]
+            {
+                let numbers = Vec::from_iter(found.into_iter().flatten().flatten());
+                assert_eq!(numbers, Vec::from_iter(0..8), "seed {seed}, {what} of node {node}");
+            }
+        }
+    }
+}
