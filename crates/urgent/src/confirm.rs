@@ -4,6 +4,7 @@
 //! a brief one only then, or each pose would cost a commit.
 
 mod copies;
+mod ends;
 mod far;
 mod handover;
 mod lapsed;

@@ -22,7 +22,7 @@ impl Urgent {
     /// Whether a feed's first records wait for earlier ones that are not in it.
     pub(super) fn awaits_past(&self, now: Time, index: usize) -> bool {
         let Some((id, _)) = self.may_wait(now, &self.feeds[index]) else { return false };
-        self.awaited_undated().any(|(_, next)| next == *id) || self.awaits_relays(now, index)
+        self.awaited_undated().any(|[_, next]| next == *id) || self.awaits_relays(now, index)
     }
 
     /// Whether they wait because this node lacks the end of the boot before them, and a relay may bring it. They may be survivors

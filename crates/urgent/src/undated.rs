@@ -1,8 +1,8 @@
 //! Keeps a stream's record behind those that its origin could not [date](super::dating) after a power cut, and so has not sent (P2, P3).
 //!
 //! A teammate may hold them, or be able to date them. So the next record says for how long they may live, and a node that lacks them
-//! [asks](super::inquiries) who is drained. It confirms nothing of the stream until they have come or expired, or their origin and
-//! every voter and member have answered. The next record [waits](super::past) as long, unless P6 covers it.
+//! [asks](super::inquiries) who is drained. The next record [waits](super::past) until they have come or expired, or their origin and
+//! every voter and member have answered, unless P6 covers it. So do the stream's confirmations, unless this node's log has them.
 //!
 //! Only the wall clock tells how long they may live. That just ends the wait, and no record is delivered on its word. Without it one
 //! dead rover would hold up the first records of each day.
@@ -121,17 +121,22 @@ impl Urgent {
         }
     }
 
-    /// The undated records that are still waited for, by their boots, each with the record that follows them.
-    pub(super) fn awaited_undated(&self) -> impl Iterator<Item = (FeedName, RecordId)> {
-        let awaited = self.undated_records.awaited.iter();
-        let open = awaited.filter(|(_, it)| !it.is_given_up && !self.board.streams.has_reached(it.last));
-        open.map(|(name, it)| (*name, it.next))
+    /// The last of each boot's undated records that are still waited for, and the record that follows it.
+    pub(super) fn awaited_undated(&self) -> impl Iterator<Item = [RecordId; 2]> {
+        let awaited = self.undated_records.awaited.values();
+        let open = awaited.filter(|it| !it.is_given_up && !self.board.streams.has_reached(it.last));
+        open.map(|it| [it.last, it.next])
     }
 
     /// The boots to ask about, each with how often that may be passed on.
     pub(super) fn undated_questions(&self) -> BTreeMap<FeedName, u8> {
         let passed = self.undated_records.passed_on.iter().map(|(name, question)| (*name, question.hops));
-        passed.chain(self.awaited_undated().map(|(name, _)| (name, QUESTION_HOPS))).collect()
+        let own = self.awaited_undated().map(|[RecordId { kind, origin, boot, .. }, _]| FeedName {
+            kind,
+            origin,
+            boot,
+        });
+        passed.chain(own.map(|name| (name, QUESTION_HOPS))).collect()
     }
 
     pub(super) fn sweep_undated(&mut self, now: Time, store: &Store) {

@@ -63,6 +63,7 @@ struct UnreadCopies {
 impl LoggedCopies {
     /// Must come before the clocks are loaded. A damaged disk dates no copy, since a note could cover those of a lost one.
     pub fn load(store: &mut Store, clock: Option<u64>) -> Self {
+        super::ends::forget_if_damaged(store);
         let mut notes: Vec<CopyNote> = store.load(Section::UrgentBoots, KEY).unwrap_or_default();
         for note in &mut notes {
             note.clock.take_if(|_| store.opened_damaged());

@@ -6,7 +6,7 @@
 //! Any other record is logged only when its origin asks. That may take the room that is kept from unasked copies, and a node
 //! that lacks even this confirms nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rille_store::Store;
@@ -15,14 +15,19 @@ use rille_types::{BootId, Time};
 use rille_wire::intervals::Class;
 use rille_wire::{Record, RecordId, RunName};
 
+use super::ends;
 use super::placement::{OpenParts, Placement};
 use crate::feed::Feed;
+use crate::lineage::predecessor;
 use crate::revival::RECORD_BYTES;
 use crate::sweep::Sweeper;
 use crate::{Urgent, assemble};
 
 /// The most records that one sweep or question logs, so that poses do not wait for it.
 const STEP_RECORDS: usize = 2048;
+
+/// A sweep looks for a feed's last confirmable record among so many parts.
+const END_PARTS: usize = 64;
 
 /// A record of a stream, or with a sequence of 0 a boot's values of a key.
 type CopyName = (RecordId, String);
@@ -96,12 +101,13 @@ impl Urgent {
         if store.is_guest() {
             return false;
         }
-        let (mut allowance, mut has_all) = (Allowance::new(false), true);
-        for index in self.feeds_to_log(|feed| feed.is_lasting) {
-            let feed = &self.feeds[index];
+        let (mut allowance, mut left_out) = (Allowance::new(false), BTreeSet::new());
+        let indices = self.feeds_to_log(|feed| feed.is_lasting);
+        for &index in &indices {
+            let feed @ &Feed { kind, origin, .. } = &self.feeds[index];
             // A hold would take a lost value for one of its own after a restart, and survivors are on the disk already.
             let is_early = feed.origin == self.me && (!self.hold.has_ended() || self.revivals.has(feed.kind));
-            has_all &= match feed.is_latest {
+            let has_all = match feed.is_latest {
                 _ if is_early => false,
                 true => (0..feed.parts.len()).all(|position| {
                     !self.feeds[index].parts[position].is_live(now)
@@ -115,8 +121,15 @@ impl Urgent {
                 }),
                 false => self.log_stream(now, store, (index, u64::MAX), &mut allowance),
             };
+            left_out.extend((!has_all).then_some((kind, origin)));
         }
-        has_all
+        for index in indices {
+            let &Feed { kind, origin, is_latest, .. } = &self.feeds[index];
+            if !is_latest && !left_out.contains(&(kind, origin)) {
+                self.note_feed_end(now, store, index);
+            }
+        }
+        left_out.is_empty()
     }
 
     /// Logs a feed's record that starts with part `seq`, and for `all` those before it in any feed. Returns false if any is
@@ -128,21 +141,44 @@ impl Urgent {
         if feed.is_latest {
             return self.log_record(now, store, (index, head), &OpenParts::default(), allowance);
         }
-        // Behind a hole it has not waited for the survivors, which are in the feeds of earlier boots.
-        let id =
-            RecordId { kind, origin, boot: feed.parts[head].record_boot, seq: feed.parts[head].record_seq };
-        let lacks_undated =
-            self.awaited_undated().any(|(name, _)| (name.kind, name.origin) == (kind, origin));
-        if lacks_undated
-            || feed.waiting.contains_key(&seq)
-            || feed.frontier() <= seq && !self.board.streams.has_reached(id)
-        {
-            return false;
-        }
+        let Some(id) = self.confirmable(now, store, (index, head)) else { return false };
         let others =
             self.feeds_to_log(|other| (other.kind, other.origin) == (kind, origin) && other.boot != boot);
         let mut ends = others.into_iter().map(|other| (other, u64::MAX)).chain([(index, seq + 1)]);
-        ends.all(|end| self.log_stream(now, store, end, allowance))
+        let is_logged = ends.all(|end| self.log_stream(now, store, end, allowance));
+        if is_logged {
+            self.note_logged_end(now, store, id);
+        }
+        is_logged
+    }
+
+    /// The record that starts at a `position` of a stream's feed, if the feeds or the log have all before it that may yet come.
+    fn confirmable(&self, now: Time, store: &Store, (index, position): (usize, usize)) -> Option<RecordId> {
+        let (feed @ &Feed { kind, origin, .. }, head) =
+            (&self.feeds[index], &self.feeds[index].parts[position]);
+        let id = RecordId { kind, origin, boot: head.record_boot, seq: head.record_seq };
+        let mut undated =
+            self.awaited_undated().filter(|[last, _]| (last.kind, last.origin) == (kind, origin));
+        let follows_log = || {
+            let before =
+                feed.waiting.values().next().and_then(|(id, earlier)| predecessor(*id, earlier.as_ref()));
+            before.is_some_and(|before| ends::covers(store, before))
+        };
+        // Behind a hole it has not waited for the survivors, which are in the feeds of earlier boots.
+        let is_in_order = match feed.waiting.contains_key(&head.seq) {
+            true => head.seq < feed.frontier() && (!self.awaits_relays(now, index) || follows_log()),
+            false => head.seq < feed.frontier() || self.board.streams.has_reached(id),
+        };
+        (is_in_order && undated.all(|ids| ids.into_iter().any(|id| ends::covers(store, id)))).then_some(id)
+    }
+
+    /// Notes the last record of a stream's feed that could be confirmed. All feeds of that stream must have been logged.
+    fn note_feed_end(&mut self, now: Time, store: &mut Store, index: usize) {
+        let parts = self.feeds[index].parts.iter().enumerate().rev().take(END_PARTS);
+        let mut heads = parts.filter(|(_, part)| part.record_seq > 0 && !part.superseded);
+        if let Some(id) = heads.find_map(|(position, _)| self.confirmable(now, store, (index, position))) {
+            self.note_logged_end(now, store, id);
+        }
     }
 
     /// Logs a record again once the hole before it is closed. A restart would otherwise leave a hole of unknown age there.

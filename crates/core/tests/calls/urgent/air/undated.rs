@@ -108,3 +108,53 @@ fn a_confirmation_waits_for_the_records_that_its_origin_is_still_dating() {
         assert_eq!(team.export(1, kind), records(["1", "2", "3"]), "{broadcast} {has_slept}");
     }
 }
+
+/// Node 2 is dead, and the others lose power together again and again.
+#[test]
+fn a_teammate_whose_log_has_the_undated_records_confirms_the_next() {
+    for case in 0..8 {
+        let [is_waited_for, is_written_alone, is_restarted] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut team, kind) = team(3, true, Policy::All, 3600);
+        let mut written = Vec::new();
+        for round in 0..4 {
+            team.group(if is_written_alone { &[] } else { &[0, 1] });
+            team.run(3);
+            written.push(Some(vec![round]));
+            let receipt = team.write(0, kind, "", &[round]);
+            team.run(1);
+            team.group(&[0, 1]);
+            team.run(4);
+            if is_restarted {
+                team.restart_process(1);
+            }
+            if is_waited_for || round == 3 {
+                let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+                team.run(4);
+                assert!(is_confirmed(&team, call), "case {case}, round {round}");
+                assert_eq!(team.export(1, kind), written, "case {case}");
+            }
+            team.wall_ms += 20_000;
+            (0..2).for_each(|node| team.restart(node));
+        }
+    }
+}
+
+#[test]
+fn one_whose_log_lacks_any_of_them_does_not() {
+    for missed in 0..3 {
+        let (mut team, kind) = team(3, true, Policy::All, 3600);
+        for number in 0..3 {
+            // No copy of the missed one passes, since each is in large frames.
+            team.write(0, kind, "", &noise(number, if number == missed { 1000 } else { 10 }));
+            play(&mut team, 2000, |from, to, frame| from + to == 1 && frame.len() < 200);
+        }
+        assert_eq!(team.export(1, kind).len(), 2, "{missed}");
+        team.group(&[0, 1]);
+        (0..2).for_each(|node| team.restart(node));
+        team.run(3);
+        let receipt = team.write(0, kind, "", b"after");
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(10);
+        assert!(!is_confirmed(&team, call), "{missed}");
+    }
+}

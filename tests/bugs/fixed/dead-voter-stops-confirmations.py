@@ -2,10 +2,13 @@
 """A teammate that has an alert and all before it on its disk confirms it, though a voter is dead.
 
 One of three voters has died. The lander confirms the rover's alert, which lives for an hour. Both are stopped and rebooted, so neither can date it.
-Expected: the lander confirms the rover's next alert. It waits for the dead voter until the first has expired.
+Expected: the lander confirms the rover's next alert.
+--unsent: the rover writes the first alert out of range. The lander then waits for the dead voter until that has expired.
 --control: no voter has died.
 """
+# Open variants: --unsent
 
+import sys
 import time
 
 import record_lab as lab
@@ -21,9 +24,14 @@ for node in nodes:
 need(lambda: all(node.status()["voting"] for node in nodes), 30, "the team has not met")
 if not lab.CONTROL:
     nodes.pop().kill()
-assert writer.wait_received(writer.write("alert", "", b"first"), "n1", timeout=30)
+if "--unsent" in sys.argv:
+    radio.groups()
+    writer.write("alert", "", b"first")
+else:
+    assert writer.wait_received(writer.write("alert", "", b"first"), "n1", timeout=30)
 for node in nodes:
     node.stop()
+radio.groups(nodes)
 for node in nodes:
     node.reboot(), node.start()
 time.sleep(3)
