@@ -136,6 +136,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN}
         case "read" | "held" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
+        case "wait" | "acknowledge" if "error" not in call["answer"]:
+            return {None}
         case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(
             history, call, call["peer"]
         ):
