@@ -113,6 +113,10 @@ class _Task:
         self._calls = [call for call in calls if call["what"] == "task"]
         self._revokes = [call for call in calls if call["what"] == "revoke"]
         self._error = history.clock_error
+        granted = [(call, call["answer"]["fence"]) for call in self._calls if _outcome(call) == "Granted"]
+        listed = [(call, call.get("answer", {}).get("tasks", {}).get(name)) for call in history.all["mine"]]
+        self._told = sorted(granted + [each for each in listed if each[1]], key=lambda each: each[0]["t"])
+        """The answers that gave a holder its fence."""
         self._tenures: list[_Tenure] = []
         self._chances: defaultdict[str, list[list[float]]] = defaultdict(list)
         """For each node, the times in which it may have held the task."""
@@ -147,20 +151,45 @@ class _Task:
     def _is_renewed(self, tenure: _Tenure, fence: int | None, call: Event) -> bool:
         """After a reboot, a machine that cannot be told from a copy gets a higher number."""
         is_higher = fence is not None and fence > tenure.fence
-        return is_higher and self._history.has_rebooted(tenure.node, tenure.asked, answered(call))
+        return is_higher and self._history.renews(tenure.node, tenure.asked, answered(call))
 
     def _revoked_from(self, grant: Event) -> float:
         """The first call that may have ended this grant. One with a fence may have been repeated."""
         times, fence = [math.inf], grant["answer"]["fence"]
         for call in self._revokes:
-            if self._history.has_rebooted(grant["node"], grant["t"], answered(call)):
-                may_have = _outcome(call) in (None, "Revoked", "Done") or fence == call["fence"]
-            elif call["fence"] is not None:
-                may_have = fence == call["fence"]
+            named = call["fence"] or call.get("answer", {}).get("fence")
+            if named is None:
+                may_have = _outcome(call) is None
             else:
-                may_have = _outcome(call) is None or call["answer"].get("fence") == fence
+                may_have = named == fence or self._may_end_renewal(call, named, grant)
             times += [call["t"]] * may_have
         return min(times)
+
+    def _may_end_renewal(self, call: Event, named: int, grant: Event) -> bool:
+        """A renewed fence lies between its grant's and the next holder's, and the caller has seen it."""
+        node, fence = grant["node"], grant["answer"]["fence"]
+        if not self._history.renews(node, grant["t"], answered(call)) or call.get("unseen"):
+            return False
+        later = (told for each, told in self._told if each["node"] != node and told > fence)
+        is_refused = _outcome(call) not in (None, "Revoked", "Done")
+        is_its = call.get("answer", {}).get("node", node) == node
+        return is_its and not is_refused and fence < named < min(later, default=math.inf)
+
+    def _renewals(self, node: str) -> Iterator[str]:
+        """From one answer to the next, a holder's fence rises with a renewal, and only then."""
+        told = [(call, fence) for call, fence in self._told if call["node"] == node]
+        for (first, old), (second, new) in itertools.pairwise(told):
+            history, tenure = self._history, self._tenure_throughout(first)
+            if new <= old and history.renews(node, answered(first), second["t"], surely=True):
+                yield f"{node} still has fence {new} at {second['t']:.3f}, which a copy may have"
+            elif (
+                new != old
+                and tenure
+                and tenure is self._tenure_at(second)
+                and (second["what"] == "task" or self._tenure_throughout(second))
+                and not history.renews(node, first["t"], answered(second))
+            ):
+                yield f"{node}'s fence went from {old} to {new} at {second['t']:.3f}, with no renewal"
 
     def _revoked_by(self, fence: int) -> float:
         """When an operator was first told that this grant had ended."""
@@ -196,6 +225,8 @@ class _Task:
                 yield _describe(call)
         for earlier, later in itertools.combinations(self._tenures, 2):
             yield from self._compare(earlier, later)
+        for node in self._history.nodes:
+            yield from self._renewals(node)
         completed = [call for call in self._calls if call["request"] == "complete"]
         done = min((answered(call) for call in completed if _outcome(call) == "Done"), default=math.inf)
         for call in self._calls:
@@ -221,6 +252,8 @@ class _Task:
                 yield f"the fence did not rise from {earlier} to {later}"
         elif later.fence == earlier.fence or later.start + self._error < min(earlier.end, later.end):
             yield f"granted twice: {earlier} and {later}"
+        elif earlier.start + self._error < later.asked and later.start + self._error < earlier.end:
+            yield f"granted twice, though perhaps revoked at once: {earlier} and {later}"
         elif earlier.start + self._error < later.asked and later.fence < earlier.fence:
             yield f"the fence fell from {earlier} to {later}"
 

@@ -93,6 +93,7 @@ async def _status(application: Application) -> None:
             up=[peer.node for peer in status.peers if peer.link == peer.LINK_UP],
             boot=status.boot,
             voting=status.voting,
+            anonymous=status.is_anonymous,
             catching_up=list(status.catching_up),
             disk_used=status.disk_used,
             budget=application.team.budget,
