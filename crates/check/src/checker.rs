@@ -145,6 +145,7 @@ impl Checker {
             }
             Observation::AfterBreak(node, id) => self.breaks.after_break.push((node, id)),
             Observation::Late(node, id) => self.breaks.late.push((node, id)),
+            Observation::Lives(node, id, left) => self.logged.lives(node, id, left),
             Observation::Rewound(node) => self.breaks.rewind(node),
             Observation::Repeated { node, record } => {
                 let entry = self.handed_over(at, node, &record);

@@ -91,6 +91,8 @@ pub enum Observation {
     AfterBreak(NodeId, RecordId),
     /// It is marked as coming after later ones.
     Late(NodeId, RecordId),
+    /// It is of a type that lives over 10 s, and the node says that it has this long left.
+    Lives(NodeId, RecordId, Duration),
     /// The node's application resumes from its named cursor, which may be behind what it has had.
     Rewound(NodeId),
     /// That subscription told of a gap: records of the stream up to `place` will not come.

@@ -9,7 +9,7 @@ use super::living;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
-use crate::{NodeChange, Promise, Record};
+use crate::{NodeChange, Promise, Record, RecordId};
 
 /// Records that live longer are lasting.
 const BRIEF: Duration = Duration::from_secs(10);
@@ -18,27 +18,38 @@ const SWEEP_TIME: Duration = Duration::from_secs(1);
 /// Time enough for a sweep, and for a wait for the records of an earlier boot.
 const LOGGING_TIME: Duration = Duration::from_secs(5);
 
-/// The lasting records that each node must have logged, and when it was given them.
 #[derive(Default)]
-pub struct Logged(FxHashMap<NodeId, Vec<(Time, Entry, Record)>>);
+pub struct Logged {
+    /// The lasting records that each node must have logged, and when it was given them.
+    given: FxHashMap<NodeId, Vec<(Time, Entry, Record)>>,
+    /// The record that is handed over next, if its node says that it outlives the next sweep.
+    outlasts_sweep: Option<(NodeId, RecordId)>,
+}
 
 fn is_due(facts: &Facts, given: Time, at: Time) -> bool {
     given + facts.allow(LOGGING_TIME) + facts.setup.slowest_sync * 2 <= at
 }
 
 impl Logged {
+    pub fn lives(&mut self, node: NodeId, id: RecordId, left: Duration) {
+        self.outlasts_sweep = (left >= SWEEP_TIME).then_some((node, id));
+    }
+
     pub fn delivered(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, record: &Record) {
         let life = facts.life(entry.kind, facts.setup.team.everyone(), Time::ZERO, at);
         let is_lasting = life > Some(BRIEF) && facts.def(entry.kind).policy != Policy::None;
-        let lives_on = || living::surely_lives(facts, entry, node, entry.write.called, at + SWEEP_TIME);
+        let is_said_to_live = self.outlasts_sweep.take() == Some((node, record.id));
+        let lives_on = || {
+            is_said_to_live || living::surely_lives(facts, entry, node, entry.write.called, at + SWEEP_TIME)
+        };
         if is_lasting && lives_on() && !facts.setup.may_prune && facts.world.keepers.is_owed(node, node, at) {
-            self.0.entry(node).or_default().push((at, *entry, record.clone()));
+            self.given.entry(node).or_default().push((at, *entry, record.clone()));
         }
     }
 
     pub fn node_changed(&mut self, facts: &Facts, at: Time, node: NodeId, change: NodeChange) {
         use NodeChange::*;
-        let Some(given) = self.0.get_mut(&node) else { return };
+        let Some(given) = self.given.get_mut(&node) else { return };
         match change {
             PowerOff | Stop | Pause => given.retain(|(given, ..)| is_due(facts, *given, at)),
             Wipe | NewLog | Rollback(_) | Restore(_) | Damage | Retire => given.clear(),
@@ -62,7 +73,7 @@ impl Logged {
             let top = tops.entry(slot(record)).or_insert(0);
             *top = record.version.max(*top);
         }
-        for (given, entry, record) in self.0.get(&node).into_iter().flatten() {
+        for (given, entry, record) in self.given.get(&node).into_iter().flatten() {
             let is_logged = writes.contains(&(slot(record), record.payload.hash))
                 || tops.get(&slot(record)) > Some(&record.version);
             if !is_logged && is_due(facts, *given, at) && facts.world.keepers.is_owed(node, node, *given) {

@@ -134,3 +134,26 @@ fn a_voter_logs_what_it_is_given_unless_it_is_stopped_at_once() {
     given(30.0, true).keeps_all();
     given(10.5, false).keeps_all();
 }
+
+#[test]
+fn a_voter_logs_a_record_to_which_it_gives_another_second() {
+    let given = |is_rebooted: bool, left_ms: u64| {
+        let mut setup = Setup { deadline_is_possible: false, ..setup() };
+        let limits = setup.team.types.iter_mut().filter_map(|kind| kind.limits.as_mut());
+        limits.for_each(|limits| limits.expiry = Duration::from_secs(20));
+        let mut story = Story::with(setup);
+        let record = story.at(10.0).write(A, WARNING);
+        story.deliver(&record, &[A, C]);
+        if is_rebooted {
+            story.at(11.0).restart(A, None);
+        }
+        story.at(27.0).observe(Observation::Lives(B, record.id, Duration::from_millis(left_ms)));
+        story.deliver(&record, &[B]);
+        story.at(40.0).observe(Observation::Logged(B, Vec::new()));
+        story
+    };
+    for is_rebooted in [false, true] {
+        given(is_rebooted, 1000).breaks(Promise::P2, "has not logged it");
+        given(is_rebooted, 900).keeps_all();
+    }
+}

@@ -220,6 +220,10 @@ fn handle(event: Event, memory: &mut Memory, cx: &mut Context) {
         _ => {}
     }
     observe_order(event.order, record.id, cx);
+    let is_lasting = definition.limits.is_some_and(|limits| limits.expiry > rille_core::BRIEF);
+    if let Some(expires) = record.expires.filter(|_| is_lasting) {
+        cx.observe(Observation::Lives(cx.me, recorder::record_id(record.id), expires - cx.local));
+    }
     cx.observe(Observation::Delivered { node: cx.me, record: recorder::record(record) });
 }
 
