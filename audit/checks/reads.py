@@ -12,9 +12,7 @@ def check(history: History) -> Iterator[Finding]:
     had: defaultdict[tuple[str, str, str], list[tuple[float, Write]]] = defaultdict(list)
     for write in history.writes.values():
         if team.is_value(write.kind) and write.saved:
-            # A wanted value may be on a teammate ahead of its turn.
-            shown = {} if history.is_mixed else write.first_handed_to
-            for node, t in (shown | {write.origin: write.saved}).items():
+            for node, t in (write.first_handed_to | {write.origin: write.saved}).items():
                 had[node, write.kind, write.key].append((t, write))
     for call in history.all["read"]:
         answer = call.get("answer", {})

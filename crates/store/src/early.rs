@@ -4,7 +4,7 @@
 //!
 //! Invariants, which `check_early` asserts as far as state shows them:
 //! - An early value changes only what applications are shown, and the versions of new writes. It supersedes nothing, and no token,
-//!   acknowledgement, digest or wait counts it.
+//!   acknowledgement, digest of the table or wait counts it.
 //! - Its place comes from a holder, and is never guessed.
 //! - It is shown once its bytes, its bases and its entry are durable, so a crash takes nothing back.
 //! - It is no tombstone. A wanted one is copied into the table, where digests count it.
@@ -19,6 +19,7 @@ use rille_types::{NodeId, TypeId, Version};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
 use rille_wire::key::key_hash;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::values::current::{Keyed, Page};
 use super::values::tombstone::{deleted_key, plain_key};
@@ -43,6 +44,8 @@ pub struct Early {
     is_awaited: bool,
     /// The newest of the others.
     shown: BTreeMap<ValueName, Current>,
+    /// For each type, the sum of their fingerprints.
+    sums: BTreeMap<TypeId, u32>,
     /// The bytes of all that are not shown.
     hidden_bytes: u64,
     /// The keys whose values have changed here or in the table, while anybody follows that.
@@ -81,6 +84,23 @@ impl Early {
     /// Whether any value of a type is shown.
     pub fn has_any_of(&self, kind: TypeId) -> bool {
         self.shown_from(kind, "").next().is_some()
+    }
+
+    /// A 31-bit sum over the shown values of a type, which is the same on nodes that show the same.
+    pub fn digest(&self, kind: TypeId) -> u32 {
+        self.sums.get(&kind).map_or(0, |sum| sum >> 1)
+    }
+
+    /// Replaces or removes a shown value. Returns the old one.
+    fn set_shown(&mut self, name: ValueName, new: Option<Current>) -> Option<Current> {
+        let (sum, seed) = (self.sums.entry(name.0).or_default(), key_hash(&name.1) ^ u64::from(name.2.0));
+        let fingerprint = |it: Current| xxh3_64_with_seed(&it.version.number().to_le_bytes(), seed) as u32;
+        let old = match new {
+            Some(value) => self.shown.insert(name, value),
+            None => self.shown.remove(&name),
+        };
+        *sum = sum.wrapping_sub(old.map_or(0, fingerprint)).wrapping_add(new.map_or(0, fingerprint));
+        old
     }
 
     /// Those from the key `first` on.
@@ -207,7 +227,7 @@ impl Store {
             early.note_change(kind, &key);
             let name = (kind, key, origin);
             if early.shown.get(&name).is_none_or(|old| old.version < value.version) {
-                early.hidden_bytes += early.shown.insert(name, value).map_or(0, |old| old.end - old.start);
+                early.hidden_bytes += early.set_shown(name, Some(value)).map_or(0, |old| old.end - old.start);
                 early.hidden_bytes -= value.end - value.start;
             }
         }
@@ -227,10 +247,10 @@ impl Store {
                 self.early.hidden_bytes -= value.end - value.start;
                 continue;
             }
-            self.early.shown.remove(&name);
             if !self.has_entered(kind, &name.1, origin, value.version) {
                 self.events.insert(StoreEvent::ValuesLost);
             }
+            self.early.set_shown(name, None);
         }
     }
 

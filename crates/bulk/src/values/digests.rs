@@ -105,9 +105,10 @@ impl DigestTeller {
     ) {
         for (&kind, told) in self.types.iter_mut().filter(|(_, told)| !(told.untold & listeners).is_empty()) {
             let (digest, asks, has_backlog) = (cx.store.digest(kind), told.asks, told.has_backlog);
+            let early = cx.store.early.digest(kind);
             if before_summaries && (digest.tombstones == 0 || (told.crowded_out & listeners).is_empty()) {
                 continue;
-            } else if draft.push(&Item::Value(ValueItem::Digest { kind, digest, asks, has_backlog })) {
+            } else if draft.push(&Item::Value(ValueItem::Digest { kind, digest, early, asks, has_backlog })) {
                 told.untold -= listeners;
                 self.air.spend(cx.now, 1.0);
             }
@@ -231,11 +232,6 @@ impl Bulk {
         let (ours, seeks_values) =
             (told.digest, !has_backlog && !told.has_backlog && has_voids(cx.store, kind));
         let may_lack_successor = told.has_skipped;
-        if ours.all == theirs.all || theirs.all == 0 {
-            let session = cx.radio.session(from);
-            let told_at = Time(session.anchor.earliest(session.stamp.0 as i64).max(0) as u64);
-            self.level.note_level(kind, from, told_at.min(cx.now));
-        }
         for (scope, ours, theirs, is_sought) in [
             (Scope::All, ours.all, theirs.all, seeks_values),
             (Scope::Tombstones, ours.tombstones, theirs.tombstones, true),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rille_log::RunNo;
 use rille_store::Store;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
-use rille_wire::{Draft, Item};
+use rille_wire::{Draft, Item, TypeDigest};
 
 use super::{has_voids, latest_types};
 use crate::Context;
@@ -133,8 +133,27 @@ impl Level {
         ages
     }
 
+    /// Notes that this node is level with `from` if the sums that it has just told, of its table and of its early values, show that.
+    pub(super) fn note_digest(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        kind: TypeId,
+        table: TypeDigest,
+        early: u32,
+    ) {
+        let sums = [(cx.store.digest(kind).all, table.all), (cx.store.early.digest(kind), early)];
+        if cx.store.teammates().contains(from)
+            && sums.iter().all(|&(ours, theirs)| ours == theirs || theirs == 0)
+        {
+            let session = cx.radio.session(from);
+            let told_at = Time(session.anchor.earliest(session.stamp.0 as i64).max(0) as u64);
+            self.note_level(kind, from, told_at.min(cx.now));
+        }
+    }
+
     /// Notes that this node has all that `node` had of a type at some time from `at` on.
-    pub(super) fn note_level(&mut self, kind: TypeId, node: NodeId, at: Time) {
+    fn note_level(&mut self, kind: TypeId, node: NodeId, at: Time) {
         self.level_at.entry((kind, node)).and_modify(|known| *known = at.max(*known)).or_insert(at);
     }
 

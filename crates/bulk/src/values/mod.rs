@@ -43,7 +43,8 @@ impl Bulk {
             cx.links.session(from).kinds.ours(schema, kind).filter(|kind| schema.is_bulk_latest(*kind))
         };
         match *item {
-            ValueItem::Digest { kind, digest, asks, has_backlog } if let Some(kind) = ours(kind) => {
+            ValueItem::Digest { kind, digest, early, asks, has_backlog } if let Some(kind) = ours(kind) => {
+                self.level.note_digest(cx, from, kind, digest, early);
                 self.take_digest(cx, from, kind, digest, asks, has_backlog);
             }
             ValueItem::AskBucket { node, kind, scope, bucket }

@@ -1,6 +1,6 @@
 //! Gives each neighbour the values that this node shows early, so that their reads agree (P4).
 //!
-//! No digest counts those. So a *sweep* goes through them again and again, and sends what the neighbour lacks as if it were wanted,
+//! No walk finds those. So a *sweep* goes through them again and again, and sends what the neighbour lacks as if it were wanted,
 //! but with no bid of its own. The bytes are owed anyway, and most neighbours have overheard them.
 //!
 //! Invariant: after a sweep the neighbour has each value that was shown at its start, or a later one, or it is in the table here.

@@ -475,6 +475,35 @@ fn a_node_that_wakes_is_not_in_step_without_its_neighbours_early_value() {
 }
 
 #[test]
+fn a_node_is_level_with_a_neighbour_only_once_it_has_that_ones_early_value() {
+    let mut team = slow_team(3, None);
+    team.write(0, LATEST, "tile", b"old");
+    team.run(30);
+    team.group(&[]);
+    team.want(1, "tile");
+    // No record of the backlog is whole before the wanted one, so the two tables stay the same.
+    team.write(0, LATEST, "backlog", &vec![7; 2_000_000]);
+    team.write(0, LATEST, "tile", &vec![1; 600_000]);
+    team.group(&[0, 1]);
+    while team.nodes[1].early_values() == 0 {
+        team.step();
+    }
+    team.group(&[]);
+    team.run(30);
+    let (shown_at, mut age) = (team.now, Duration::MAX);
+    assert_ne!(team.get(1, LATEST, "tile").unwrap(), b"old");
+    team.group(&[1, 2]);
+    for second in 0..200 {
+        team.run(1);
+        let values = team.read(2, LATEST, Keys::One("tile".into()));
+        age = values.level_with.iter().find(|(node, _)| node.index() == 1).unwrap().1;
+        assert!(values.records[0].payload != b"old"[..] || team.now - age < shown_at, "level at {second} s");
+    }
+    assert!(age <= Duration::from_secs(40), "they agree, and were last level {age:?} ago");
+    assert_eq!([1, 2].map(|node| team.nodes[node].early_values()), [1, 1]);
+}
+
+#[test]
 fn an_origin_that_has_lost_its_disk_regains_a_value_that_its_neighbour_has_early() {
     let mut team = slow_team(3, None);
     team.group(&[0, 1]);

@@ -26,8 +26,8 @@ pub enum ValueItem {
     /// Follows the sender's standing in its frame.
     Answer { node: NodeId, answer: Answer },
     /// The digest of a type's values. `asks`: the listeners are to tell theirs. `has_backlog`: much of the type is on its way
-    /// to the sender.
-    Digest { kind: TypeId, digest: TypeDigest, asks: bool, has_backlog: bool },
+    /// to the sender. `early`: a 31-bit sum over the values that it shows ahead of their turn, which no table has.
+    Digest { kind: TypeId, digest: TypeDigest, early: u32, asks: bool, has_backlog: bool },
     /// Asks `node` what it has in a bucket of a type's values.
     AskBucket { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket },
     /// The answer to that.
@@ -150,10 +150,10 @@ impl ValueItem {
                 out.put_varint(*top);
                 out.put_varint(*clock);
             }
-            Self::Digest { kind, digest, asks, has_backlog } => {
+            Self::Digest { kind, digest, early, asks, has_backlog } => {
                 out.extend([ItemKind::Digest.tag(&[*asks, *has_backlog]), kind.0]);
                 out.extend(digest.all.to_le_bytes());
-                out.put_varint(digest.tombstones.into());
+                out.put_varint(u64::from(*early) << u32::BITS | u64::from(digest.tombstones));
             }
             Self::AskBucket { node, kind, scope, bucket } => {
                 out.extend([ItemKind::AskBucket.tag(&[*scope == Scope::Tombstones]), node.0, kind.0]);
@@ -205,12 +205,12 @@ impl ValueItem {
                     is_behind: flags[1],
                 },
             },
-            ItemKind::Digest => Self::Digest {
-                kind: TypeId(input.byte()?),
-                digest: TypeDigest { all: input.u32()?, tombstones: input.varint()?.try_into().ok()? },
-                asks: flags[0],
-                has_backlog: flags[1],
-            },
+            ItemKind::Digest => {
+                let (kind, all, rare) = (TypeId(input.byte()?), input.u32()?, input.wide_varint()?);
+                let (digest, early) =
+                    (TypeDigest { all, tombstones: rare as u32 }, (rare >> u32::BITS) as u32);
+                Self::Digest { kind, digest, early, asks: flags[0], has_backlog: flags[1] }
+            }
             ItemKind::AskCopy => Self::AskCopy {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
@@ -351,7 +351,13 @@ mod tests {
             let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
             let ended = vec![EndedHold { node: NodeId(31), name: 1 << 20 }; 2 * usize::from(flag)];
             items.push(ValueItem::Standing { standing, digest: digest.tombstones, ended, asks: flag });
-            items.push(ValueItem::Digest { kind, digest, asks: flag, has_backlog: !flag });
+            items.push(ValueItem::Digest {
+                kind,
+                digest,
+                early: u32::MAX >> 1,
+                asks: flag,
+                has_backlog: !flag,
+            });
             items.push(ValueItem::Answer { node, answer });
             items.push(ValueItem::Listing { node, kind, scope, bucket, contents });
         }
