@@ -13,7 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Response, StatusCode, http};
 use hyper_util::rt::TokioIo;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
-use rille_core::{Counters, Link, PeerStatus, Status, TypeBytes};
+use rille_core::{Counters, Link, Obstacle, PeerStatus, Status, TypeBytes};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
@@ -132,7 +132,12 @@ impl Page<'_> {
             let name = self.identity.team.nodes[peer.node.index()].as_str();
             up.with_label_values(&[name]).set(f64::from(peer.link == Link::Up));
             loss.with_label_values(&[name]).set(peer.loss);
-            drain.with_label_values(&[name]).set(peer.drain.as_secs_f64());
+            let is_unknown = matches!(peer.obstacle, Some(Obstacle::Unknown(_)));
+            drain.with_label_values(&[name]).set(if is_unknown {
+                f64::NAN
+            } else {
+                peer.drain.as_secs_f64()
+            });
             owed.with_label_values(&[name, "time-sensitive"]).set(peer.owed_time_sensitive as f64);
             owed.with_label_values(&[name, "mission-critical"]).set(peer.owed_mission_critical as f64);
             owed.with_label_values(&[name, "key"]).set(peer.owed_key as f64);

@@ -17,7 +17,7 @@ pub fn owed_by(reach: &Reach, holder: NodeId) -> Owed {
     let is_listed = |debt: &Debt| reach.bulletins.nodes.contains(debt.node);
     let mut blocked = Vec::new();
     if let Some((debt, said)) = figures.blocked.filter(|(debt, _)| is_listed(debt)) {
-        let is_vague = matches!(said, Obstacle::Stalled(_));
+        let is_vague = matches!(said, Obstacle::Unknown(_) | Obstacle::Stalled(_));
         blocked
             .push((debt, obstacle(reach, holder, figures, debt.node).filter(|_| is_vague).unwrap_or(said)));
     }

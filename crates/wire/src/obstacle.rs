@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 /// Why some of what a teammate is owed does not flow. Those that come later here are the harder to wait out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Obstacle {
+    /// It is no neighbour, and has acknowledged nothing of this type yet. So an obstacle on the way would not have shown.
+    Unknown(TypeMark),
     /// No way to it is known.
     OutOfReach,
     /// There is a way, but it has acknowledged nothing of this type for longer than that explains.
@@ -22,6 +24,7 @@ impl Obstacle {
     /// In a few words, of which the teammate is the subject.
     pub fn describe(self, team: &Team) -> String {
         match self {
+            Self::Unknown(kind) => format!("unknown until it acknowledges {:?}", kind.name(team)),
             Self::OutOfReach => "out of reach".into(),
             Self::Stalled(kind) => format!("stalled on {:?}", kind.name(team)),
             Self::Full => "disk full".into(),

@@ -184,6 +184,38 @@ fn a_type_that_a_relay_lacks_has_no_time_to_drain_while_the_others_flow() {
 }
 
 #[test]
+fn a_distant_obstacle_never_leaves_a_time_to_drain() {
+    for backlog_bytes in [0, 3_000_000] {
+        let mut script = crate::bulletins::line(4, true);
+        script.team.types.truncate(1);
+        script.replace_disk(2, rille_log::SimDisk::new(9));
+        script.run(10);
+        script.write(0, ALL, "", &vec![1; backlog_bytes]);
+        script.run(15);
+        script.write(0, LATEST, "stuck", &[1; 50_000]);
+        for second in 0..40 {
+            let (time, obstacle) = drain_to_last(&script, 0);
+            assert!(obstacle.is_some() && time == Duration::MAX, "{time:?} at {second} s");
+            script.run(1);
+        }
+    }
+}
+
+#[test]
+fn a_far_backlog_keeps_its_time_to_drain_beside_a_trickle_of_another_type() {
+    let mut script = crate::bulletins::line(4, true);
+    script.write(0, LATEST, "backlog", &vec![1; 3_000_000]);
+    for second in 0..60 {
+        if second % 8 == 0 {
+            script.write(0, ALL, "", b"finding");
+        }
+        let (time, obstacle) = drain_to_last(&script, 0);
+        assert!(second < 10 || obstacle.is_none() && time.as_secs() < 300, "{obstacle:?} at {second} s");
+        script.run(1);
+    }
+}
+
+#[test]
 fn a_teammate_that_is_away_or_full_is_the_obstacle() {
     let mut script = Script::new(2, None);
     script.run(3);
@@ -207,7 +239,8 @@ fn one_large_record_on_its_way_along_a_line_has_not_stalled() {
     for second in 0..50 {
         script.run(1);
         let (time, obstacle) = drain_to_last(&script, 0);
-        assert!(obstacle.is_none() && !time.is_zero(), "{obstacle:?} at {second} s");
+        let awaits_first_word = second < 4 && matches!(obstacle, Some(Obstacle::Unknown(_)));
+        assert!(awaits_first_word || obstacle.is_none() && !time.is_zero(), "{obstacle:?} at {second} s");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Finds what keeps owed bytes from a teammate, so that status gives no time for bytes that cannot flow.
 //!
 //! A node knows only its neighbours' disks and team files. An obstacle further on shows as a type that has stalled.
+//! So only an acknowledgement shows that a type flows to a far teammate.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,14 +15,14 @@ use rille_wire::{Obstacle, TypeMark};
 use super::{DrainRoute, RouteReach, STANDSTILL, widest_chain};
 use crate::Bulk;
 
-/// How each type that one teammate is owed has fared since it came into reach.
+/// How each type has fared on its way to one teammate, since that came into reach and was owed anything.
 #[derive(Default)]
 pub struct Arrivals(BTreeMap<TypeMark, TypeProgress>);
 
 #[derive(Clone, Copy)]
 struct TypeProgress {
     owed_since: Time,
-    /// The bytes that the teammate is known to have, and when that last changed.
+    /// The bytes that the teammate is known to have, and when they last grew.
     has: u64,
     moved_at: Option<Time>,
     /// Whether nothing has arrived since the teammate was out of reach. A route may then be one that counts up to the horizon.
@@ -29,18 +30,19 @@ struct TypeProgress {
 }
 
 impl Bulk {
-    /// For each type of a route that `node` is owed, how many bytes of the unfinished runs it has.
-    fn owed_types(&self, store: &Store, node: NodeId, route: &DrainRoute) -> BTreeMap<TypeId, u64> {
-        let unwritten = self.unwritten.iter().filter(|(_, to, bytes)| *to == node && *bytes > 0);
-        let mut owed: BTreeMap<_, _> = unwritten.map(|(kind, ..)| (*kind, 0)).collect();
-        owed.retain(|kind, _| route.kinds.contains(kind));
-        for (no, run) in route.kinds.iter().flat_map(|kind| store.runs_of(*kind)) {
+    /// How many bytes of a type `node` has been brought, and whether it is owed more.
+    fn brought(&self, store: &Store, node: NodeId, kind: TypeId) -> (u64, bool) {
+        let mut is_owed = self.unwritten.iter().any(|&(of, to, bytes)| (of, to) == (kind, node) && bytes > 0);
+        let mut has = 0;
+        for (no, run) in store.runs_of(kind).filter(|(no, _)| store.owed_to(*no).contains(node)) {
             let unacked = run.ack(node).to..run.end;
-            if !unacked.is_empty() && store.owed_to(no).contains(node) && self.owed_of(store, no, node) > 0 {
-                *owed.entry(run.name.kind).or_default() += run.end - self.unconfirmed(no, unacked, node);
+            if !unacked.is_empty() && self.owed_of(store, no, node) > 0 {
+                (has, is_owed) = (has + run.end - self.unconfirmed(no, unacked, node), true);
+            } else if run.name.origin != node {
+                has += run.end;
             }
         }
-        owed
+        (has, is_owed)
     }
 
     pub(super) fn note_arrivals<'a>(
@@ -50,22 +52,23 @@ impl Bulk {
         node: NodeId,
         routes: impl Iterator<Item = &'a DrainRoute>,
     ) {
-        let mut sums = BTreeMap::new();
-        for route in routes {
-            for (kind, has) in self.owed_types(store, node, route) {
-                let (sum, is_away) = sums.entry(TypeMark::of(&store.schema.team, kind)).or_insert((0, false));
-                (*sum, *is_away) = (*sum + has, route.reach == RouteReach::Down);
-            }
+        let mut sums = BTreeMap::<_, (u64, bool, bool)>::new();
+        for (route, &kind) in routes.flat_map(|route| route.kinds.iter().map(move |kind| (route, kind))) {
+            let (has, is_owed) = self.brought(store, node, kind);
+            let sum = sums.entry(TypeMark::of(&store.schema.team, kind)).or_default();
+            *sum = (sum.0 + has, sum.1 || is_owed, route.reach == RouteReach::Down);
         }
         let Arrivals(arrivals) = self.arrivals.entry(node).or_default();
-        arrivals.retain(|mark, _| sums.contains_key(mark));
-        for (mark, (has, was_away)) in sums {
+        for (mark, (has, is_owed, was_away)) in sums {
             let new = TypeProgress { owed_since: now, has, moved_at: None, was_away };
             let arrival = arrivals.entry(mark).or_insert(new);
             if was_away {
                 *arrival = new;
-            } else if arrival.has != has {
-                (arrival.has, arrival.moved_at, arrival.was_away) = (has, Some(now), false);
+            } else if std::mem::replace(&mut arrival.has, has) < has {
+                (arrival.moved_at, arrival.was_away) = (Some(now), false);
+            }
+            if !is_owed {
+                (arrival.owed_since, arrival.was_away) = (now, false);
             }
         }
     }
@@ -110,11 +113,20 @@ impl Bulk {
                 _ if is_far && arrival.is_some_and(|it| it.was_away && !is_old(it)) => {
                     Some(Obstacle::OutOfReach)
                 }
-                _ if has_backlog || !arrival.is_some_and(is_old) => None,
+                _ if has_backlog || !arrival.is_some_and(is_old) => {
+                    let has_moved = arrival.is_some_and(|it| it.moved_at > Some(it.owed_since));
+                    (is_far && !has_moved).then_some(Obstacle::Unknown(mark))
+                }
                 _ if route.reach == RouteReach::Uncertain => Some(Obstacle::OutOfReach),
                 _ => Some(Obstacle::Stalled(mark)),
             }
         };
-        self.owed_types(store, node, route).into_keys().filter_map(obstacle).max()
+        route
+            .kinds
+            .iter()
+            .copied()
+            .filter(|kind| self.brought(store, node, *kind).1)
+            .filter_map(obstacle)
+            .max()
     }
 }

@@ -71,7 +71,9 @@ impl Node {
             slowest: flowing
                 .max_by_key(|peer| peer.drain)
                 .map(|peer| (debt(peer), peer.drain.as_millis() as u64)),
-            blocked: blocked.max_by_key(|(debt, obstacle)| (*obstacle >= Obstacle::Full, debt.bytes)),
+            blocked: blocked.max_by_key(|(debt, obstacle)| {
+                (*obstacle >= Obstacle::Full, *obstacle >= Obstacle::OutOfReach, debt.bytes)
+            }),
             sent: [sent.header, sent.control, sent.urgent, sent.bulk],
             keys: self.key_ids(),
         }
