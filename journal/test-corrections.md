@@ -788,15 +788,24 @@ unpruned, and so the right file. It asks for a second damaged file instead, whic
 **Needs a second reader.** `a_history_may_break_off_and_begin_again` pauses for 5,000 s again. Its helper now plays the node's log, which the bridge asks.
 `bridge-stays-deaf-on-localhost-range --own-profile` was open, and demanded that messages pass. It now demands that the bridge ends with an error that names the cure.
 
+## Three checks restored, and a far teammate's first seconds
+
+| check | it now demands | seen to object |
+| --- | --- | --- |
+| The checker's `p2_logged` | A disk for each lasting record to which its node gives another second, by the expiry that the application gets. No margin is left, also after a reboot. The old rule stays beside it, so a node cannot escape by too short an expiry. | To a record of 20 s that is 17 s old and on no disk, with and without its origin's reboot. |
+| The audit's fences | A higher fence only after a reboot with `is_anonymous`, and then always, and once. A revocation counts only if it names a number between the grant's and the next holder's. A grant that may have been revoked at once still counts as a second one. | To 13 spoiled records that it had passed. |
+| The audit's `level_with` | In a mixed team too, all that the teammate had handed over. | As before. |
+
+**Needs a second reader.** `one_large_record_on_its_way_along_a_line_has_not_stalled` demanded a time to drain from the first second, before any word from four hops away. That was [the guess which was wrong](bugs/status/time-to-drain-behind-distant-obstacle.md) behind an obstacle.
+It now allows "unknown", and nothing else, in its first 4 s.
+
 ## Eased on the way to 0.8.0, and not yet restored
 
 A model that had written none of them read these.
 
 | test | how it is eased | what would restore it |
 | --- | --- | --- |
-| The checker's `p2_logged` | It exempts a record's last 3 s and an eighth of its age, and after an origin's reboot any that lives under 240 s. | That margin only for records delivered after the reboot. |
 | `version-falls-after-many-lost-disks` | A subscription may miss the newer value. | The old scenario as a regression. |
-| The audit's fences | Any reboot excuses a higher fence, and then any revocation counts. | Demand unproven hardware, and the renewed fence. |
 | The check that the last write wins or is reported | It allows 4 s after any node's short power cut, for long-lived types too. | Only brief types and inherited leads, on keys that the rebooted node wrote. |
 | `test_known_issues.py` | The README no longer lists every open test, on purpose, so two comparisons went. | |
 
