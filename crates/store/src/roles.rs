@@ -1,7 +1,7 @@
 //! Who is waited for, now that some teammates may be *guests*: relays and observers.
 //!
 //! Invariant: no claim, pruning, hole or wait for replication depends on a guest that is out of reach. But a hole waits for
-//! one that has been a voter or member and has yet to hand over, and a disk that may have forgotten a promotion takes no node
+//! one that has been a voter or member and has yet to hand over, or for a relay that may carry a file. And a disk that may have forgotten a promotion takes no node
 //! for a guest when it prunes.
 
 use rille_log::RunNo;
@@ -168,22 +168,29 @@ impl Store {
     }
 
     /// The guests that have acknowledged the byte at `offset` of an `all` run that is not their own.
-    ///
-    /// An absent relay counts for the chunks of files in any case, since no file is lost until each relay has brought what it carries.
     pub fn guests_holding(&self, no: RunNo, offset: u64) -> NodeSet {
         let guests = (self.teammates() & self.roles().guests()) - NodeSet::of(self[no].name.origin);
-        let is_lane = self.schema[self[no].name.kind].files;
         let holds = |node: &NodeId| {
             (self[no].ack(*node).from..self[no].ack(*node).to).contains(&offset)
-                || is_lane && self.roles().of(*node) == Role::Relay && self.absent_guests().contains(*node)
+                || self.absent_file_carriers(no).contains(*node)
         };
         guests.iter().filter(|_| self.has_records(no)).filter(holds).collect()
     }
 
-    /// Whether a hole at `offset` of an `all` run holds up what this node writes, or the pruning that it needs.
-    pub fn is_held_up_by(&self, no: RunNo, offset: u64) -> bool {
-        self.has_records(no)
-            && (self.is_on_own_chain(no, offset + 1) || !self.is_guest() && !self.has_room_to_spare())
+    /// The absent relays, for a run of chunks. They count as holders, since no file is lost until each has brought what it carries.
+    fn absent_file_carriers(&self, no: RunNo) -> NodeSet {
+        let is_lane = self.schema[self[no].name.kind].files;
+        if is_lane { self.absent_guests() - self.roles().readers() } else { NodeSet::EMPTY }
+    }
+
+    /// The guests that a hole at `offset` of an `all` run cannot wait for, since it holds up what this node writes, or the pruning that it needs.
+    pub fn unawaitable(&self, no: RunNo, offset: u64) -> NodeSet {
+        match () {
+            () if !self.has_records(no) => NodeSet::EMPTY,
+            () if self.is_on_own_chain(no, offset + 1) => self.excusable(),
+            () if self.is_guest() || self.has_room_to_spare() => NodeSet::EMPTY,
+            () => self.excusable() - self.absent_file_carriers(no),
+        }
     }
 
     /// The teammates that nothing can be passed on to at present.

@@ -5,9 +5,11 @@
 **Cause.** A busy host splits the team later, so the recipient has heard how long the lane's run is. The origin's new disk then inquires about the hole, and goes on without an absent relay
 that is not known to have the bytes. They became a gap, though the file was still waiting for that relay.
 
-**Fix.** For the chunks of files, an absent relay counts as a holder. As for any guest that holds bytes, the inquiry waits for it only while that holds up neither the origin's further records nor pruning.
+**Fix.** For the chunks of files, an absent relay counts as a holder. The inquiry waits for it unless that holds up the origin's further records, as after damage to its log, which leaves it its copy.
 
-**What is left.** A node that is short of room still gives those chunks up. The fix has had no independent test.
+**A second cause.** Any voter or member that was short of room signed for the absent relay, even one that held none of the chunks. It no longer does for chunks. What lies behind the hole stays unpruned until the relay
+is back or retired, and status names it. The new disk's files pass meanwhile. No sender had been told that such a file was saved: `send --wait` returns only once it is whole.
+`a_full_node_waits_for_the_chunks_that_an_absent_relay_may_carry` fails without this.
 
 **A wrong guess.** The recipient gives up 5 s after it has met the relay, which looked like a timer in place of evidence. Waiting for the relay's report instead changed nothing: two of three runs failed. That change was dropped.
 

@@ -14,7 +14,7 @@
 //!
 //! Relays and observers sign like the others, but a node that is sure of their roles goes on without those that are out of reach.
 //! One that is known to have the bytes is waited for, as long as that holds up neither the origin's further records nor anybody's
-//! pruning. About a retired origin they sign only once: by the second round keepers have pledged
+//! pruning. A relay that may carry a file is waited for even so. About a retired origin they sign only once: by the second round keepers have pledged
 //! to refuse them, so one that turned up with the bytes could neither fill the hole nor let it go.
 //!
 //! Newcomers sign before those who were there first, so that a node which does not know of them gives nothing up.
@@ -207,9 +207,7 @@ impl Bulk {
             self.inquiries.0.remove(&key);
             return;
         }
-        if cx.store.is_held_up_by(no, start) {
-            inquiry.signed |= cx.store.excusable() - NodeSet::of(origin);
-        }
+        inquiry.signed |= cx.store.unawaitable(no, start) - NodeSet::of(origin);
         let has_waited = |since: Time| since + PATIENCE <= cx.now;
         let is_turn = match terms.boot.filter(|_| origin == me) {
             // If this disk is a restored one, those who bring the signatures must have time to show that.

@@ -7,7 +7,7 @@ use rille_claims::{Change, Outcome, Request};
 use rille_core::{Node, Notice, Refusal, Start};
 use rille_log::SimDisk;
 use rille_types::Role::{self, Member, Observer, Relay, Voter};
-use rille_types::{NodeId, Policy, TypeId, VERSIONS_PER_EPOCH};
+use rille_types::{NodeId, NodeSet, Policy, TypeId, VERSIONS_PER_EPOCH};
 
 use crate::claims::answer;
 use crate::deltas::{noise, versions};
@@ -880,6 +880,36 @@ fn a_hole_waits_for_an_absent_relay_that_is_known_to_have_its_bytes() {
     team.group(&[0, 1, 2]);
     team.run(20);
     assert_eq!(count_records(&mut team, 1), 1);
+}
+
+#[test]
+fn a_full_node_waits_for_the_chunks_that_an_absent_relay_may_carry() {
+    let mut team = team_of(&[Member, Voter, Relay, Member], None);
+    team.team.types[ALL.index()].files = true;
+    team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(1)));
+    (0..3).for_each(|node| team.restart(node));
+    give_budget(&mut team, 3);
+    write_values(&mut team, 60);
+    team.run(60);
+    team.group(&[0, 2]);
+    team.write(0, ALL, "", &noise(1_000_000));
+    team.run(60);
+    team.group(&[1, 2]);
+    let before = team.nodes[1].counters().bulk_useful;
+    while team.nodes[1].counters().bulk_useful < before + 200_000 {
+        team.step();
+    }
+    team.group(&[0, 1, 3]);
+    team.replace_disk(0, SimDisk::new(9));
+    team.run(120);
+    team.write(0, ALL, "", b"later");
+    team.run(30);
+    assert!(team.nodes[3].problems(team.now).concat().contains("budget is full"));
+    assert_eq!(team.history(1, ALL), records(["later"]));
+    team.in_range.fill(true);
+    team.run(60);
+    let lengths = team.history(1, ALL).into_iter().map(|event| event.map(|payload| payload.len()));
+    assert_eq!(Vec::from_iter(lengths), [Some(1_000_000), Some(5)]);
 }
 
 /// Node 0 holds a record that node 1 has pruned, and that the observer 2 has come too late for. The last node has a new disk.
