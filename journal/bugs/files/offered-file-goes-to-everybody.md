@@ -22,4 +22,4 @@ Serving no absent asker would stop a file on a path whose links are never all up
 
 **What is left.** Nodes that fetch different files of one origin and type at once are sent both, and an absent asker of a carried file counts as one of those. That is a known issue.
 
-**Test.** `offered-file-goes-to-everybody` and its variants, and `test_a_carrier_brings_an_offered_file`. On 2b3f69f2 the asker stood at 8.1 of 12 MB.
+**Test.** `offered-file-goes-to-everybody` and its variants, `offered-files-come-through-faults` and `test_a_carrier_brings_an_offered_file`. On 2b3f69f2 the asker stood at 8.1 of 12 MB.
