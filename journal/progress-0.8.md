@@ -13,7 +13,7 @@ These are worse than in 0.7.0, and come first:
 | `woken-team-repeats-values` | The same | Let the feeds of copies supersede each other, in the order of boots. |
 | `unasked-copies-fill-small-budget`, `far-observer-stays-out-of-step` | The same, and reads that wait for a missing value | |
 | `busy-caller-loses-command` | [Withdrawing commands](commands-and-their-callers.md) | One streaming call that sends and waits, and no timer. |
-| Files of a name that a fast clock's forgotten file had | Remembering the names that were taken | |
+| `fast-clock-keeps-forgotten-name --asleep` | Remembering the names that were taken | A manifest says how far its sender knew each origin whose time is ahead. |
 | `bridge-stays-deaf-on-localhost-range --own-file` | The bridge's turn to UDP | |
 
 ## What the checks lack

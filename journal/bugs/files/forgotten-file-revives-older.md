@@ -11,9 +11,6 @@
 **Why it adds an fsync.** The state file could have stayed instead, but that is a block of the disk for each name. An origin that forgot nothing until all had heard of it would let one absent node fill every budget.
 
 **Cost.** One fsync for each taken file, and 32 bytes of disk for each name, for good. A bound would need a floor, under which no file has its name, and one fast clock could lift that for all.
-A fast clock's file now outranks its name's later ones also after it is forgotten, if their senders never took it. Those come only by id.
+A fast clock's file then outranked its name's later ones also after it was forgotten: see `fast-clock-keeps-forgotten-name.md`.
 
 **Test.** `forgotten-file-revives-older`, which fails on 6b5e05c5.
-
-**An independent check by a model** played that cost: `fast-clock-keeps-forgotten-name`, which passes on 6b5e05c5. It is a known issue, since the later sender had been in range and had seen the fast file's note.
-To cap the saved time by the recipient's clock would give the older file whenever that clock is slow.

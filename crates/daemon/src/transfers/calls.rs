@@ -1,7 +1,5 @@
 //! Answers the applications' calls about files.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use rille_client::proto::transfer::State;
 use rille_client::proto::{FilePiece, FileRequest};
 use rille_client::{Error, PEEK_OFFSET, PIECE_BYTES, Transfer, check_file_name};
@@ -9,8 +7,7 @@ use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
-use super::notes::{FileId, Manifest, Source, id_text, name_hash};
-use super::taken::Place;
+use super::notes::{FileId, Manifest, Source, id_text, name_hash, now_ms};
 use super::worker::Worker;
 use crate::api::{Subject, refusal};
 
@@ -128,14 +125,13 @@ impl Worker {
     /// Returns the file that sends it, which is an earlier one if that is the same and still on its way.
     fn finish_upload(&mut self, file: Transfer, sha256: [u8; 32]) -> anyhow::Result<FileId> {
         let Transfer { id, kind, name, size, offered, carry, .. } = file;
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         // Outranking other files would pass one teammate's wrong clock on to the whole team.
         let named = self.ids_named(&kind, &name);
         let rivals = named.iter().filter_map(|id| self.manifest(*id)).map(|it| it.sent_ms);
-        let taken = self.receiver.taken.last(name_hash(&kind, &name)).map(Place::sent_ms);
+        let taken = self.receiver.taken.latest_ms(name_hash(&kind, &name));
         let own = [self.catalog.cancelled_ms, self.catalog.latest_ms, self.sender.latest_ms];
         let known = rivals.chain(taken).chain(own).fold(0, u64::max);
-        let (origin, sent_ms) = (self.catalog.me.clone(), now_ms.max(known.saturating_add(1)));
+        let (origin, sent_ms) = (self.catalog.me.clone(), now_ms().max(known.saturating_add(1)));
         let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
         let is_awaited = |file: &Transfer| {

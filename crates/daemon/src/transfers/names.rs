@@ -11,7 +11,7 @@ use rille_client::Transfer;
 use rille_client::proto::transfer::State;
 use tokio::task::coop::consume_budget;
 
-use super::notes::{FileId, name_hash};
+use super::notes::{FileId, name_hash, now_ms};
 use super::taken::Place;
 use super::worker::Worker;
 
@@ -68,6 +68,16 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    /// Saves the times of those of these files that are ahead of the clock, before they are forgotten. Each review tries again.
+    pub fn save_ahead(&mut self, ids: &[FileId]) {
+        let (now_ms, files) = (now_ms(), ids.iter().filter_map(|id| self.catalog.manifests.get(id)));
+        for (file, _) in files.filter(|(file, _)| file.sent_ms > now_ms && file.origin != self.catalog.me) {
+            if self.receiver.taken.note_ahead(&self.shelf, file).is_err() {
+                break;
+            }
+        }
     }
 
     /// Whether a program may have had it.

@@ -1,6 +1,7 @@
 //! What nodes tell each other of a file, as `docs/internals/files.md` lists it.
 
 use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use rille_client::proto::transfer::State;
 use rille_types::{file_lane, offer_lane};
@@ -16,6 +17,11 @@ pub type NameHash = u64;
 pub fn name_hash(kind: &str, name: &str) -> NameHash {
     let digest = Sha256::new().chain_update(name).chain_update("/").chain_update(kind).finalize();
     u64::from_le_bytes(digest.as_chunks().0[0])
+}
+
+/// The wall clock, as in [`Manifest::sent_ms`].
+pub fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// The key under which 0.6.0 kept the highest [`Manifest::sent_ms`] of the files that it had cancelled, by deleting their notes.

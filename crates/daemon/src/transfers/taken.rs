@@ -1,6 +1,9 @@
 //! For each name, the last file that a program here has had. It outlasts that file's state and notes.
 //!
-//! `files/taken` has a slot for each name, which is overwritten in place.
+//! A later file of that name must outrank it, on whichever node it was taken. So a node also keeps the latest time
+//! that it has seen for a name, if that is *ahead* of its own clock.
+//!
+//! `files/taken` has a slot for each of those, which is overwritten in place.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -30,7 +33,7 @@ impl Place {
         Self { origin: crc32fast::hash(file.origin.as_bytes()), rank: file.rank() }
     }
 
-    pub fn sent_ms(self) -> u64 {
+    fn sent_ms(self) -> u64 {
         self.rank.1
     }
 
@@ -65,9 +68,22 @@ impl Taken {
         self.last.get(&name).map(|(_, place)| *place)
     }
 
+    /// The time that a new file of this name must pass.
+    pub fn latest_ms(&self, name: NameHash) -> Option<u64> {
+        [name, ahead(name)].into_iter().filter_map(|name| self.last(name)).map(Place::sent_ms).max()
+    }
+
     /// Durably notes that a program has had a file.
     pub fn note(&mut self, shelf: &Shelf, file: &Manifest) -> Result<()> {
-        let (name, place) = (file.name_hash(), Place::of(file));
+        self.raise(shelf, file.name_hash(), Place::of(file), true)
+    }
+
+    /// Notes a file that is ahead of the clock. That needs no fsync, since its manifest outlasts the kernel's cache.
+    pub fn note_ahead(&mut self, shelf: &Shelf, file: &Manifest) -> Result<()> {
+        self.raise(shelf, ahead(file.name_hash()), Place { origin: 0, rank: (0, file.sent_ms) }, false)
+    }
+
+    fn raise(&mut self, shelf: &Shelf, name: NameHash, place: Place, syncs: bool) -> Result<()> {
         let slot = match self.last.get(&name) {
             Some((_, last)) if !place.is_after(*last) => return Ok(()),
             Some((slot, _)) => *slot,
@@ -78,7 +94,9 @@ impl Taken {
         let write = || {
             let slots = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
             slots.write_all_at(&encode(name, place), (slot * SLOT_BYTES) as u64)?;
-            slots.sync_data()?;
+            if syncs {
+                slots.sync_data()?;
+            }
             if slot == 0 { File::open(&shelf.0)?.sync_all() } else { Ok(()) }
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
@@ -86,6 +104,11 @@ impl Taken {
         self.slots = self.slots.max(slot + 1);
         Ok(())
     }
+}
+
+/// The name of the slot for what is ahead of the clock.
+fn ahead(name: NameHash) -> NameHash {
+    !name
 }
 
 fn encode(name: NameHash, Place { origin, rank: (epoch, sent_ms) }: Place) -> Vec<u8> {

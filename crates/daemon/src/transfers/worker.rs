@@ -139,6 +139,7 @@ impl Worker {
             self.answer_waiting();
             let news = Vec::from_iter(std::mem::take(&mut self.catalog.news));
             self.follow_askers(&news);
+            self.save_ahead(&news);
             self.sender.files.unsettle(news.iter().copied());
             self.receiver.files.unsettle(news);
             if self.failure.is_none() && !self.catalog.is_relay() {
@@ -310,7 +311,9 @@ impl Worker {
         self.sender.files.unsettle_all();
         self.receiver.files.unsettle_all();
         self.catalog.note_losses();
-        self.follow_askers(&Vec::from_iter(self.catalog.manifests.keys().copied()));
+        let ids = Vec::from_iter(self.catalog.manifests.keys().copied());
+        self.follow_askers(&ids);
+        self.save_ahead(&ids);
         self.shared.set_file_problems(self.problems());
         let tidied = self.sender.tidy(&mut self.catalog).await;
         tidied.and(if is_retired { Ok(()) } else { self.settle_orphans().await })

@@ -2,8 +2,12 @@
 
 The lander's clock is an hour fast. The rover takes its map, which it forgets after 1,010 pictures. The scout, which has been in range
 throughout, then sends a map. The rover must get that by name. --control: the clock is right.
+--restart: the scout restarts before it sends. --slow: its clock is an hour slow instead. --asleep: it is off until the map is forgotten.
 """
+# Variants: --restart, --slow
+# Open variants: --asleep
 
+import sys
 import time
 
 import rille
@@ -13,8 +17,12 @@ from lab import skewed
 
 team = Team("lander", "rover", "scout", rate_bps=20_000_000, to=["rover"])
 lander, rover, scout = team.nodes
-lander.start("env", *map("=".join, skewed(0 if CONTROL else 3600).items()))
-rover.start(), scout.start()
+SLOW, ASLEEP, RESTART = (f"--{it}" in sys.argv for it in ("slow", "asleep", "restart"))
+start = lambda node, seconds: node.start("env", *map("=".join, skewed(0 if CONTROL else seconds).items()))
+start(lander, 0 if SLOW else 3600), rover.start(), start(scout, -3600 * SLOW)
+if ASLEEP:
+    time.sleep(3)
+    scout.stop()
 
 
 def take():
@@ -31,7 +39,11 @@ for number in range(1010):
     client.send_file("file", picture, name=f"picture-{number}")
     client.remove_file("file", f"picture-{number}")
 need(lambda: all(it["name"] != "map" for it in rover.transfers()), 60, "the map is not forgotten")
+if ASLEEP:
+    scout.start()
 time.sleep(10)
+if RESTART:
+    scout.kill(), scout.start()
 assert scout.call("send", "file", made("map", b"second")).returncode == 0
 got = take()
 verdict(got == b"second", f"the name gave {got}")
