@@ -18,7 +18,7 @@ use crate::drops::Drops;
 use crate::latches;
 use crate::outbox::Waiting;
 use crate::positions::{Life, Position, Positions, PublisherId};
-use crate::reach::Reaches;
+use crate::reach::{Reach, Reaches};
 use crate::routes::Route;
 use crate::state::StateFile;
 
@@ -48,7 +48,7 @@ struct Entries {
     #[serde(deserialize_with = "unless_missing")]
     last_record: Option<Place>,
     #[serde(deserialize_with = "unless_missing")]
-    reaches: Reaches,
+    reaches: Option<Reaches>,
 }
 
 /// The file of version 0.7.0 ends before such a field.
@@ -57,6 +57,12 @@ fn unless_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(file
 }
 
 impl Entries {
+    /// Version 0.7.0 has noted none, so any stamp may be in its publishers' histories.
+    fn reaches(&mut self) -> &mut Reaches {
+        let positions = self.saved.iter().chain(self.open.iter().flat_map(|it| it.positions.iter().copied()));
+        self.reaches.get_or_insert_with(|| positions.map(|it| (it.life.first, Reach::UNKNOWN)).collect())
+    }
+
     /// Reads the file of version 0.6.0. That has no marks, so its own time stands in for them.
     fn upgraded(file: &StateFile) -> Self {
         type Old = Vec<(PublisherId, i64, Option<usize>)>;
@@ -170,17 +176,15 @@ impl<'a> Ledger<'a> {
         Ok(is_whole && !lacking.is_empty())
     }
 
-    pub fn reaches(&self) -> &Reaches {
-        &self.entries.reaches
+    pub fn reaches(&mut self) -> &Reaches {
+        self.entries.reaches()
     }
 
     /// They are stored with the next write.
     pub fn note_reaches(&mut self, reaches: &Reaches) {
-        let Entries { saved, reaches: noted, .. } = &mut self.entries;
-        if !noted.is_empty() {
-            let firsts: BTreeSet<_> = saved.iter().map(|it| it.life.first).collect();
-            noted.retain(|first, _| firsts.contains(first));
-        }
+        let firsts: BTreeSet<_> = self.entries.saved.iter().map(|it| it.life.first).collect();
+        let noted = self.entries.reaches();
+        noted.retain(|first, _| firsts.contains(first));
         noted.extend(reaches);
     }
 
@@ -304,7 +308,8 @@ mod tests {
         let mut saved = Positions::default();
         saved.advance(Position { publisher: [1; 16], number: 4, place: None, life: Life::at(4, 40) });
         let file = postcard::to_stdvec(&(saved, 9_u64, None::<Attempt>)).unwrap();
-        let entries: Entries = postcard::from_bytes(&file).unwrap();
+        let mut entries: Entries = postcard::from_bytes(&file).unwrap();
         assert_eq!((entries.saved.of([1; 16]), entries.turn, entries.last_record), (Some(4), 9, None));
+        assert!(Reach::of(Life::at(4, 40), entries.reaches()).has(Life::at(2, 90).last));
     }
 }

@@ -17,6 +17,8 @@ pub struct Reach {
 }
 
 impl Reach {
+    pub const UNKNOWN: Self = Self { lowest_number: 0, earliest: i64::MIN, latest: i64::MAX };
+
     /// A history reaches no further back than when it first came. Only a clock that has gone back needs more.
     pub fn of(life: Life, reaches: &Reaches) -> Self {
         let Life { first, last } = life;

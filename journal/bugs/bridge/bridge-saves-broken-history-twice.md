@@ -21,6 +21,6 @@ Otherwise they wait for as long as their publisher is there. If no proof can com
 **Cost.** A doubt of over 12 s reads the type's log, again every 12 s while messages come, and the topic's writes wait meanwhile. The ledger has two more fields, and no more syncs.
 A new publisher's messages wait, or are set aside, if all of this holds: it has an old GID, their numbers and stamps suit the old life, those numbers have no marks, and the log cannot tell. It cannot if the payloads are
 the same, it is pruned, or the type is `latest`. With lost marks that is indistinguishable from the old history. With a deep one, every mark would tell it.
-A ledger of 0.7.0 has no note of a step of the clock or of a volatile start, so such a history still passes for new if it pauses for 12 s outside its first and last stamp.
+A ledger of 0.7.0 has no note of a step of the clock or of a volatile start, so any number and stamp suits the publishers in it.
 
-**Tests.** `bridge-saves-broken-history-twice`, also with `--pause`. `a_history_may_break_off_and_begin_again` has its pause of 5,000 s back. `bridge-holds-messages-that-only-look-old` shows that the log frees new messages.
+**Tests.** `bridge-saves-broken-history-twice`, also with `--pause`. `a_history_may_break_off_and_begin_again` has its pause of 5,000 s back. `bridge-holds-messages-that-only-look-old` shows that the log frees new messages, which the timer did after 60 s.
