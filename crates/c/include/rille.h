@@ -278,8 +278,8 @@ typedef struct {
   // The teammates that it has been level with, the most recent first. A time-sensitive type has none.
   const rille_level *level_with;
   size_t level_count;
-  // The records and deletions that are later than their keys' winners by the clocks, and lose only because their nodes had not
-  // heard of a disk fault. A key has one at most, until it is written again.
+  // The records and deletions that are later than their keys' winners, and lose because of a disk fault, a power cut or a wrong
+  // clock. A key has one at most, until it is written again.
   const rille_event *conflicts;
   size_t conflict_count;
 } rille_values;

@@ -33,8 +33,8 @@ pub struct Values {
     /// The teammates that it has been level with, the most recent first. A time-sensitive type has none.
     pub level_with: *const Level,
     pub level_count: usize,
-    /// The records and deletions that are later than their keys' winners by the clocks, and lose only because their nodes had not
-    /// heard of a disk fault. A key has one at most, until it is written again.
+    /// The records and deletions that are later than their keys' winners, and lose because of a disk fault, a power cut or a wrong
+    /// clock. A key has one at most, until it is written again.
     pub conflicts: *const Event,
     pub conflict_count: usize,
 }

@@ -12,8 +12,7 @@ use crate::{Change, Client, Deletion, Error, Policy, Record, Result};
 pub struct Value {
     /// `None` if the key has no value, or it has expired or been deleted.
     pub record: Option<Record>,
-    /// A write that is later by the clocks, and loses only because its node had not heard of a disk fault. Write the key again to
-    /// end that.
+    /// A write that is later, and loses because of a disk fault, a power cut or a wrong clock. Write the key again to end that.
     pub conflict: Option<Change>,
     /// Whether the node has been level with a peer, for this type, since it booted, and knows of nothing that it lacks.
     pub in_step: bool,

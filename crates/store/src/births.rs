@@ -64,8 +64,11 @@ pub struct Survivor {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum SurvivorAge {
-    /// The earliest that it can have been born, in microseconds of the present clock.
-    Born(i64),
+    /// The earliest that it can have been born, in microseconds of the present clock, and whether no teammate can do much better.
+    Born {
+        born: i64,
+        is_tight: bool,
+    },
     Unknown,
     Expired,
 }
@@ -257,7 +260,7 @@ impl Store {
                 run: note.run,
                 bytes: note.start..next.map_or(self[note.run].top(), |next| next.start),
                 age: match born.map(|born| date(note, born.min(note.born as i64))) {
-                    Some(Some((born, _))) => SurvivorAge::Born(born),
+                    Some(Some((born, is_tight))) => SurvivorAge::Born { born, is_tight },
                     Some(None) => SurvivorAge::Unknown,
                     None => SurvivorAge::Expired,
                 },

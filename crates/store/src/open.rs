@@ -57,7 +57,7 @@ impl Store {
             type_numbers: number_types(&mut log, &schema)?,
             clock: VersionClock::start(
                 table::load_with(&log, &[table::CLOCK], |it| {
-                    Some((it.take()?, it.take_later()?, it.take_later()?, it.take_later()?))
+                    Some((it.take()?, it.take_later()?, it.take_later()?, it.take_later()?, it.take_later()?))
                 })
                 .unwrap_or_default(),
                 ceiling.at_start(now),
@@ -66,6 +66,7 @@ impl Store {
             ceiling,
             now,
             wall_ms: 0,
+            wall_at_zero: 0,
             runs: Runs::new(&log, &schema),
             room: Room::load(&log),
             living: BTreeMap::new(),

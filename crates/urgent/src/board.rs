@@ -8,12 +8,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rille_log::work::counted;
-use rille_types::{NodeId, Policy, Time, TypeId, epoch_of};
+use rille_types::{NodeId, Policy, Time, TypeId};
 use rille_wire::{Record, RecordId};
 
 use super::EarlierBoots;
 use super::streams::StreamIndex;
 use super::sweep::{SWEEP_ENTRIES, Sweeper};
+use super::written::Written;
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
 const LINGER: Duration = Duration::from_millis(500);
@@ -33,9 +34,8 @@ pub struct Board {
     swept: u64,
     slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
     sweeper: Sweeper<(TypeId, String, NodeId)>,
-    /// The keys whose slots have several epochs, and whether any slot has had a later one than the first.
-    mixed: BTreeSet<(TypeId, String)>,
-    has_later_epoch: bool,
+    /// The keys of which a value may be later than one that beats it.
+    misordered: BTreeSet<(TypeId, String)>,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
@@ -52,6 +52,8 @@ pub struct Post {
     pub is_early: bool,
     /// Whether a value's version is known to have been its origin's clock, and not ahead of that.
     pub is_on_clock: bool,
+    /// Of a `latest` value.
+    pub(super) written: Written,
     /// When it would expire if it had been written as late as it can have been. That is the likeliest, and so orders disks.
     pub likely_expiry: Time,
     /// Whether it has come from the boot that wrote it, while no later one was known.
@@ -68,6 +70,7 @@ impl Post {
             earlier,
             is_early: false,
             is_on_clock: false,
+            written: Written::default(),
             likely_expiry: keep_until,
             is_first_hand: false,
             keep_until,
@@ -232,6 +235,7 @@ impl Board {
             if copy.record.id == post.record.id {
                 copy.record.expires = copy.record.expires.max(post.record.expires);
                 copy.keep_until = copy.keep_until.max(post.keep_until);
+                copy.written.narrow(post.written);
             }
             return;
         }
@@ -248,8 +252,12 @@ impl Board {
         let (stream, size) = post.charge();
         *self.bytes.entry(stream).or_default() += size;
         self.ends.insert((post.keep_until, self.next));
+        let key = (policy == Policy::Latest).then(|| post.record.key.clone());
         self.posts.insert(self.next, post);
         self.next += 1;
+        if let Some(key) = key {
+            self.review_order(stream.0, &key);
+        }
     }
 
     /// Makes the next post its key's value, unless a newer version is known.
@@ -275,10 +283,6 @@ impl Board {
             self.ends.remove(&(old.keep_until, number));
             (old.superseded, old.keep_until) = (true, old.keep_until.min(now + LINGER));
             self.ends.insert((old.keep_until, number));
-        }
-        self.has_later_epoch |= epoch_of(record.version) > 0;
-        if self.has_later_epoch {
-            self.review_epochs(record.id.kind, &record.key);
         }
         true
     }
@@ -327,10 +331,10 @@ impl Board {
             let keep = slot.keep_until > now;
             if !keep {
                 forgotten(*kind, key, *origin);
-                changed.extend((!self.mixed.is_empty()).then(|| (*kind, key.clone())));
+                changed.extend((!self.misordered.is_empty()).then(|| (*kind, key.clone())));
             }
             keep
         });
-        changed.iter().for_each(|(kind, key)| self.review_epochs(*kind, key));
+        changed.iter().for_each(|(kind, key)| self.review_order(*kind, key));
     }
 }

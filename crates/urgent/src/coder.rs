@@ -10,10 +10,13 @@ use rille_types::{FIRST_VERSION, Policy, Time, TypeDef, VERSIONS_PER_MS};
 use rille_wire::codec::{Put, Take};
 use rille_wire::{Coding, Record, RecordId};
 
+use super::written::Timing;
 use super::{EarlierBoots, MOST_BOOTS, coding};
 
 /// Added to twice the length of an `all` record's key, if the boots that it names follow.
 const HAS_BOOTS: u64 = 512;
+/// The same for a `latest` value, if its [`Timing`] follows.
+const HAS_TIMING: u64 = HAS_BOOTS;
 /// Added to the count of those boots, for each kind of [`UnsentPast`].
 const AFTER_LOST: u8 = 0x40;
 const AFTER_UNDATED: u8 = 0x80;
@@ -49,6 +52,8 @@ pub(super) struct Whole {
     pub is_doubted: bool,
     /// Whether its version may be ahead of its origin's clock.
     pub is_ahead: bool,
+    /// Of a `latest` survivor.
+    pub timing: Option<Timing>,
 }
 
 /// The coding that the records of a commit need before they are sent. A driver may do it on other threads.
@@ -57,7 +62,7 @@ pub struct Coders(Vec<Coder>);
 
 impl Coder {
     pub(super) fn new(def: &TypeDef, record: &Record, past: Past, is_ahead: bool) -> Self {
-        Self::behind(Vec::new(), def, record, past, is_ahead)
+        Self::behind(Vec::new(), def, record, past, is_ahead, None)
     }
 
     /// For a record of an earlier boot, which was `age` old when this boot began.
@@ -65,12 +70,12 @@ impl Coder {
         def: &TypeDef,
         record: &Record,
         past: Past,
-        age: Duration,
+        (age, timing): (Duration, Timing),
         is_doubted: bool,
     ) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
         head.put_varint(age.as_millis() as u64 * 2 + u64::from(is_doubted));
-        Self::behind(head, def, record, past, true)
+        Self::behind(head, def, record, past, true, Some(timing).filter(|_| def.policy == Policy::Latest))
     }
 
     fn behind(
@@ -79,6 +84,7 @@ impl Coder {
         record: &Record,
         (earlier, unsent): Past,
         is_ahead: bool,
+        timing: Option<Timing>,
     ) -> Self {
         plain.reserve(record.key.len() + record.payload.len() + 16);
         if def.policy == Policy::All {
@@ -109,6 +115,9 @@ impl Coder {
                 plain.extend(boot.0);
                 plain.put_varint(*last);
             }
+        } else if let Some(Timing { slack, is_on_wall }) = timing {
+            plain.put_varint(length + HAS_TIMING);
+            plain.put_varint(slack.as_millis() as u64 * 2 + u64::from(is_on_wall));
         } else {
             plain.put_varint(length);
         }
@@ -150,7 +159,11 @@ impl Whole {
         }
         let (seq, length) = (seq.unwrap_or(version), word.checked_sub(HAS_BOOTS).unwrap_or(word));
         let (mut earlier, mut unsent) = ((!is_latest).then(EarlierBoots::default), None);
-        if word >= HAS_BOOTS {
+        let mut timing = (is_latest && is_survivor).then_some(Timing::UNKNOWN);
+        if is_latest && word >= HAS_TIMING {
+            let word = input.varint()?;
+            timing = Some(Timing { slack: Duration::from_millis(word / 2), is_on_wall: word % 2 == 1 });
+        } else if word >= HAS_BOOTS {
             let byte = input.byte()?;
             let count = Some(byte % AFTER_LOST).filter(|count| usize::from(*count) <= MOST_BOOTS)?;
             unsent = match byte - count {
@@ -171,6 +184,7 @@ impl Whole {
             age_millis: age / 2,
             is_doubted: age % 2 == 1,
             is_ahead: length % 2 == 1,
+            timing,
         })
     }
 }

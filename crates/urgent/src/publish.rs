@@ -13,6 +13,7 @@ use rille_wire::{Draft, Part, Record, Refusal, SEAL_BYTES, Write};
 use super::feed::Held;
 use super::load::WriteContext;
 use super::thinning::Outgoing;
+use super::written::Written;
 use super::{Channel, Coder, MOST_LIVING_BOOTS, Measured, Post, Ticket, Urgent, coding, suspends};
 
 /// The room that a frame keeps for its preamble and acknowledgements beside one part.
@@ -190,7 +191,9 @@ impl Urgent {
             Some(outgoing) => self.add_to_stream(now, outgoing),
             None => {}
         }
-        self.post(now, Post::new(record, self.boots.before(now, id)));
+        let mut post = Post::new(record, self.boots.before(now, id));
+        post.written = Written::at(born);
+        self.post(now, post);
     }
 
     /// The room that a frame needs for the held versions that it would release.

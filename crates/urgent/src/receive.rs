@@ -12,6 +12,7 @@ use rille_wire::{Coding, Envelope, Part, Record};
 use super::coder::UnsentPast;
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
+use super::written::Written;
 use super::{DEADLINE, EarlierBoots, Post, Urgent, Whole, assemble, coding};
 
 /// What the sender of a value knows about newer ones.
@@ -226,9 +227,11 @@ impl Urgent {
         now: Time,
         store: &mut Store,
         (feed, first): (usize, u64),
-        Whole { record, is_ahead, is_doubted, .. }: Whole,
+        whole: Whole,
         word: Word,
     ) {
+        let written = Written::of(&self.feeds[feed].parts[self.feeds[feed].position(first)], &whole);
+        let Whole { record, is_ahead, is_doubted, .. } = whole;
         let stamp = Stamp { version: record.version, is_ahead };
         let is_below_ceiling =
             store.hear_urgent((now, self.born_at(now, &record)), record.id.kind, &record.key, stamp);
@@ -252,7 +255,7 @@ impl Urgent {
         let is_shown = record.version >= self.board.floor(&record);
         let must_wait = is_shown && (self.note_shown(now, store, &record) || !is_below_ceiling);
         let mut post = Post::new(record, None);
-        post.is_on_clock = !stamp.is_ahead;
+        (post.is_on_clock, post.written) = (!stamp.is_ahead, written);
         if must_wait { self.staged.push(post) } else { self.post(now, post) }
     }
 

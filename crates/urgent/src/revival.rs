@@ -20,6 +20,7 @@ use rille_wire::intervals::ms;
 use super::feed::{Feed, Held};
 use super::survivors::MARGIN_DIVISOR;
 use super::thinning::Outgoing;
+use super::written::{Timing, Written};
 use super::{Coder, Post, Urgent, Whole, assemble};
 
 /// The records that one step reads or publishes, over all types, which takes a few milliseconds.
@@ -48,8 +49,8 @@ struct Revival {
     reader: Reader,
     /// The version that was read last of each key of a `latest` type.
     newest: BTreeMap<String, u64>,
-    /// The survivors that are dated, each with its birth, and whether the feed lacks any.
-    living: VecDeque<(Record, i64)>,
+    /// The survivors that are dated, each with its birth and whether that date is tight, and whether the feed lacks any.
+    living: VecDeque<(Record, i64, bool)>,
     has_new: bool,
     /// This boot's records of a stream, each with the time at which it was published: those from the feed, and later ones.
     taken_back: VecDeque<(Time, Outgoing)>,
@@ -186,7 +187,7 @@ impl Urgent {
                 ));
                 Some(bytes)
             }
-            RevivalStage::Publishing => self.publish_survivor(now, revival).or_else(|| {
+            RevivalStage::Publishing => self.publish_survivor(now, store, revival).or_else(|| {
                 let (arrived, outgoing) =
                     revival.taken_back.pop_front().or_else(|| revival.put_off.pop_front())?;
                 let bytes = outgoing.record.payload.len();
@@ -239,7 +240,7 @@ impl Urgent {
             }
             Policy::All => {}
         }
-        if let SurvivorAge::Born(born) = age
+        if let SurvivorAge::Born { born, is_tight } = age
             && self.expires(kind, born) > now
         {
             record.expires = Some(self.expires(kind, born));
@@ -247,7 +248,7 @@ impl Urgent {
                 self.boots.adopt(now, record.id, self.limits(kind).expiry);
             }
             revival.has_new |= self.is_unsent(revival, &record);
-            revival.living.push_back((record, born));
+            revival.living.push_back((record, born, is_tight));
         } else if self.schema[kind].policy == Policy::All && age != SurvivorAge::Expired {
             self.undated_records.note_own(&record);
         }
@@ -260,8 +261,8 @@ impl Urgent {
         revival.sent.get(&(id.boot, id.seq)).is_none_or(|before| Some(*before + margin) < *expires)
     }
 
-    fn publish_survivor(&mut self, now: Time, revival: &mut Revival) -> Option<usize> {
-        let (mut record, born) = revival.living.pop_front()?;
+    fn publish_survivor(&mut self, now: Time, store: &Store, revival: &mut Revival) -> Option<usize> {
+        let (mut record, born, is_tight) = revival.living.pop_front()?;
         let born = born - revival.aged.as_micros() as i64;
         record.expires = Some(self.expires(record.id.kind, born));
         let (def, bytes) = (&self.schema[record.id.kind], record.payload.len());
@@ -277,16 +278,23 @@ impl Urgent {
             return Some(0);
         }
         let earlier = self.boots.before(now, record.id);
+        let age = Duration::from_micros((self.born.0 as i64 - born).max(0) as u64);
+        let margin = self.limits(record.id.kind).expiry / MARGIN_DIVISOR + DEADLINE + revival.aged;
+        let timing = Timing {
+            slack: if is_tight { age.min(margin) } else { age },
+            is_on_wall: store.clock.was_on_wall(record.version),
+        };
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
-            let age = Duration::from_micros((self.born.0 as i64 - born).max(0) as u64);
             let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));
-            let coder = Coder::of_survivor(def, &record, past, age, self.doubts.covers(record.id));
+            let coder = Coder::of_survivor(def, &record, past, (age, timing), self.doubts.covers(record.id));
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.
             self.add_to_feed(now - DEADLINE, Outgoing { record: record.clone(), coder, born, since });
         }
         if !self.doubts.hides(record.id) {
-            self.post(now, Post::new(record, earlier));
+            let mut post = Post::new(record, earlier);
+            post.written = Written::of_survivor(post.record.version, (born, now), timing);
+            self.post(now, post);
         }
         Some(bytes)
     }

@@ -103,8 +103,8 @@ class _Read:
     """The node has each value and deletion of the type that these teammates had so many seconds before the
     read, or a later one. The most recent comes first. It is empty for a time-sensitive type."""
     conflicts: Mapping[str, Record | Deletion] = MappingProxyType({})
-    """By key, the writes that are later than the winners by the clocks, and lose only because their nodes had
-    not heard of a disk fault. Write such a key again to end that."""
+    """By key, the writes that are later than the winners, and lose because of a disk fault, a power cut or a
+    wrong clock. Write such a key again to end that."""
 
 
 class _Value(NamedTuple):

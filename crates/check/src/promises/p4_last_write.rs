@@ -11,12 +11,10 @@ use super::may_be_lost;
 use crate::facts::Facts;
 use crate::history::{Entry, Slot};
 use crate::violation::Violations;
-use crate::{NodeChange, Phase, Promise};
+use crate::{Phase, Promise};
 
 /// A key that is written very often may be ahead of the clock by 32 ms.
 const LEAD: Duration = Duration::from_millis(50);
-/// P4 assumes that a power cut lasts this long. A node that is back sooner may have shown time-sensitive values up to then.
-const POWER_CUT: Duration = Duration::from_secs(4);
 
 /// What a read has given of one key: the winner, and what it has reported beside that.
 pub struct Answer {
@@ -32,11 +30,9 @@ impl Answer {
         Some(Self { winner: values.iter().max_by_key(rank)?.0, conflict })
     }
 
-    fn lacks(&self, facts: &Facts, later: &Entry) -> bool {
+    fn lacks(&self, later: &Entry) -> bool {
         let is_earlier = |entry: &Entry| {
-            entry.write.saved() != Time::NEVER
-                && entry.write.saved() + LEAD < later.write.called
-                && end_of_leads(facts, entry) + LEAD < later.write.called
+            entry.write.saved() != Time::NEVER && entry.write.saved() + LEAD < later.write.called
         };
         later.write.phase != Phase::History && [self.winner].iter().chain(&self.conflict).all(is_earlier)
     }
@@ -59,20 +55,6 @@ pub struct LastWrites {
 
 fn is_promised(facts: &Facts) -> bool {
     facts.setup.clocks_are_right && facts.history.conditions.are_met()
-}
-
-/// The latest time that a shorter power cut can have given to a time-sensitive write.
-fn end_of_leads(facts: &Facts, entry: &Entry) -> Time {
-    let saved = entry.write.saved();
-    let is_over = |&&(cut, node): &&(Time, NodeId)| {
-        let is_back = |&(at, of, change): &(Time, NodeId, NodeChange)| {
-            (cut..=saved).contains(&at) && (of, change) == (node, NodeChange::PowerOn)
-        };
-        facts.expiry(entry.kind).is_some()
-            && saved < cut + POWER_CUT
-            && facts.world.changes.iter().any(is_back)
-    };
-    facts.world.reboots.iter().filter(is_over).map(|(cut, _)| *cut + POWER_CUT).max().unwrap_or(Time::ZERO)
 }
 
 fn key_of<'a>(facts: &'a Facts, entry: &Entry) -> (TypeId, &'a str) {
@@ -112,8 +94,7 @@ impl LastWrites {
         // A node's estimate of an age is cautious.
         let lives = |entry: &Entry| facts.expiry(kind).is_none_or(|life| at < entry.write.called + life / 2);
         let mut shown = facts.history.slots_of(kind, key).filter_map(|slot| self.shown.get(&(node, slot)));
-        let lacked =
-            shown.find(|(later, since)| *since <= called && lives(later) && answer.lacks(facts, later));
+        let lacked = shown.find(|(later, since)| *since <= called && lives(later) && answer.lacks(later));
         if let Some((later, _)) = lacked.filter(|_| is_promised(facts)) {
             answer.object(facts, violations, at, node, later);
         }
@@ -150,7 +131,7 @@ impl LastWrites {
             nodes.flat_map(|node| self.held.get(&node).into_iter().flatten().map(move |it| (node, it)));
         answers.filter_map(move |(node, answer)| {
             let last = *lasts.get(&key_of(facts, &answer.winner))?;
-            (facts.audience(last.origin, last.kind).contains(node) && answer.lacks(facts, &last))
+            (facts.audience(last.origin, last.kind).contains(node) && answer.lacks(&last))
                 .then_some((node, answer, last))
         })
     }

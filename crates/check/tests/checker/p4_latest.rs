@@ -294,9 +294,9 @@ fn with_right_clocks_the_last_write_wins_or_is_reported() {
 }
 
 #[test]
-fn only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead() {
-    let cases = [(NodeChange::PowerOff, 9.0, 0), (NodeChange::PowerOff, 6.5, 1), (NodeChange::Stop, 9.0, 1)];
-    for (end, at, violations) in cases {
+fn no_restart_excuses_a_lead() {
+    let cases = [(NodeChange::PowerOff, 9.0), (NodeChange::PowerOff, 6.5), (NodeChange::Stop, 9.0)];
+    for (end, at) in cases {
         let mut story = Story::with(Setup { clocks_are_right: true, ..setup() });
         story.at(at).change(A, end);
         story.at(9.5).change(A, NodeChange::PowerOn);
@@ -305,6 +305,6 @@ fn only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead() {
         let later = Record { version: 500, ..story.at(10.7).call(B, POSE) };
         story.save(&later);
         story.at(10.8).read(B, POSE, false, &[&earlier]);
-        assert_eq!(story.checker.violation_count(), violations, "{end:?} at {at} s");
+        assert_eq!(story.checker.violation_count(), 1, "{end:?} at {at} s");
     }
 }

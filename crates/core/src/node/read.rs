@@ -93,7 +93,7 @@ impl Node {
             .any(|(key, is_refused)| is_refused && is_missing(key));
         let in_step = records.len() == found && !has_refused && self.urgent.is_level(now, read.kind);
         let keys = records.chunk_by(|one, other| one.key == other.key).map(|alike| &alike[0].key);
-        let conflicts = keys.filter_map(|key| self.urgent.board.conflict(now, read.kind, key));
+        let conflicts = keys.filter_map(|key| self.urgent.board.conflict(now, &self.store, read.kind, key));
         let conflicts = conflicts.cloned().map(Conflict::Record).collect();
         Values { records, deletions: Vec::new(), conflicts, next, in_step, level_with: Vec::new() }
     }

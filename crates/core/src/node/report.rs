@@ -177,7 +177,7 @@ impl Node {
     }
 
     fn conflict_count(&self, now: Time, kind: TypeId) -> u64 {
-        self.store.conflict_count(kind) + self.urgent.board.conflict_count(now, kind)
+        self.store.conflict_count(kind) + self.urgent.board.conflict_count(now, &self.store, kind)
     }
 
     fn conflict_problem(&self, now: Time, kind: TypeId) -> Option<String> {
@@ -185,7 +185,7 @@ impl Node {
         let keys = if count == 1 { "key" } else { "keys" };
         (count > 0).then(|| {
             format!(
-                "{name:?} has a conflict in {count} {keys}: a later write loses, as its node had not heard of a disk fault. \
+                "{name:?} has a conflict in {count} {keys}: a later write loses, after a disk fault, a power cut or a wrong clock. \
                  List them with `rille scan --conflicts {name}`, and write or delete each key again."
             )
         })

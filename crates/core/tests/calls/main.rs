@@ -27,6 +27,7 @@ mod hearsay;
 mod histories;
 mod keys;
 mod layout;
+mod leads;
 mod left_out;
 mod level;
 mod links;

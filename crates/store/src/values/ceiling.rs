@@ -13,7 +13,7 @@ mod slope;
 use std::time::Duration;
 
 use rille_log::Log;
-use rille_types::{Time, TypeId, VERSIONS_PER_MS};
+use rille_types::{Time, TypeId, VERSIONS_PER_MS, Version};
 use rille_wire::intervals::Class;
 use rille_wire::schema::Schema;
 use rustc_hash::FxHashMap;
@@ -168,14 +168,24 @@ impl Store {
 
     /// Brings the version clock up to date. Each write and commit must follow that.
     pub fn run_clock(&mut self, now: Time, wall_ms: u64) {
+        self.wall_at_zero = (wall_ms as i64).saturating_mul(1000).saturating_sub(now.0 as i64);
+        self.run_clock_on(now, wall_ms);
+    }
+
+    fn run_clock_on(&mut self, now: Time, wall_ms: u64) {
         self.now = now;
         self.clock.run_on(now, self.versions.at(wall_ms));
+    }
+
+    /// When the wall clock reads the time of `version`, in microseconds of the node's clock.
+    pub fn time_of(&self, version: u64) -> i64 {
+        (Version::from(version).wall_ms() as i64 * 1000).saturating_sub(self.wall_at_zero)
     }
 
     /// Forgets the leads that the clock has passed, with their ceilings, `elapsed` after the last call.
     pub fn sweep_leads(&mut self, now: Time, elapsed: Duration) {
         if self.wall_ms > 0 {
-            self.run_clock(now, self.wall_ms);
+            self.run_clock_on(now, self.wall_ms);
         }
         self.clock.sweep(elapsed);
         let ceiling = self.ceiling.slopes.lowest(now).min(self.ceiling.committing);

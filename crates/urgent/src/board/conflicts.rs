@@ -1,11 +1,23 @@
-//! The living values that lose only by their epochs: see [`rille_store::values::conflicts`].
+//! The living values that lose to earlier ones: by their [epochs](rille_store::values::conflicts), or to a version with a [lead](crate::written).
 
-use rille_store::epoch_of;
-use rille_store::values::conflicts::{Rank, conflict_among};
+use rille_store::Store;
 use rille_types::{NodeId, Time, TypeId, Version};
 use rille_wire::Record;
 
-use super::{Board, KeySlot};
+use super::{Board, KeySlot, Post};
+use crate::written::Written;
+
+impl Post {
+    fn order(&self) -> (u64, NodeId) {
+        (self.record.version, self.record.id.origin)
+    }
+
+    /// Whether it loses to another origin's value, and is later by the versions' times, or `follows` it by when they were written.
+    fn conflicts_with(&self, winner: &Self, follows: impl Fn(Written, Written) -> bool) -> bool {
+        let time = |post: &Self| Version::from(post.record.version).time();
+        self.order() < winner.order() && (time(self) > time(winner) || follows(self.written, winner.written))
+    }
+}
 
 impl Board {
     fn slots_of(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (NodeId, &KeySlot)> + Clone {
@@ -13,35 +25,38 @@ impl Board {
         self.slots.range(of(0)..=of(u8::MAX)).map(|((.., origin), slot)| (*origin, slot))
     }
 
-    /// Follows a change of a key's slots.
-    pub(super) fn review_epochs(&mut self, kind: TypeId, key: &str) {
-        let has_several = {
-            let mut epochs = self.slots_of(kind, key).map(|(_, slot)| epoch_of(slot.version));
-            epochs.next().is_some_and(|first| epochs.any(|other| other != first))
-        };
-        match has_several {
-            true => self.mixed.insert((kind, key.to_owned())),
-            false => !self.mixed.is_empty() && self.mixed.remove(&(kind, key.to_owned())),
+    fn posts_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = &Post> + Clone {
+        self.slots_of(kind, key).filter_map(|(_, slot)| self.posts.get(&slot.post?))
+    }
+
+    /// Follows a change of a key's values. Any of them can become the winner, as others expire.
+    pub(super) fn review_order(&mut self, kind: TypeId, key: &str) {
+        let posts: Vec<_> = self.posts_of_key(kind, key).collect();
+        match posts
+            .iter()
+            .any(|post| posts.iter().any(|other| post.conflicts_with(other, Written::could_follow)))
+        {
+            true => self.misordered.insert((kind, key.to_owned())),
+            false => !self.misordered.is_empty() && self.misordered.remove(&(kind, key.to_owned())),
         };
     }
 
-    /// The living value of a key that is later than the living winner by the clocks.
-    pub fn conflict(&self, now: Time, kind: TypeId, key: &str) -> Option<&Record> {
-        if self.mixed.is_empty() {
+    /// The last living value of a key that may be later than the living winner.
+    pub fn conflict(&self, now: Time, store: &Store, kind: TypeId, key: &str) -> Option<&Record> {
+        if self.misordered.is_empty() {
             return None;
         }
-        let posts = self.slots_of(kind, key).filter_map(|(_, slot)| self.posts.get(&slot.post?));
-        conflict_among(posts.filter(|post| post.lives(now)).map(|post| &post.record), |record| Rank {
-            version: record.version.into(),
-            origin: record.id.origin,
-            is_tombstone: false,
-        })
+        let posts = self.posts_of_key(kind, key).filter(|post| post.lives(now));
+        let winner = posts.clone().max_by_key(|post| post.order())?;
+        let conflicts =
+            posts.filter(|post| post.conflicts_with(winner, |it, other| it.may_follow(other, store)));
+        conflicts.max_by_key(|post| (post.written.latest(store), post.order())).map(|post| &post.record)
     }
 
     /// The keys of a type that have such a value.
-    pub fn conflict_count(&self, now: Time, kind: TypeId) -> u64 {
-        let keys = self.mixed.range((kind, String::new())..).take_while(|(of, _)| *of == kind);
-        keys.filter(|(_, key)| self.conflict(now, kind, key).is_some()).count() as u64
+    pub fn conflict_count(&self, now: Time, store: &Store, kind: TypeId) -> u64 {
+        let keys = self.misordered.range((kind, String::new())..).take_while(|(of, _)| *of == kind);
+        keys.filter(|(_, key)| self.conflict(now, store, kind, key).is_some()).count() as u64
     }
 
     /// The versions that the teammates of `me` have given a key.

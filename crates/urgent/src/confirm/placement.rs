@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::feed::{Feed, Held};
 use crate::receive::Word;
+use crate::written::Written;
 use crate::{Coder, EarlierBoots, Urgent, Whole, assemble, coding};
 
 #[derive(Serialize, Deserialize)]
@@ -124,11 +125,12 @@ impl Urgent {
         whole: &Whole,
     ) -> Placement {
         let (kind, head) = (whole.record.id.kind, &self.feeds[feed].parts[index]);
+        let timing = Written::of(head, whole).for_copy(store, whole);
         let plain = Coder::of_survivor(
             &self.schema[kind],
             &whole.record,
             (None, None),
-            Duration::ZERO,
+            (Duration::ZERO, timing),
             whole.is_doubted,
         )
         .plain;
