@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_core::Write;
 use rille_types::{Policy, TypeId};
 
-use crate::conflicts::assert_outcome;
+use crate::conflicts::{assert_outcome, outcome};
 use crate::team::*;
 
 const TODAY_MS: u64 = 1_800_000_000_000;
@@ -72,10 +72,18 @@ fn a_write_that_loses_to_the_lead_of_a_short_power_cut_is_reported() {
             (0..2).for_each(|node| team.restart_process(node));
         }
         meet(&mut team);
-        assert_outcome(&mut team, kind, "earlier", Some("later"));
-        put(&mut team, 1, kind, "last");
+        // A node that has crashed withholds the brief values from before.
+        let readers = if restarts { 2..3 } else { 0..3 };
+        for node in readers.clone() {
+            assert_eq!(
+                outcome(&mut team, node, kind),
+                ("earlier".into(), Some("later".into())),
+                "{gap_ms} ms"
+            );
+        }
+        put(&mut team, 2, kind, "last");
         pass(&mut team, 1000);
-        assert_outcome(&mut team, kind, "last", None);
+        readers.for_each(|node| assert_eq!(outcome(&mut team, node, kind), ("last".into(), None)));
     }
 }
 

@@ -35,6 +35,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Everything | Focus::Disks | Focus::Radios => draw.anything(),
         Focus::Contacts | Focus::Room => draw.calm_team(),
         Focus::Restarts => draw.restarts(),
+        Focus::Conflicts => draw.conflicts(),
         Focus::Living => draw.living(),
         Focus::Guests => draw.guests(),
         Focus::Full => draw.full(),

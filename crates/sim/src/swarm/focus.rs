@@ -15,6 +15,8 @@ pub enum Focus {
     Room,
     /// Small teams that write long-lived time-sensitive records through many power cuts and restarts, also over relays.
     Restarts,
+    /// Small teams with right clocks that share keys through a split, a disk fault that one side misses, and short power cuts.
+    Conflicts,
     /// A case of any other focus, in which some nodes are members, observers and relays.
     Roles,
     /// A case of another focus, whose bulk `all` records are small messages that share their bases.

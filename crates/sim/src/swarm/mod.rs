@@ -1,6 +1,7 @@
 //! Many random scenarios, each drawn from a seed, to find the faults that nobody thought of.
 
 mod clients;
+mod conflicts;
 mod contacts;
 mod deadline;
 mod detours;

@@ -31,6 +31,7 @@ in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 
 in_parts!(the_first_contact_cases_give_no_wrong_answer: assert_clean(Focus::Contacts, 1..=300, 0));
 in_parts!(the_first_cases_of_little_room_give_no_wrong_answer: assert_clean(Focus::Room, 1..=40, 10));
 in_parts!(the_first_cases_of_many_restarts_give_no_wrong_answer: assert_clean(Focus::Restarts, 1..=200, 10));
+in_parts!(the_first_cases_of_conflicts_give_no_wrong_answer: assert_clean(Focus::Conflicts, 1..=64, 10));
 in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::Roles, 1..=100, 20));
 in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, 20));
 in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, 5));
