@@ -37,11 +37,14 @@ Only the last was built.
 | Flagged as ahead | Both bounds of its age. |
 | A survivor or a logged copy | Its version, if that was the wall clock's and agrees. Otherwise both bounds, which are as wide as the outage if its date is loose. |
 
-A survivor says how wide its bounds are, and whether its version was the wall clock's. For that the clock's entry has the highest own version that was not.
+A survivor says how wide its bounds are, and whether its version was the wall clock's. For that the clock's entry has the highest own version that was not, of brief and of long-lived types.
+
+A read gives one conflict, so several must be ordered. At first that went by their upper bounds, and an earlier survivor then hid the last write in 7 of 200 `conflicts` seeds. A version within the bounds now counts.
 
 ## What it costs
 
-- One to four bytes in each `latest` survivor and logged copy, and one to nine in each commit. A fresh pose has no byte and no fsync more.
+- One to four bytes in each `latest` survivor and logged copy, and 2 to 16 in each commit. A fresh pose has no byte and no fsync more.
 - The earlier write still wins, and a program that ignores conflicts acts on it.
 - Where a version is off the wall clock and an age is inexact, an earlier write can be reported. After a restart that is one within about a 64th of the `expiry`.
 - Nodes can differ on a conflict whose writes are closer than their bounds.
+- A survivor from a wall clock that is itself fast, by less than those bounds, passes for right. The later write by the wall clocks then wins, as for bulk types.

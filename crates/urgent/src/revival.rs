@@ -282,7 +282,7 @@ impl Urgent {
         let margin = self.limits(record.id.kind).expiry / MARGIN_DIVISOR + DEADLINE + revival.aged;
         let timing = Timing {
             slack: if is_tight { age.min(margin) } else { age },
-            is_on_wall: store.clock.was_on_wall(record.version),
+            is_on_wall: store.clock.was_on_wall(record.version, self.has_floors(record.id.kind)),
         };
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
             let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));

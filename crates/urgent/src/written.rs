@@ -90,12 +90,15 @@ impl Written {
         self.by_version(store).or(self.likeliest)
     }
 
-    pub(super) fn latest(self, store: &Store) -> i64 {
-        self.exact(store).unwrap_or(self.latest)
+    /// Orders several conflicts, of which a read gives one. With right clocks no value is written after the time of its `version`.
+    pub(super) fn best_guess(self, store: &Store, version: u64) -> i64 {
+        let by_version = || Self { reading: Some(version), ..self }.by_version(store);
+        self.exact(store).or_else(by_version).unwrap_or(self.latest)
     }
 
     pub(super) fn may_follow(self, other: Self, store: &Store) -> bool {
-        self.latest(store) > other.exact(store).unwrap_or(other.earliest) + micros(TOLERANCE)
+        self.exact(store).unwrap_or(self.latest)
+            > other.exact(store).unwrap_or(other.earliest) + micros(TOLERANCE)
     }
 
     /// Whether that can be so for any wall clock, though its version has the earlier time.

@@ -34,7 +34,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
 /// A version that is no further ahead of the wall clock stands for its time. That covers the lead of a restarted process, and of the largest batch.
 pub const TOLERANCE: Duration = Duration::from_millis(40);
 
-type SavedClock = (u64, Option<u64>, Option<u64>, Option<Sighting>, u64);
+type SavedClock = (u64, Option<u64>, Option<u64>, Option<Sighting>, [u64; 2]);
 
 /// The reading at some time, with the kernel's clock and the wall clock then.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -81,8 +81,9 @@ pub struct VersionClock {
     floored_lead: u64,
     /// The highest version given out, or heard in those types. Every commit saves it too.
     floored_top: u64,
-    /// The highest version that was ahead of the wall clock when it was given out. Every commit saves it too.
-    off_wall_top: u64,
+    /// The highest version that was ahead of the wall clock when it was given out, in the types without floors and in those with.
+    /// Every commit saves them too.
+    off_wall_tops: [u64; 2],
     leads: BTreeMap<TypeId, Leads>,
     /// When it last [ran on](Self::run_on), in this boot or an earlier one.
     last: Sighting,
@@ -109,7 +110,7 @@ pub struct Stamp {
 impl VersionClock {
     /// Starts from what [`saved`](Self::saved) gave, and above the `ceiling`. Format 3 and older ones saved only the top.
     pub(crate) fn start(
-        (top, near_top, floored_top, last, off_wall_top): SavedClock,
+        (top, near_top, floored_top, last, off_wall_tops): SavedClock,
         ceiling: u64,
         kernel: Option<u64>,
     ) -> Self {
@@ -121,7 +122,7 @@ impl VersionClock {
             common_lead: Default::default(),
             floored_lead: 0,
             floored_top: 0,
-            off_wall_top,
+            off_wall_tops,
             last: last.unwrap_or_default(),
             kernel,
             is_same_clock: kernel.is_some() && last.is_some_and(|last| last.clock == kernel),
@@ -138,13 +139,13 @@ impl VersionClock {
             Some(self.near_top),
             Some(self.floored_top),
             Some(self.last).filter(|last| last.is_far_ahead()),
-            self.off_wall_top,
+            self.off_wall_tops,
         )
     }
 
     /// Whether an own version is known to have been the wall clock's.
-    pub fn was_on_wall(&self, version: u64) -> bool {
-        version > self.off_wall_top
+    pub fn was_on_wall(&self, version: u64, has_floors: bool) -> bool {
+        version > self.off_wall_tops[usize::from(has_floors)]
     }
 
     /// Has the next boot start the types with floors above `version`.
@@ -230,7 +231,8 @@ impl VersionClock {
             given.insert(version..version + 1);
         }
         if Version::from(version).time() > Version::from(wall).time() + versions_in(TOLERANCE) {
-            self.off_wall_top = self.off_wall_top.max(version);
+            let top = &mut self.off_wall_tops[usize::from(has_floors)];
+            *top = version.max(*top);
         }
         if lowest == lowest_of_all {
             self.common_lead.0 = self.common_lead.0.max(version);

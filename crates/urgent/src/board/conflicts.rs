@@ -50,7 +50,9 @@ impl Board {
         let winner = posts.clone().max_by_key(|post| post.order())?;
         let conflicts =
             posts.filter(|post| post.conflicts_with(winner, |it, other| it.may_follow(other, store)));
-        conflicts.max_by_key(|post| (post.written.latest(store), post.order())).map(|post| &post.record)
+        conflicts
+            .max_by_key(|post| (post.written.best_guess(store, post.record.version), post.order()))
+            .map(|post| &post.record)
     }
 
     /// The keys of a type that have such a value.
