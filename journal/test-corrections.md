@@ -805,8 +805,6 @@ A model that had written none of them read these.
 
 | test | how it is eased | what would restore it |
 | --- | --- | --- |
-| `version-falls-after-many-lost-disks` | A subscription may miss the newer value. | The old scenario as a regression. |
-| The check that the last write wins or is reported | It allows 4 s after any node's short power cut, for long-lived types too. | Only brief types and inherited leads, on keys that the rebooted node wrote. |
 | `test_known_issues.py` | The README no longer lists every open test, on purpose, so two comparisons went. | |
 
 `--swapped`, the tests of the new types of `rille init`, the newcomers' set-ups and `layout.rs` are as strict as before.
@@ -820,3 +818,8 @@ The oracle and the checker allow "unknown" for a completion as for a release: af
 
 **Needs a second reader.** `commits_of_poses_take_one_fsync_and_keep_no_value_waiting_for_good` demanded a second sync for a `latest` write, which [is gone](tail-room.md). `commits_take_one_fsync_while_the_tail_has_room` demands one for every commit.
 `a_backup_that_is_written_in_place_after_a_power_cut_is_noticed` has ten more cases, and truncates after it writes, as rsync does. The failing disk of `outages.rs` now passes on the calls about a file's room, where it said that there was none.
+
+## The last write after a short power cut
+
+The checker allows no lead any more. `only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead` is now `no_restart_excuses_a_lead`, and demands a violation in all three cases.
+The scenario `version-falls-after-many-lost-disks` is back unchanged, as a regression.

@@ -20,4 +20,6 @@ A process on the same kernel clock starts at the lower of the two. The ceiling i
 
 Its disk and clocks are the same. It could wait until 4 s have passed, which P6 forbids, or sync each pose. So it keeps the promise that holds with any clocks, and the manual assumes that a power cut lasts 4 s. The checker allows that lead after a shorter one only.
 
+The write that loses is [reported](../../late-losers.md) since, and the assumption has gone.
+
 **Tests.** `quick_restarts_give_a_brief_value_no_lead`, and `after_a_restart_a_brief_value_beats_what_was_shown_of_a_faster_clock`, which guards the other side.

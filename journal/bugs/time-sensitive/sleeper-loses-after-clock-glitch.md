@@ -22,4 +22,6 @@ A far slower pace would shrink it, but a restart's headroom of 4 s would then st
 **Two histories that stay.** The one above is now an assumption: with a lead of 50 s, a sleep of 60 s and a clock that is set by 50 s during a sleep of 10 s leave the same disk and clocks. The wall clock's move counts if it is at most
 half of the lead, and at most a day. Otherwise the node goes on from its reading, which beats all that it has seen, and can lose to a write that was made earlier in that sleep. Reads cannot report that, since the versions are of one epoch.
 
+The write that loses is [reported](../../late-losers.md) since, and the assumption has gone.
+
 **Tests.** `the_later_time_sensitive_write_wins_after_a_clock_has_been_a_day_ahead`, for a node that is frozen, stopped or off, and `sleeper-loses-after-clock-glitch`, also with `--pause`.
