@@ -150,3 +150,31 @@ The audits passed once two of their new rules were mended: damage may spare a st
 
 Two answers are as the manual says, and still poor. After an origin's second disk fault, its *new* records were marked late for up to 4 s, and none followed a break.
 And an export gives a lost disk's time-sensitive records after later ones if they came so. The harness was eased for both, and for a grant that keeps its number after `rille resume --claims`.
+
+## The untraced objections, and the last repairs
+
+A model that had written none of the product played 2b3f69f2. The host's load was 40 to 80 on 32 cores, so no deadline was judged. No record of the old objections survives, so none could be replayed.
+
+| | teams | saved writes | stops | power cuts | lost or restored disks | grants |
+| --- | --- | --- | --- | --- | --- | --- |
+| The rig of 0.7.0, on 2b3f69f2 | 60 | 33,656 | 414 | 173 | 59 | 1,134 |
+| The same on 0.7.0 | 15 | 7,587 | 110 | 16 | 15 | 209 |
+
+The stops include the power cuts. The audit held with seeds 140001 (`--mixed`) and 140002 (`--upkeep`).
+
+| objection | verdict | evidence |
+| --- | --- | --- |
+| Eight teams whose claims fit no order | **The rig's fault.** It did not know the renewed fences of 5cc6ed3a. | 10 of 27 new teams drew it. None of 60 did once the rig allowed one renewal for each reboot of a holder, and demanded it. It objects again to a record without that reboot, and to an old fence after it. |
+| Three confirmed values on no second disk, on 0.7.0 | **A product bug by all signs, fixed by 272926f6.** Which history those three had stays unknown. | A script played nine histories of a holder, each with a wipe and a restore. 0.7.0 left no second disk in two: a restart before the refill, and a rewrite before it. Those are the known ones. On 2b3f69f2 all three disks had the value in all 18. No team drew it, with 7,524 confirmed values, but nor did the 15 on 0.7.0. |
+| 30 alerts missing from replays, on 782cdb67 | **Two product bugs fit, and both are fixed:** by 6b5e05c5 and 272926f6. That they were the cause is an inference. | `refill-leaves-confirmed-alerts-on-one-disk` holds on 0.7.0 and on 2b3f69f2. `confirmed-alert-leaves-earlier-ones-unsaved` leaves a gap on 0.7.0, and none now. No replay lacked an alert, of 40,636. The rules object to a replay with one taken out. |
+| Three values that a subscription from now missed, on 782cdb67 | **Not reproduced, and the cause is unknown.** | The rig got a rule: such a subscription has had each final value that was written after its start. It held for 14,156 values, and for 3,710 on 0.7.0. It objects to a record with one taken out. The audit has no such rule: its subscriptions from now take only `all` types. |
+
+The only other objection was to the order of exports around a disk fault, in 2 of the 60 teams. That was a known issue. feddfc13 mends that order, and neither team was played on it.
+
+| repair | tried | result |
+| --- | --- | --- |
+| 0ebf6f69, counterfeit boards | Two of them whose modems also share an address | **Both were granted the task with fence 1**, 3 of 3, and not without the modems. That is `shared-modem-hides-counterfeit-clone`. 0.7.0 does the same. |
+| 2b3f69f2, files on relays | Its script six times. A further file before the relay comes, five times, two of them under the same name. A dead relay, twice. | Each file that the relay surely had came whole. A dead relay held up no later file. |
+| 221a01f4, two groups | Splits of eight nodes that it was not tuned on, with three seeds each | The larger share of bulk was 3.2 to 4.1 times the smaller with one writer against five (0.7.0: 4.6 to 6.1), 1.0 to 2.1 with two against four (1.1 to 1.5), and 1.0 to 1.2 with three each (1.4 to 2.0). None was late. |
+| 534c2d55, `OverRate` | 360 new seeds of `living`, `restarts`, `disks` and `messages`. The first 300 ran on a later build, with the restored `p2_logged`. | No needless refusal. Two of `living` were only late. |
+| 1629ce6c, the bridge | Only read, since the host had no ROS. | |
