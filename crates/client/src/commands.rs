@@ -7,10 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tonic::Code;
+use tonic::{Code, Response, Status, Streaming};
 
 use crate::connection::{Repeat, check_size};
-use crate::proto::{NewCommand, SentCommand, TakeCommandRequest, TakenCommand};
+use crate::proto::{
+    CommandProgress, CommandReply, NewCommand, SentCommand, TakeCommandRequest, TakenCommand,
+};
 use crate::{Client, Error, Receipt, Result, clock};
 
 /// How long the node keeps one request for a command open.
@@ -55,18 +57,14 @@ impl Client {
             timeout_us: timeout.map(|limit| limit.as_micros().try_into().unwrap_or(u64::MAX)),
             called_us: called.as_micros() as u64,
             given_up_us: called.saturating_add(saving).as_micros().try_into().ok(),
-            will_wait: true,
             ..Default::default()
         };
         check_size(command)?;
         let silence = || Error::OutcomeUnknown(format!("{to} has not replied in time"));
-        let sent =
-            &tokio::time::timeout(saving, self.send_in_line(command)).await.map_err(|_| silence())??;
+        let (sent, progress) =
+            tokio::time::timeout(saving, self.send_in_line(command)).await.map_err(|_| silence())??;
 
-        let mut connection = self.connection.clone();
-        connection.patience = Duration::MAX;
-        let reply =
-            connection.call(Repeat::Safe, |mut node| async move { node.await_reply(sent.clone()).await });
+        let reply = self.await_reply(&sent, progress);
         let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
         match tokio::time::timeout(left.saturating_add(VERDICT), reply).await.map_err(|_| silence())? {
             Ok(reply) if reply.was_not_run => Err(Error::OutcomeUnknown(format!(
@@ -78,17 +76,35 @@ impl Client {
         }
     }
 
-    async fn send_in_line(&self, command: &NewCommand) -> Result<SentCommand> {
+    async fn await_reply(
+        &self,
+        sent: &SentCommand,
+        mut progress: Streaming<CommandProgress>,
+    ) -> Result<CommandReply> {
+        if let Ok(Some(CommandProgress { reply: Some(reply), .. })) = progress.message().await {
+            return Ok(reply);
+        }
+        let mut connection = self.connection.clone();
+        connection.patience = Duration::MAX;
+        connection.call(Repeat::Safe, |mut node| async move { node.await_reply(sent.clone()).await }).await
+    }
+
+    async fn send_in_line(&self, command: &NewCommand) -> Result<(SentCommand, Streaming<CommandProgress>)> {
         let place = &self.unsaved_commands.join(command);
         let send = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
-            loop {
+            let mut progress = loop {
                 let now_us = clock::now().as_micros() as u64;
                 let (sent_us, follows_us) = (sent_us.and(Some(now_us)), place.follows_us(now_us));
-                match node.send_command(NewCommand { sent_us, follows_us, ..command.clone() }).await {
+                match node.call_command(NewCommand { sent_us, follows_us, ..command.clone() }).await {
                     Err(refusal) if refusal.code() == Code::AlreadyExists && follows_us.is_some() => {}
-                    outcome => return outcome,
+                    outcome => break outcome?.into_inner(),
                 }
-            }
+            };
+            let sent = progress.message().await?.and_then(|first| first.sent);
+            Ok(Response::new((
+                sent.ok_or_else(|| Status::unavailable("the node has not confirmed the save"))?,
+                progress,
+            )))
         });
         send.await
     }

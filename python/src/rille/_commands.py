@@ -9,12 +9,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+import grpc
+
 from . import _clock
 from . import rille_pb2 as proto
-from ._connection import Connection, Deadline
+from ._connection import Connection, Deadline, in_order
 from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown, Overtaken
 from ._records import Receipt
-from ._transport import BlockingTransport
+from ._transport import BlockingTransport, Stream
 from ._writes import Payload, now_us
 
 # How many seconds the node keeps one request for a command open.
@@ -53,7 +55,7 @@ class Line:
 
     async def send(
         self, connection: Connection, command: proto.NewCommand, deadline: Deadline
-    ) -> proto.SentCommand:
+    ) -> tuple[bytes, Stream]:
         place = object()
         # A signal handler must not wait for the call that it has interrupted.
         caller = threading.get_ident() if isinstance(connection.transport, BlockingTransport) else place
@@ -72,8 +74,8 @@ class Line:
             self._commands[place] = command, caller
             while True:
                 with suppress(Overtaken):
-                    return await connection.call_in_order(
-                        "SendCommand", stamped, proto.SentCommand, timeout=deadline.left(), once=True
+                    return await in_order(
+                        partial(connection.open_once, "CallCommand"), stamped, deadline.left()
                     )
         finally:
             self._commands.pop(place, None)
@@ -85,7 +87,6 @@ async def call(
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
-    command.will_wait = True
     if (limit := Deadline(timeout).left()) is not None:
         command.timeout_us = int(limit * 1e6)
     saving = Deadline(connection.patience + _SAVING if timeout is None else timeout).left()
@@ -93,23 +94,39 @@ async def call(
         command.given_up_us = command.called_us + int(saving * 1e6)
     silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
     try:
-        sent = await line.send(connection, command, Deadline(saving))
+        first, progress = await line.send(connection, command, Deadline(saving))
+        try:
+            reply = await _await_reply(connection, proto.CommandProgress.FromString(first).sent, progress)
+        finally:
+            progress.close()
     except TimeoutError:
         raise silence from None
-    while (left := (sent.deadline_us - now_us()) / 1e6) > 0:
+    if reply.HasField("payload"):
+        return reply.payload
+    if reply.was_not_run:
+        raise NotRun(f"the command has not run: {to} has not replied in time, and has not taken it")
+    raise silence
+
+
+async def _await_reply(
+    connection: Connection, sent: proto.SentCommand, progress: Stream
+) -> proto.CommandReply:
+    def left() -> float:
+        return max(0, sent.deadline_us - now_us()) / 1e6
+
+    with suppress(grpc.RpcError):
+        if last := await progress.read(Deadline(left() + _VERDICT).left()):
+            return proto.CommandProgress.FromString(last).reply
+    while left():
         try:
-            reply = await connection.call("AwaitReply", sent, proto.CommandReply, timeout=left + _VERDICT)
+            return await connection.call("AwaitReply", sent, proto.CommandReply, timeout=left() + _VERDICT)
         except (NodeDown, TimeoutError):
             continue
         except Error as refusal:  # It would pass for a command that was never sent.
             raise OutcomeUnknown(
                 f"the command was sent, but the wait for its reply failed: {refusal}"
             ) from None
-        if reply.HasField("payload"):
-            return reply.payload
-        if reply.was_not_run:
-            raise NotRun(f"the command has not run: {to} has not replied in time, and has not taken it")
-    raise silence
+    raise TimeoutError
 
 
 class AsyncRequests:

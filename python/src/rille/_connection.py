@@ -16,7 +16,7 @@ import grpc
 from google.protobuf.message import Message
 
 from ._errors import REFUSALS, Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, TooLarge
-from ._transport import Transport
+from ._transport import Stream, Transport
 from ._writes import now_us
 
 _SOCKET = "rille.sock"
@@ -57,6 +57,12 @@ def _raise_if_answered(error: grpc.RpcError) -> str:
     if refusal := REFUSALS.get(call.code()):
         raise refusal(call.details()) from None
     return call.details() or call.code().name
+
+
+def _check_size(size: int) -> None:
+    """Refuses an oversized request before it is sent, while its outcome is still known."""
+    if size > _MAX_REQUEST_BYTES:
+        raise TooLarge(f"the request has {size} bytes; a record may have 16 MiB, and a batch 17 MiB")
 
 
 def _is_usable(address: Path) -> bool:
@@ -132,11 +138,30 @@ class Connection:
         """Makes a call. With `once`, it is not repeated if the node may have acted on it."""
         deadline = Deadline(timeout)
         sent = request if isinstance(request, bytes) else request.SerializeToString()
-        # Refused before it is sent, while its outcome is still known.
-        if len(sent) > _MAX_REQUEST_BYTES:
-            raise TooLarge(f"the request has {len(sent)} bytes; a record may have 16 MiB, and a batch 17 MiB")
+        _check_size(len(sent))
         answer = await self.retry(lambda: self.transport.call(method, sent, deadline.left()), deadline, once)
         return reply.FromString(answer)
+
+    async def open_once(
+        self, method: str, request: Message, *, timeout: float | None
+    ) -> tuple[bytes, Stream]:
+        """Starts a streaming call that is not safe to repeat, and waits for its first message."""
+        deadline = Deadline(timeout)
+        _check_size(request.ByteSize())
+
+        async def attempt() -> tuple[bytes, Stream]:
+            stream = self.transport.stream(method, request)
+            try:
+                if (first := await stream.read(deadline.left())) is None:
+                    raise OutcomeUnknown(
+                        "the client was closed, so the call may or may not have taken effect"
+                    )
+            except BaseException:
+                stream.close()
+                raise
+            return first, stream
+
+        return await self.retry(attempt, deadline, once=True)
 
     async def call_in_order(
         self,
@@ -147,12 +172,7 @@ class Connection:
         timeout: float | None = None,
         once: bool,
     ) -> M:
-        """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
-        deadline, call = Deadline(timeout), partial(self.call, method, once=once)
-        for _ in range(_TIMED_TRIES):
-            with contextlib.suppress(Overtaken):
-                return await call(request(sent_us=now_us()), reply, timeout=deadline.left())
-        return await call(request(sent_us=None), reply, timeout=deadline.left())
+        return await in_order(partial(self.call, method, reply=reply, once=once), request, timeout)
 
     async def retry(self, attempt: Callable[[], Awaitable[T]], deadline: Deadline, once: bool = False) -> T:
         """Tries again while the node is down and patience lasts."""
@@ -188,6 +208,17 @@ class Connection:
         self.closed = True
         if not self.is_inherited():
             await self.transport.close()
+
+
+async def in_order(
+    call: Callable[..., Awaitable[T]], request: Callable[..., Message | bytes], timeout: float | None
+) -> T:
+    """Makes a call that carries the time of its sending, and again if a later one has overtaken it."""
+    deadline = Deadline(timeout)
+    for _ in range(_TIMED_TRIES):
+        with contextlib.suppress(Overtaken):
+            return await call(request(sent_us=now_us()), timeout=deadline.left())
+    return await call(request(sent_us=None), timeout=deadline.left())
 
 
 async def repeated(call: Callable[..., Awaitable[M]], timeout: float | None, *final: type[Error]) -> M:

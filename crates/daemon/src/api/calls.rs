@@ -30,7 +30,7 @@ type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
 pub struct Calls {
     shared: Arc<Shared>,
     writer: Writer,
-    subscriber: Subscriber,
+    subscriber: Arc<Subscriber>,
     /// For reads of bulk types. They have their own, so that stuck subscribers do not hold them up.
     turns: Turns,
     outbox: Outbox,
@@ -67,7 +67,7 @@ impl Drop for RoleChange<'_> {
 
 impl Calls {
     pub fn new(shared: Arc<Shared>, transfers: Transfers) -> Self {
-        let (writer, subscriber) = (Writer::new(shared.clone()), Subscriber::new(shared.clone()));
+        let (writer, subscriber) = (Writer::new(shared.clone()), Arc::new(Subscriber::new(shared.clone())));
         Self {
             writer,
             subscriber,
@@ -213,6 +213,7 @@ impl node_server::Node for Calls {
     type WriteStreamStream = Replies<proto::WriteStreamReply>;
     type SubscribeStream = streams::Unsent<proto::Events>;
     type WantStream = streams::Unsent<proto::Values>;
+    type CallCommandStream = Replies<proto::CommandProgress>;
     type WatchClaimsStream = streams::Unsent<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
@@ -399,6 +400,12 @@ impl node_server::Node for Calls {
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {
         Ok(self.subscriber.watch_claims())
+    }
+
+    async fn call_command(&self, request: Request<proto::NewCommand>) -> Reply<Self::CallCommandStream> {
+        let progress =
+            self.commands.call(&self.writer, self.subscriber.clone(), request.into_inner()).await?;
+        Ok(Response::new(Box::pin(progress)))
     }
 
     async fn send_command(&self, request: Request<proto::NewCommand>) -> Reply<proto::SentCommand> {

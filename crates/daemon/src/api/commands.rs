@@ -10,6 +10,7 @@ use rille_core::{SentCommand, Start, Subscribe};
 use rille_types::{BootId, Time, TypeId};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::timeout;
+use tokio_stream::{Stream, StreamExt};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Result, Status};
@@ -55,6 +56,32 @@ impl Commands {
 
     /// Returns once the command is saved.
     pub async fn send(&self, writer: &Writer, command: proto::NewCommand) -> Result<proto::SentCommand> {
+        Ok(self.save(writer, command, |_, _| ()).await?.0)
+    }
+
+    /// The wait begins with the save, and lasts until the stream is dropped, however slowly that is read.
+    pub async fn call(
+        &self,
+        writer: &Writer,
+        subscriber: Arc<Subscriber>,
+        command: proto::NewCommand,
+    ) -> Result<impl Stream<Item = Result<proto::CommandProgress>> + use<>> {
+        let (sent, wait) = self.save(writer, command, Wait::begin).await?;
+        let saved = proto::CommandProgress { sent: Some(sent.clone()), reply: None };
+        let reply =
+            tokio_stream::once((wait, subscriber, sent)).then(|(wait, subscriber, sent)| async move {
+                Ok(proto::CommandProgress { sent: None, reply: Some(wait?.reply(&subscriber, sent).await?) })
+            });
+        Ok(tokio_stream::once(Ok(saved)).chain(reply))
+    }
+
+    /// Does `then` as soon as the command is saved, unless its caller has left.
+    async fn save<T: Send + 'static>(
+        &self,
+        writer: &Writer,
+        command: proto::NewCommand,
+        then: fn(Arc<Shared>, SentCommand) -> T,
+    ) -> Result<(proto::SentCommand, T)> {
         let proto::NewCommand {
             kind: type_name,
             to,
@@ -63,7 +90,6 @@ impl Commands {
             called_us,
             given_up_us,
             sent_us,
-            will_wait,
             ..
         } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
@@ -109,7 +135,7 @@ impl Commands {
         let (after, made_after) = (Some(replies::token(team, after)), made_after.to_u64());
         let sent = proto::SentCommand { receipt: None, to, deadline_us, after, made_after };
         let (answer, answered) = oneshot::channel();
-        tokio::spawn(announce(self.shared.clone(), saved?, sent, will_wait, answer));
+        tokio::spawn(announce(self.shared.clone(), saved?, sent, then, answer));
         answered.await.map_err(|_| self.shared.why_ended())?
     }
 
@@ -118,17 +144,7 @@ impl Commands {
         subscriber: &Subscriber,
         sent: proto::SentCommand,
     ) -> Result<proto::CommandReply> {
-        let team = self.shared.team();
-        let wait = Wait::begin(&self.shared, sent_command(&self.shared, &sent)?)?;
-        let SentCommand { id: command, robot: addressee, .. } = wait.command;
-        let key = rille_commands::reply_key(team, command);
-        let start = Start::Token(requests::token(team, sent.after.unwrap_or_default())?);
-        let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
-        let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
-        let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
-        let payload = timeout(left, reply).await.ok().transpose()?;
-        let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
-        Ok(proto::CommandReply { was_not_run: payload.is_none() && is_unreleased.unwrap_or(false), payload })
+        Wait::begin(self.shared.clone(), sent_command(&self.shared, &sent)?)?.reply(subscriber, sent).await
     }
 
     /// `closed` tells of the end of the program's connection.
@@ -176,24 +192,24 @@ impl Commands {
     }
 }
 
-/// Tells the node of a command once that is saved, and then its caller. It outlasts the call, to withdraw the command of one that has left.
-async fn announce(
+/// Tells the caller once its command is saved. It outlasts the call, to withdraw the command of one that has left.
+async fn announce<T>(
     shared: Arc<Shared>,
     saved: impl Future<Output = Result<proto::WriteReply>>,
     sent: proto::SentCommand,
-    will_wait: bool,
-    answer: oneshot::Sender<Result<proto::SentCommand>>,
+    then: fn(Arc<Shared>, SentCommand) -> T,
+    answer: oneshot::Sender<Result<(proto::SentCommand, T)>>,
 ) {
     let announced = saved.await.and_then(|mut saved| {
         let sent = proto::SentCommand { receipt: saved.receipts.pop(), ..sent };
         let command = sent_command(&shared, &sent)?;
-        // A later boot waits for the caller anyway.
-        let _ = shared.with_same_boot(command.id.boot, |boot, now| match answer.is_closed() {
-            true => boot.node.end_command_wait(now, command),
-            false if will_wait => boot.node.expect_command_wait(now, command),
-            false => {}
-        });
-        Ok(sent)
+        if answer.is_closed() {
+            // A later boot waits for the caller anyway.
+            let _ =
+                shared.with_same_boot(command.id.boot, |boot, now| boot.node.end_command_wait(now, command));
+            return Err(Status::cancelled("the caller has left"));
+        }
+        Ok((sent, then(shared, command)))
     });
     let _ = answer.send(announced);
 }
@@ -208,22 +224,36 @@ fn sent_command(shared: &Shared, sent: &proto::SentCommand) -> Result<SentComman
 }
 
 /// Lets a command be released for as long as its caller waits.
-struct Wait<'a> {
-    shared: &'a Shared,
+struct Wait {
+    shared: Arc<Shared>,
     boot: BootId,
     command: SentCommand,
 }
 
-impl<'a> Wait<'a> {
-    fn begin(shared: &'a Shared, command: SentCommand) -> Result<Self> {
-        Ok(shared.give_input(|boot, now| {
+impl Wait {
+    fn begin(shared: Arc<Shared>, command: SentCommand) -> Result<Self> {
+        let boot = shared.give_input(|boot, now| {
             boot.node.begin_command_wait(now, command);
-            Self { shared, boot: boot.id, command }
-        })?)
+            boot.id
+        })?;
+        Ok(Self { shared, boot, command })
+    }
+
+    async fn reply(self, subscriber: &Subscriber, sent: proto::SentCommand) -> Result<proto::CommandReply> {
+        let team = self.shared.team();
+        let SentCommand { id: command, robot: addressee, .. } = self.command;
+        let key = rille_commands::reply_key(team, command);
+        let start = Start::Token(requests::token(team, sent.after.unwrap_or_default())?);
+        let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
+        let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
+        let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
+        let payload = timeout(left, reply).await.ok().transpose()?;
+        let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
+        Ok(proto::CommandReply { was_not_run: payload.is_none() && is_unreleased.unwrap_or(false), payload })
     }
 }
 
-impl Drop for Wait<'_> {
+impl Drop for Wait {
     fn drop(&mut self) {
         self.shared.wake_driver();
         let _ =

@@ -13,7 +13,7 @@ use rille_wire::Handshake;
 use crate::Node;
 use crate::RecordId;
 
-/// How long a caller has to begin its wait, after the save and after a restart of the node. Clients take about 0.1 s.
+/// How long a caller has to begin its wait again after a restart of the node. Clients take about 0.1 s.
 const TIME_TO_COME: Duration = Duration::from_secs(3);
 
 /// A saved command, as its caller knows it.
@@ -41,7 +41,6 @@ pub struct Callers {
 
 struct Call {
     waits: u32,
-    expected_until: Time,
     made_after: BootId,
     deadline: Time,
 }
@@ -90,7 +89,6 @@ impl Callers {
             Some((_, call)) if call.waits > 0 => {
                 (CallerState::Waiting((!is_own_boot).then_some(call.made_after)), seq + 1)
             }
-            Some((_, call)) if now < call.expected_until => (CallerState::Expected, seq + 1),
             Some(_) => (CallerState::Gone, seq + 1),
             None => (others, end),
         };
@@ -112,17 +110,12 @@ impl Callers {
     }
 
     fn call(&mut self, SentCommand { id, robot, made_after, deadline }: SentCommand) -> &mut Call {
-        let call = Call { waits: 0, expected_until: Time::ZERO, made_after, deadline };
+        let call = Call { waits: 0, made_after, deadline };
         self.calls.entry((id.kind, robot, id.boot, id.seq)).or_insert(call)
     }
 }
 
 impl Node {
-    /// Holds a command that has just been saved back for a moment, until its caller [waits](Self::begin_command_wait).
-    pub fn expect_command_wait(&mut self, now: Time, command: SentCommand) {
-        self.commands.waiting.call(command).expected_until = now + TIME_TO_COME;
-    }
-
     /// Lets a command be released, until [`end_command_wait`](Self::end_command_wait). One of an earlier boot needs that.
     pub fn begin_command_wait(&mut self, now: Time, command: SentCommand) {
         self.commands.waiting.call(command).waits += 1;
@@ -132,7 +125,7 @@ impl Node {
     /// Withdraws a command, unless it has been released or another wait for it is open.
     pub fn end_command_wait(&mut self, now: Time, command: SentCommand) {
         let call = self.commands.waiting.call(command);
-        (call.waits, call.expected_until) = (call.waits.saturating_sub(1), Time::ZERO);
+        call.waits = call.waits.saturating_sub(1);
         self.answer_deferred_questions(now);
     }
 
