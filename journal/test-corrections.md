@@ -823,3 +823,5 @@ The oracle and the checker allow "unknown" for a completion as for a release: af
 
 The checker allows no lead any more. `only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead` is now `no_restart_excuses_a_lead`, and demands a violation in all three cases.
 The scenario `version-falls-after-many-lost-disks` is back unchanged, as a regression.
+The oracle and the checker allow "unknown" for a completion as for a release: after four revocations.
+The oracle also allows a renewal after a disk fault, for a node that has had to renew before. A backup from before a renewal repeats it, which `deep_endings_and_renewals` showed once the operator's word no longer cleared that duty. All three changes need a second reader.

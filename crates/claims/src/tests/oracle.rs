@@ -35,6 +35,8 @@ struct Task {
     must_renew: NodeSet,
     /// Those that may be.
     may_renew: NodeSet,
+    /// Those that have ever had to.
+    doubted: NodeSet,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -119,6 +121,14 @@ impl Oracle {
         for task in self.tasks.values_mut() {
             task.must_renew.insert(node);
             task.may_renew.insert(node);
+            task.doubted.insert(node);
+        }
+    }
+
+    /// The node's disk may be from before a renewal, which it then repeats.
+    pub fn swapped_disk(&mut self, node: NodeId) {
+        for task in self.tasks.values_mut() {
+            task.may_renew |= task.doubted & NodeSet::of(node);
         }
     }
 

@@ -268,6 +268,7 @@ impl World {
     pub fn swap_disk(&mut self, node: NodeId, disk: Disk) {
         self.crash(node);
         self.machine_mut(node).disk = disk;
+        self.oracle.swapped_disk(node);
         self.faulted |= NodeSet::of(node) - self.voteless;
         self.recovering_from_fault |= NodeSet::of(node) - self.voteless;
     }
