@@ -46,6 +46,6 @@ The two histories are alike, if a command must outlast both restarts, as the gui
 
 **The 3 s after a save lose a command whose caller has not given up** (`busy-caller-loses-command`). An asyncio program need only block its loop just after it has begun the call, and 0.7.0 ran that command. The caller is told the truth, but only at its timeout.
 A call that is cancelled in that gap holds later commands for the 3 s (`--cancelled`). With eight calls a second, of which two in five were to be cancelled within a second, most sampled commands took 1.7 to 3.2 s. On 0.7.0 none took over 0.13 s. Each was one run, on a busy host.
-The cause is that saving and waiting are two calls, so the node must guess what silence between them means. One call that streams first the receipt and then the reply would need no timer there. That is not built.
+The cause is that saving and waiting are two calls, so the node must guess what silence between them means. One call that streams first the receipt and then the reply would need no timer there. That is now [`CallCommand`](bugs/commands/busy-caller-loses-command.md), and only the 3 s after a restart remain.
 
 `slow-poller-misses-commands --held` gives no wrong answer, but a command that a polling program misses is still a stall, and the test had passed only by a longer timeout. It is open again with its old limit, among the stalls. `--held-patiently` has the longer one.

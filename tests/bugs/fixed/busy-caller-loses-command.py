@@ -1,8 +1,8 @@
 """A command is withdrawn only if its caller gives up (guide/commands.md).
 
 An asyncio program starts a call. While its node saves the command, it begins 5 s of other work that blocks its loop. Then it awaits the reply.
-The robot is in range and serves all the time. The node takes the late wait for a caller that has left, and the command never runs.
---cancelled: the work takes 0.5 s. The program then cancels the call, and sends a "stop" that has 2 s. That expires behind the first.
+The robot is in range and serves all the time. The command must run.
+--cancelled: the work takes 0.5 s. The program then cancels the call, and sends a "stop" that has 2 s. That must not wait behind the first.
 --control: the work takes 2 s.
 """
 # Variants: --cancelled
