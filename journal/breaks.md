@@ -37,10 +37,30 @@ Such a boot has a rank one above its parent's. So after one fault nobody need wa
 
 - A backup from before a wipe knows nothing of the disk between, whose records the token has read. Only the token's unknown mark shows that, and `disks` seed 5270 had no mark of a late record.
 
+## Marks name their disks
+
+The first design took the order from what the node had at hand, and [failed](bugs/subscriptions/late-mark-guessed.md) where that was too little: after a restart with a lagging clock, on another node, and after a second fault.
+Now a token's mark says whether its boot follows a fault, the record says the same, and the two are compared. Where that and the ages leave a doubt, the record has both flags.
+
+| | the record | the mark |
+| --- | --- | --- |
+| bulk | Its rank is above 0. | A spare bit of its link. |
+| time-sensitive | Two bytes name its disk, unless that has had no fault and met its team before it wrote. | They replace the lowest 16 bits of its version. |
+
+That replaced the rule for an own backup and an unknown mark, and the flag for records that had come first-hand. That flag was wrong for a token that had moved.
+Between equal ranks, a boot that is met running follows every branch that was known by then. So an origin's neighbours need not wait for its rank.
+
+| option | why not |
+| --- | --- |
+| The disk's id in each boot's id | It costs no byte, but boots are nonces, and are drawn before the log is open. |
+| The id in every record | The first disk would pay two bytes a record, and gain nothing: an image has the same id. |
+| Hold a record until its rank comes | The origin may have left. |
+| A third field | Both flags already say what a careful program needs: look at this one, and expect no order. |
+
+An image that is put back unannounced has its disk's id. A mark between the record and those that it names shows that, and so do versions that fall. Otherwise [only the gap does](impossible.md#a-late-record-after-an-unannounced-image).
+
 ## What is left
 
-A restarted node may know neither the age nor the disk of a token's last time-sensitive record. If versions have fallen, it then marks a new disk's records from before the subscription as late, on the safe side.
-To trust the boot of a teammate's session would err on the other, since a session outlasts its boot. The checker allows that doubt.
 Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
 One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.

@@ -84,3 +84,15 @@ A model that wrote none of the fixes has since read all three against the promis
 | The gap at a passed place | Yes, by a mark for every boot, so "impossible" holds only for tokens of bounded size. | No. P3's "once" is about records, and none repeats. A gap is due after that restore, and only its place is odd. | [Disk faults](../docs/operating/disk-faults.md#what-an-application-can-notice) |
 | Written alone between two power cuts | No. Teammates can measure only the sum of the two times. A wall clock that agrees with that sum can still have been wrong in the boot between. | No. P5 wins over P3, and the bound that is used is the age in the second history, so it is tight. | The assumptions |
 | Behind a hole | No. Delivering them breaks the order, and a gap drops living records. The holder cannot know that the missing ones are older than its own first. | No. P6 lets a record wait for earlier ones of its stream. | The assumptions |
+
+## A late record after an unannounced image
+
+This was argued by the model that built the marks, and awaits an independent check.
+
+| one history | the other |
+| --- | --- |
+| An image of `a` is taken. `a` reboots and writes the time-sensitive `p`, which `b` gets. The image is put back with a lagging clock, and `a` writes `m` alone. A token passes `m`, and resumes on `b`. `p` is late. | No fault. `a` writes `m` alone, the token passes it, and it expires. `a` reboots and writes `p`, which `b` gets. The token resumes on `b`. `p` is the next. |
+
+In both, `b` has only `p`, and the token only a mark of another boot of the same disk, with a lower version. No clock that `b` can read spans `m`. To tell them apart, `p` would have to name every boot that its disk has ever had.
+Marking `p` would report a fault in each stream whose reader has moved or slept. The answer in both is a gap before `p`, which says that the stream is not whole there.
+`no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed` demands that gap, and both flags where the token still has a mark from before the image.

@@ -253,6 +253,7 @@ typedef struct {
   // may yet come late. A gap says that too, and may come in place of this.
   bool follows_break;
   // From a subscription: it is from before a disk fault, and later records of its stream have been passed.
+  // Together with `follows_break`, it says that the node cannot tell which came first.
   bool is_late;
 } rille_record;
 

@@ -56,6 +56,7 @@ pub struct Record {
     /// may yet come late. A gap says that too, and may come in place of this.
     pub follows_break: bool,
     /// From a subscription: it is from before a disk fault, and later records of its stream have been passed.
+    /// Together with `follows_break`, it says that the node cannot tell which came first.
     pub is_late: bool,
 }
 

@@ -11,10 +11,10 @@ use rille_log::work::counted;
 use rille_types::{NodeId, Policy, Time, TypeId};
 use rille_wire::{Record, RecordId};
 
-use super::EarlierBoots;
 use super::streams::StreamIndex;
 use super::sweep::{SWEEP_ENTRIES, Sweeper};
 use super::written::Written;
+use super::{DiskId, EarlierBoots};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
 const LINGER: Duration = Duration::from_millis(500);
@@ -48,6 +48,7 @@ pub struct Post {
     pub superseded: bool,
     /// The boots that a record of a stream names.
     pub earlier: Option<EarlierBoots>,
+    pub disk: DiskId,
     /// Whether living records before it are on their way. It is posted again once they have come.
     pub is_early: bool,
     /// Whether a value's version is known to have been its origin's clock, and not ahead of that.
@@ -56,25 +57,32 @@ pub struct Post {
     pub(super) written: Written,
     /// When it would expire if it had been written as late as it can have been. That is the likeliest, and so orders disks.
     pub likely_expiry: Time,
-    /// Whether it has come from the boot that wrote it, while no later one was known.
-    pub is_first_hand: bool,
     keep_until: Time,
 }
 
 impl Post {
-    pub fn new(record: Record, earlier: Option<EarlierBoots>) -> Self {
+    pub fn new(record: Record) -> Self {
+        Self::in_stream(record, None, DiskId::FIRST)
+    }
+
+    pub fn in_stream(record: Record, earlier: Option<EarlierBoots>, disk: DiskId) -> Self {
         let keep_until = record.expires.unwrap_or(Time::ZERO);
         Self {
             record,
             superseded: false,
             earlier,
+            disk,
             is_early: false,
             is_on_clock: false,
             written: Written::default(),
             likely_expiry: keep_until,
-            is_first_hand: false,
             keep_until,
         }
+    }
+
+    /// The version of the mark that it leaves in a token, if it is of a stream.
+    pub fn mark_version(&self) -> u64 {
+        self.disk.mark(self.record.version)
     }
 
     pub fn lives(&self, now: Time) -> bool {

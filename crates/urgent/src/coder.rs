@@ -11,12 +11,14 @@ use rille_wire::codec::{Put, Take};
 use rille_wire::{Coding, Record, RecordId};
 
 use super::written::Timing;
-use super::{EarlierBoots, MOST_BOOTS, coding};
+use super::{DiskId, EarlierBoots, MOST_BOOTS, coding};
 
 /// Added to twice the length of an `all` record's key, if the boots that it names follow.
 const HAS_BOOTS: u64 = 512;
 /// The same for a `latest` value, if its [`Timing`] follows.
 const HAS_TIMING: u64 = HAS_BOOTS;
+/// Added too for an `all` record, if the id of its disk follows.
+const HAS_DISK: u64 = 1024;
 /// Added to the count of those boots, for each kind of [`UnsentPast`].
 const AFTER_LOST: u8 = 0x40;
 const AFTER_UNDATED: u8 = 0x80;
@@ -31,7 +33,7 @@ pub(super) enum UnsentPast {
 }
 
 /// What a stream's record says of those before it.
-type Past<'a> = (Option<&'a EarlierBoots>, Option<UnsentPast>);
+pub(super) type Past<'a> = (Option<&'a EarlierBoots>, Option<UnsentPast>, DiskId);
 
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
@@ -46,6 +48,7 @@ pub(super) struct Whole {
     /// The boots that an `all` record names.
     pub earlier: Option<EarlierBoots>,
     pub unsent: Option<UnsentPast>,
+    pub disk: DiskId,
     /// The age that a survivor had when the feed's boot began.
     pub age_millis: u64,
     /// Whether a survivor is [doubted](super::doubts).
@@ -82,7 +85,7 @@ impl Coder {
         mut plain: Vec<u8>,
         def: &TypeDef,
         record: &Record,
-        (earlier, unsent): Past,
+        (earlier, unsent, disk): Past,
         is_ahead: bool,
         timing: Option<Timing>,
     ) -> Self {
@@ -96,7 +99,8 @@ impl Coder {
             ((record.version ^ FIRST_VERSION) / VERSIONS_PER_MS, (record.version % VERSIONS_PER_MS) as u16);
         plain.put_varint(millis * 2 + u64::from(counter > 0));
         // A byte of its own would shift the payload against the base of its delta.
-        let length = record.key.len() as u64 * 2 + u64::from(is_ahead);
+        let has_disk = def.policy == Policy::All && disk != DiskId::FIRST;
+        let length = record.key.len() as u64 * 2 + u64::from(is_ahead) + u64::from(has_disk) * HAS_DISK;
         if def.policy == Policy::All
             && (unsent.is_some() || earlier.is_none_or(|earlier| !earlier.is_empty()))
         {
@@ -120,6 +124,9 @@ impl Coder {
             plain.put_varint(slack.as_millis() as u64 * 2 + u64::from(is_on_wall));
         } else {
             plain.put_varint(length);
+        }
+        if has_disk {
+            plain.extend(disk.0.to_le_bytes());
         }
         plain.extend_from_slice(record.key.as_bytes());
         plain.extend_from_slice(&record.payload);
@@ -157,13 +164,13 @@ impl Whole {
             let (rest, counter) = input.0.split_last_chunk()?;
             (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
         }
-        let (seq, length) = (seq.unwrap_or(version), word.checked_sub(HAS_BOOTS).unwrap_or(word));
+        let (seq, length) = (seq.unwrap_or(version), word & !(HAS_BOOTS | HAS_DISK));
         let (mut earlier, mut unsent) = ((!is_latest).then(EarlierBoots::default), None);
         let mut timing = (is_latest && is_survivor).then_some(Timing::UNKNOWN);
-        if is_latest && word >= HAS_TIMING {
+        if is_latest && word & HAS_TIMING != 0 {
             let word = input.varint()?;
             timing = Some(Timing { slack: Duration::from_millis(word / 2), is_on_wall: word % 2 == 1 });
-        } else if word >= HAS_BOOTS {
+        } else if word & HAS_BOOTS != 0 {
             let byte = input.byte()?;
             let count = Some(byte % AFTER_LOST).filter(|count| usize::from(*count) <= MOST_BOOTS)?;
             unsent = match byte - count {
@@ -174,6 +181,10 @@ impl Whole {
             let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
             earlier = (byte > 0).then_some(boots);
         }
+        let disk = match word & HAS_DISK {
+            0 => DiskId::FIRST,
+            _ => DiskId(u16::from_le_bytes([input.byte()?, input.byte()?])),
+        };
         let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
         let id = RecordId { boot, seq, ..id };
         let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
@@ -181,6 +192,7 @@ impl Whole {
             record,
             earlier,
             unsent,
+            disk,
             age_millis: age / 2,
             is_doubted: age % 2 == 1,
             is_ahead: length % 2 == 1,

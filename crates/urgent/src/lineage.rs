@@ -21,7 +21,7 @@ use rille_types::{BootId, Policy, Time, TypeId};
 use rille_wire::RecordId;
 use serde::{Deserialize, Serialize};
 
-use super::old_numbers;
+use super::{DiskId, old_numbers};
 
 /// The most boots that a record names, at about 9 bytes each.
 pub const MOST_BOOTS: usize = 32;
@@ -42,6 +42,7 @@ pub type EarlierBoots = Arc<[(BootId, u64)]>;
 
 pub struct OwnBoots {
     boot: BootId,
+    pub(super) disk: DiskId,
     /// For each type, oldest first.
     writers: BTreeMap<TypeId, Vec<WritingBoot>>,
     unsaved: BTreeSet<TypeId>,
@@ -84,6 +85,7 @@ impl OwnBoots {
         let writers: BTreeMap<_, Vec<WritingBoot>> = store.schema.ids().filter_map(load).collect();
         Self {
             boot: store.boot,
+            disk: DiskId::load(store),
             last_deadline: writers.values().flatten().map(|it| it.expired_by).max().unwrap_or_default(),
             writers,
             unsaved: BTreeSet::new(),

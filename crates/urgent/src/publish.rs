@@ -10,6 +10,8 @@ use rille_store::Store;
 use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
 use rille_wire::{Draft, Part, Record, Refusal, SEAL_BYTES, Write};
 
+use super::EarlierBoots;
+use super::coder::Past;
 use super::feed::Held;
 use super::load::WriteContext;
 use super::thinning::Outgoing;
@@ -169,10 +171,17 @@ impl Urgent {
     }
 
     /// Prepares a new record of this node's for its feed.
-    pub fn coder(&self, now: Time, record: &Record, is_ahead: bool) -> Coder {
+    pub fn coder(&mut self, now: Time, store: &mut Store, record: &Record, is_ahead: bool) -> Coder {
+        if self.schema[record.id.kind].policy == Policy::All {
+            self.boots.disk = self.boots.disk.for_writing(store);
+        }
         let earlier = self.boots.before(now, record.id);
-        let past = (earlier.as_ref(), self.unsent_past(record, earlier.as_ref()));
-        Coder::new(&self.schema[record.id.kind], record, past, is_ahead)
+        Coder::new(&self.schema[record.id.kind], record, self.past_of(record, earlier.as_ref()), is_ahead)
+    }
+
+    /// What an own record, which names `earlier` boots, says of those before it.
+    pub(super) fn past_of<'a>(&self, record: &Record, earlier: Option<&'a EarlierBoots>) -> Past<'a> {
+        (earlier, self.unsent_past(record, earlier), self.boots.disk)
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
@@ -191,7 +200,7 @@ impl Urgent {
             Some(outgoing) => self.add_to_stream(now, outgoing),
             None => {}
         }
-        let mut post = Post::new(record, self.boots.before(now, id));
+        let mut post = Post::in_stream(record, self.boots.before(now, id), self.boots.disk);
         post.written = Written::at(born);
         self.post(now, post);
     }

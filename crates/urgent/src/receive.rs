@@ -13,7 +13,7 @@ use super::coder::UnsentPast;
 use super::feed::{Feed, Held};
 use super::lateness::Sign;
 use super::written::Written;
-use super::{DEADLINE, EarlierBoots, Post, Urgent, Whole, assemble, coding};
+use super::{DEADLINE, Post, Urgent, Whole, assemble, coding};
 
 /// What the sender of a value knows about newer ones.
 #[derive(Clone, Copy, PartialEq)]
@@ -125,28 +125,21 @@ impl Urgent {
         if self.feeds[index].is_latest {
             return self.accept_value(now, store, (index, first), whole, word);
         }
-        let Whole { record, earlier, is_ahead, .. } = whole;
+        let Whole { record, earlier, disk, is_ahead, .. } = whole;
         store.clock.hear(record.id.kind, "", Stamp { version: record.version, is_ahead });
         self.feeds[index].waiting.insert(first, (record.id, earlier.clone()));
         self.post_in_order(now, index);
         if self.feeds[index].waiting.contains_key(&first) && earlier.is_some() {
-            let mut post = self.stream_post((index, first), record, earlier);
+            let mut post = self.dated((index, first), Post::in_stream(record, earlier, disk));
             post.is_early = true;
             self.post(now, post);
         }
     }
 
-    /// The post of a stream's record that starts with part `first` of a feed.
-    fn stream_post(
-        &self,
-        (index, first): (usize, u64),
-        record: Record,
-        earlier: Option<EarlierBoots>,
-    ) -> Post {
-        let (feed, mut post) = (&self.feeds[index], Post::new(record, earlier));
-        let head = &feed.parts[feed.position(first)];
+    /// Gives a post the date of the record that starts with part `first` of a feed.
+    fn dated(&self, (index, first): (usize, u64), mut post: Post) -> Post {
+        let head = &self.feeds[index].parts[self.feeds[index].position(first)];
         post.likely_expiry = head.expires + head.doubt;
-        post.is_first_hand = feed.has_spoken && feed.is_current && post.record.id.boot == feed.boot;
         post
     }
 
@@ -254,7 +247,7 @@ impl Urgent {
         }
         let is_shown = record.version >= self.board.floor(&record);
         let must_wait = is_shown && (self.note_shown(now, store, &record) || !is_below_ceiling);
-        let mut post = Post::new(record, None);
+        let mut post = Post::new(record);
         (post.is_on_clock, post.written) = (!stamp.is_ahead, written);
         if must_wait { self.staged.push(post) } else { self.post(now, post) }
     }
@@ -294,8 +287,8 @@ impl Urgent {
                 && let Some(first) =
                     self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
             {
-                if let Some(Whole { record, earlier, .. }) = assemble(&self.feeds[feed], first) {
-                    self.post(now, self.stream_post((feed, first), record, earlier));
+                if let Some(Whole { record, earlier, disk, .. }) = assemble(&self.feeds[feed], first) {
+                    self.post(now, self.dated((feed, first), Post::in_stream(record, earlier, disk)));
                 }
             }
         }

@@ -178,7 +178,7 @@ impl Urgent {
                 revival.next_part = part.seq + 1;
                 let whole = assemble(own, part.seq).filter(|_| part.is_live(now));
                 let Some(Whole { record, earlier, is_ahead, .. }) = whole else { return Some(0) };
-                let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));
+                let past = self.past_of(&record, earlier.as_ref());
                 let coder = Coder::new(&self.schema[kind], &record, past, is_ahead);
                 let bytes = record.payload.len();
                 revival.taken_back.push_back((
@@ -285,14 +285,14 @@ impl Urgent {
             is_on_wall: store.clock.was_on_wall(record.version, self.has_floors(record.id.kind)),
         };
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
-            let past = (earlier.as_ref(), self.unsent_past(&record, earlier.as_ref()));
+            let past = self.past_of(&record, earlier.as_ref());
             let coder = Coder::of_survivor(def, &record, past, (age, timing), self.doubts.covers(record.id));
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.
             self.add_to_feed(now - DEADLINE, Outgoing { record: record.clone(), coder, born, since });
         }
         if !self.doubts.hides(record.id) {
-            let mut post = Post::new(record, earlier);
+            let mut post = Post::in_stream(record, earlier, self.boots.disk);
             post.written = Written::of_survivor(post.record.version, (born, now), timing);
             self.post(now, post);
         }

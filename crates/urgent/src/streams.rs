@@ -41,7 +41,7 @@ impl StreamIndex {
             post.earlier.clone_from(earlier);
         }
         if seq > last.seq {
-            (*last, *earlier) = (Mark { seq, version: post.record.version }, post.earlier.clone());
+            (*last, *earlier) = (Mark { seq, version: post.mark_version() }, post.earlier.clone());
         }
         let head = self.heads.entry((kind, origin)).or_insert(boot);
         if post.lives(now) && !names(self.lasts[&(kind, origin, *head)].1.as_ref(), boot) {

@@ -14,4 +14,8 @@ The design page would refuse only if just restored disks have answered. That nee
 **An independent check by a model** played that with a token whose links were taken out, and it repeats: `old-token-repeats-on-new-disk`. It is a known issue, and no assumption. Such a token does look like one that has read only the lost disk.
 But the node gives a repeat and no refusal, and it could keep the doubt from arising, by replacing no marks for a client that keeps no links.
 
+**The second fix.** The exemption now covers only marks that cannot be on such a chain: the node's own, in a token whose stamp shows that it was last on this node before 0.7.0. Those get version 2 in place of a link, since the stamp is renewed.
+Every other mark without a link may imply any chain, and is refused. One fault cannot cause that on the node where the token was made: it knows its teammates' boots, and its stamp links its own.
+Replacing no marks for old clients would have left the tokens that exist, and let the others grow for good. `old-token-repeats-on-new-disk` now holds.
+
 **Tests.** `a_token_without_links_is_refused_only_if_it_may_have_passed_the_backups`, which fails without the fix, and `known-15-… --old-token`.

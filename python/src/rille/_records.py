@@ -65,7 +65,8 @@ class Record(_Fields):
     """From a subscription: it is the first of its `all` stream after a fault of its origin's disk. Earlier
     ones may be lost, or may yet come late. A `Gap` says that too, and may come in place of this."""
     is_late = False
-    """From a subscription: it is from before a disk fault, and later ones of its stream have been passed."""
+    """From a subscription: it is from before a disk fault, and later ones of its stream have been passed.
+    Together with `follows_break`, it says that the node cannot tell which came first."""
     # The host's time in suspend when the node worked out `expires`.
     _suspended: float | None = None
 

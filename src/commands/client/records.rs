@@ -60,6 +60,7 @@ impl Printable for Record {
     fn text(&self) -> String {
         let RecordId { kind, origin, .. } = &self.id;
         let note = match self {
+            Self { is_late: true, follows_break: true, .. } => "order unknown: ",
             Self { is_late: true, .. } => "late: ",
             Self { follows_break: true, .. } => "after a break: ",
             _ => "",

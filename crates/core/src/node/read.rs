@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rille_store::values::Keyed;
 use rille_store::{Current, PAGE_BYTES, PAGE_KEYS, refined};
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
+use rille_urgent::DiskId;
 
 use super::Node;
 use super::write::check_name;
@@ -220,16 +221,17 @@ impl Node {
     fn check_token(&self, token: &Token) -> Result<(), Refusal> {
         token.0.iter().try_for_each(|(key @ &(kind, origin, _), mark)| {
             self.check_stream(kind, origin)?;
-            let seq = match MarkMeaning::of(&self.schema, key, mark) {
-                MarkMeaning::Offset { place, .. } | MarkMeaning::Record(place) => place.seq,
-                MarkMeaning::Stamp { incarnation, .. } => incarnation,
+            let (seq, version) = match MarkMeaning::of(&self.schema, key, mark) {
+                MarkMeaning::Offset { place, .. } => (place.seq, mark.version),
+                MarkMeaning::Record(place) => (place.seq, DiskId::of_mark(mark.version).1),
+                MarkMeaning::Stamp { incarnation, .. } => (incarnation, mark.version),
                 // The sequence of a time-sensitive value is its version.
                 MarkMeaning::Key { .. } | MarkMeaning::OldBoot { .. } => {
                     return self.check_version(mark.seq.max(mark.version));
                 }
             };
             match seq >> meaning::OFFSET_BITS {
-                0 => self.check_version(mark.version),
+                0 => self.check_version(version),
                 _ => Err(Refusal::Invalid(format!(
                     "{} is not a sequence number that a node has given out",
                     mark.seq

@@ -129,6 +129,7 @@ impl Node {
         self.follow_measurements(now, radio, from);
         if first {
             self.urgent.new_session(from);
+            self.store.note_running(from, envelope.boot);
         }
         let (bulk, cx) = self.bulk_on(now, radio);
         if first {

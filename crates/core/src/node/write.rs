@@ -417,7 +417,7 @@ impl Node {
         let (id, (no, place)) = (*id, write.places.back().expect("the record's place"));
         self.store.note_birth(now, id, (*no, place.end - size), born);
         record.expires = Some(self.urgent.expires(id.kind, born.0 as i64));
-        let coder = stamp.map(|stamp| self.urgent.coder(now, &record, stamp.is_ahead));
+        let coder = stamp.map(|stamp| self.urgent.coder(now, &mut self.store, &record, stamp.is_ahead));
         write.urgent.push((record, coder, born));
         id
     }

@@ -22,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::checkpoints::RunProgress;
 use super::early::EarlyMarks;
-use super::links::BootLink;
+use super::links::{BootLink, MissingLink};
 use super::marks::{Marks, widely_known};
 use super::{Floors, breaks, links, meaning, repeats};
 use crate::{Deferred, Event, Mark, Record, RecordId, Token};
@@ -52,7 +52,9 @@ pub struct RunCursor {
     /// The boots whose marks have taken the place of earlier ones, while this disk knows neither them nor that their parents were read.
     orphans: BTreeMap<RunName, BootLink>,
     /// The boots whose marks have no link, and so may have, while this disk does not know them.
-    unlinked: BTreeSet<RunName>,
+    unlinked: BTreeMap<RunName, MissingLink>,
+    /// The links of the token's other marks, while this disk knows no byte of their boots.
+    strange: BTreeMap<RunName, BootLink>,
     /// A stream with a record that one of those may imply, though no teammate knows it either.
     undecidable: Option<Stream>,
     /// The runs that may have something to read.
@@ -82,7 +84,8 @@ impl RunCursor {
                 Some(link) if link.stands_alone(token, place) => _ = cursor.alone.insert(place.into()),
                 link => cursor.orphans.extend(link.map(|link| (RunName::from(place), link))),
             }
-            cursor.unlinked.extend(links::is_missing(store, token, place).then_some(RunName::from(place)));
+            cursor.unlinked.extend(MissingLink::of(store, token, place).map(|it| (RunName::from(place), it)));
+            cursor.strange.extend(BootLink::of(store, token, place).map(|it| (RunName::from(place), it)));
             cursor.repeating.extend(next.map(|next| (place, next)));
             cursor.pending.entry((place.kind, place.origin)).or_default().push(place);
         }
@@ -179,6 +182,7 @@ impl RunCursor {
     fn place_marks(&mut self, store: &Store, stream: Stream) {
         self.dry.retain(|no| (store[*no].name.kind, store[*no].name.origin) != stream);
         let Some(marks) = self.pending.remove(&stream) else { return };
+        self.strange.retain(|name, _| store.find(name).is_none_or(|no| store[no].end == 0));
         let (mut traced, mut is_rootless) = (FxHashSet::default(), false);
         for mark in &marks {
             let Some((mut no, span)) = store.nearest((*mark).into(), mark.seq) else { continue };
@@ -207,7 +211,7 @@ impl RunCursor {
         self.orphans.retain(|name, link| {
             (name.kind, name.origin) != stream || store.find(name).is_none() && !is_parent_read(*link)
         });
-        self.unlinked.retain(|name| store.find(name).is_none());
+        self.unlinked.retain(|name, _| store.find(name).is_none());
         let is_awaited = |name: RunName| {
             store.may_imply_more(name) || self.orphans.contains_key(&name) && store.is_sought(name)
         };
@@ -379,11 +383,9 @@ impl RunCursor {
                 if is_new_boot && place.origin == store.me {
                     store.rank_own_boots();
                 }
-                let mut pending = self.pending.get(&(place.kind, place.origin)).into_iter().flatten();
-                let has_strange_mark = pending.any(|mark| store.find(&(*mark).into()).is_none());
-                let order = record.as_ref().map(|_| {
-                    breaks::order(store, (no, offset), |no| self.passed(store, no), has_strange_mark)
-                });
+                let order = record
+                    .as_ref()
+                    .map(|_| breaks::order(store, (no, offset), |no| self.passed(store, no), &self.strange));
                 return Some(Event {
                     link,
                     order: order.unwrap_or_default(),
@@ -543,14 +545,15 @@ impl RunCursor {
         is_unsure
     }
 
-    /// Whether a mark without a link may have taken the place of all marks on a run's chain. A chain that began with a fault is
-    /// taken for the successor of that mark's disk.
+    /// Whether a mark without a link may have taken the place of all marks on a run's chain.
     fn may_be_implied_unlinked(&self, store: &Store, no: RunNo) -> bool {
         let RunName { kind, origin, .. } = store[no].name;
-        self.unlinked.iter().any(|name| (name.kind, name.origin) == (kind, origin))
-            && Some(links::first_run(store, no)).is_some_and(|first| {
-                store[first].ancestry == Ancestry::First && !self.resumed.contains_key(&first)
-            })
+        self.unlinked.iter().filter(|(name, _)| (name.kind, name.origin) == (kind, origin)).any(
+            |(_, mark)| {
+                let first = links::first_run(store, no);
+                mark.may_be_on(store[first].ancestry) && !self.resumed.contains_key(&first)
+            },
+        )
     }
 
     /// Whether `offset` is a mark inside a record, whose start may have come back since the subscriber had its gap.

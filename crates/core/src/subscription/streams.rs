@@ -4,7 +4,7 @@
 //! lives and is beyond its boot's mark.
 //!
 //! Invariants:
-//! - No record is given while a due one precedes it. A lost disk's records go by their ages, and say so if they come after later ones.
+//! - No record is given while a due one precedes it. A lost disk's records go by their ages, and say so if they come after a later [disk's](DiskId).
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rille_store::refined;
 use rille_types::{BootId, NodeId, Time, TypeId};
-use rille_urgent::{Board, MOST_LIVING_BOOTS, Post, old_numbers};
+use rille_urgent::{Board, DiskId, MOST_LIVING_BOOTS, Post, old_numbers};
 
 use super::DeadMarks;
 use crate::{Event, Mark, Order, Record, RecordId, Token};
@@ -53,16 +53,29 @@ impl StreamCursor {
                 self.stalled.insert(goal.record.id.boot_key());
                 return None;
             }
+            // The mark of the boot before a first record lies just below that, so that a fork there shows.
+            Some(place)
+                if id.seq == 1
+                    && named(post).next_back() == Some(place)
+                    && self.marks.0.get(&place.boot_key()).is_none_or(|mark| mark.version == 0) =>
+            {
+                let link = DiskId::of_mark(post.mark_version()).1.saturating_sub(1);
+                Event { link, ..Event::new(place, Vec::new(), None) }
+            }
             Some(place) => Event::new(place, Vec::new(), None),
             None => {
                 let replaces = dead.others(now, board, &self.marks, id.boot_key());
-                let order = if self.is_late(now, board, dead, post) { Order::Late } else { Order::Next };
+                let order = self.order(now, board, dead, post);
                 if post.is_early {
                     let last = dead.given_early.entry((id.kind, id.origin)).or_insert(id);
                     *last = if last.boot == id.boot { id.max(*last) } else { id };
                 }
                 self.expiries.insert(id.boot_key(), post.likely_expiry);
-                Event { order, ..Event::new(id, replaces, Some(post.record.clone())) }
+                Event {
+                    order,
+                    link: post.mark_version(),
+                    ..Event::new(id, replaces, Some(post.record.clone()))
+                }
             }
         };
         for place in event.replaces.iter().map(|&boot| RecordId { boot, ..id }) {
@@ -121,34 +134,43 @@ impl StreamCursor {
     /// Whether a boot that has a mark came after the one of `end`. Its records say so while the board has any. Versions then
     /// stand in, which after a lost disk can give a gap for nothing.
     fn has_read_after(&self, board: &Board, end: RecordId) -> bool {
-        let version = self.marks.0[&end.boot_key()].version;
+        let version = version_of(&self.marks.0[&end.boot_key()]);
         self.marks.others(end.boot_key()).any(|(boot, mark)| {
             let at = |seq| RecordId { boot, seq, ..end };
             match board.posts_of(at(1)..=at(u64::MAX)).next() {
                 Some(post) => named(post).any(|it| it.boot == end.boot),
-                None => 0 < version && refined(version) < refined(mark.version),
+                None => version < version_of(mark),
             }
         })
     }
 
-    /// Whether a record of another disk has been passed that was written after this one. Their ages tell where those are known,
-    /// and otherwise their versions, unless its own boot has sent it.
-    fn is_late(&self, now: Time, board: &Board, dead: &mut DeadMarks, post: &Post) -> bool {
+    /// Where a record stands to the marks of the boots that it does not name. The ids of their disks tell, and so do their ages.
+    fn order(&self, now: Time, board: &Board, dead: &mut DeadMarks, post: &Post) -> Order {
         let Record { id, version, expires, .. } = post.record;
-        let is_unnamed = |(boot, _): &(BootId, _)| !named(post).any(|it| it.boot == *boot);
-        let is_later = |(boot, mark): (BootId, &Mark)| {
-            let last = RecordId { boot, seq: mark.seq, ..id };
-            let held = || Some(board.posts_of(last..=last).next()?.likely_expiry);
-            match self.expiries.get(&last.boot_key()).copied().or_else(held) {
-                Some(other) => post.likely_expiry < other,
-                None => {
-                    !post.is_first_hand
-                        && refined(version) < refined(mark.version)
-                        && expires < Some(dead.latest_expiry(now, last))
-                }
+        // On its own disk, an earlier boot that it does not name precedes those that it names. A gap's mark may be one too low.
+        let passed = named(post).chain([id]).filter_map(|it| self.marks.0.get(&it.boot_key()));
+        let first =
+            passed.map(version_of).filter(|it| *it > 0).map(|it| it + 1).fold(refined(version), u64::min);
+        let mut order = Order::Next;
+        for (boot, mark) in self.marks.others(id.boot_key()) {
+            let (last, (disk, _)) = (RecordId { boot, seq: mark.seq, ..id }, DiskId::of_mark(mark.version));
+            if id.boot == self.own_boot
+                || named(post).any(|it| it.boot == boot)
+                || expires >= Some(dead.latest_expiry(now, last))
+            {
+                continue;
             }
-        };
-        id.boot != self.own_boot && self.marks.others(id.boot_key()).filter(is_unnamed).any(is_later)
+            let held = || Some(board.posts_of(last..=last).next()?.likely_expiry);
+            let expiry = self.expiries.get(&last.boot_key()).copied().or_else(held);
+            match (disk.follows(post.disk), expiry.map(|other| post.likely_expiry < other)) {
+                (Some(true), Some(true) | None) | (None, Some(true)) => return Order::Late,
+                (Some(false), Some(false) | None) | (None, Some(false)) => {}
+                // Otherwise an image of the disk has been put back.
+                (None, None) if disk == post.disk && version_of(mark) <= first => {}
+                _ => order = Order::Unknown,
+            }
+        }
+        order
     }
 
     /// The first due record of a boot, up to `last`.
@@ -160,7 +182,7 @@ impl StreamCursor {
                 && self
                     .marks
                     .others(last.boot_key())
-                    .any(|(_, mark)| refined(mark.version) >= refined(post.record.version))
+                    .any(|(_, mark)| version_of(mark) >= refined(post.record.version))
         };
         board.posts_of(RecordId { seq: first, ..last }..=last).find(|post| post.lives(now) && !is_old(post))
     }
@@ -196,7 +218,7 @@ pub fn pass_present(token: &mut Token, (board, dead): (&Board, &DeadMarks), kind
     board.streams.pass(token, kinds);
     let given = dead.given_early.values().filter(|id| kinds.contains(&id.kind));
     for post in given.flat_map(|id| board.posts_of(*id..=*id)) {
-        for (place, version) in named(post).map(|end| (end, 0)).chain([(post.record.id, post.record.version)])
+        for (place, version) in named(post).map(|end| (end, 0)).chain([(post.record.id, post.mark_version())])
         {
             let mark = token.0.entry(place.boot_key()).or_default();
             *mark = Mark { seq: mark.seq.max(place.seq), version: mark.version.max(version) };
@@ -208,4 +230,9 @@ pub fn pass_present(token: &mut Token, (board, dead): (&Board, &DeadMarks), kind
 fn named(post: &Post) -> impl DoubleEndedIterator<Item = RecordId> + ExactSizeIterator {
     let earlier = post.earlier.as_deref().unwrap_or_default();
     earlier.iter().map(|&(boot, seq)| RecordId { boot, seq, ..post.record.id })
+}
+
+/// That of the last record that a mark has passed.
+fn version_of(mark: &Mark) -> u64 {
+    refined(DiskId::of_mark(mark.version).1)
 }

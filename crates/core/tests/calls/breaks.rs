@@ -11,12 +11,16 @@ use crate::team::*;
 
 /// What node 1 gives after a token, which it moves. With `resumes`, each event comes from a new subscription.
 fn read(team: &mut Script, kind: TypeId, token: &mut Token, resumes: bool) -> Vec<String> {
+    read_on(team, 1, kind, token, resumes)
+}
+
+fn read_on(team: &mut Script, node: usize, kind: TypeId, token: &mut Token, resumes: bool) -> Vec<String> {
     let mut lines = Vec::new();
     loop {
-        let (subscription, start) = team.subscribe(1, kind, Start::Token(token.clone()));
+        let (subscription, start) = team.subscribe(node, kind, Start::Token(token.clone()));
         *token = start;
-        let mut events = team.drain(1, subscription);
-        team.nodes[1].unsubscribe(subscription);
+        let mut events = team.drain(node, subscription);
+        team.nodes[node].unsubscribe(subscription);
         events.truncate(if resumes { 1 } else { usize::MAX });
         if events.is_empty() {
             return lines;
@@ -129,5 +133,113 @@ fn a_time_sensitive_stream_has_a_gap_for_its_break_and_the_old_records_come_late
         team.run(1);
         let lines = read(&mut team, kind, &mut token, resumes);
         assert_eq!(lines, ["gap", "old 1 Late", "old 2 Late", "new 3"]);
+    }
+}
+
+#[test]
+fn a_lost_disks_time_sensitive_records_are_late_though_the_new_one_lags_and_its_record_has_no_date() {
+    for (reader, is_formatted) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+        team.wall_ms += 3_600_000;
+        team.run(3);
+        team.group(&[0, 2]);
+        team.write(0, kind, "", b"old");
+        team.run(3);
+        team.group(&[]);
+        team.wall_ms -= 3_600_000;
+        let disk = SimDisk::new(9);
+        if is_formatted {
+            Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+        }
+        team.replace_disk(0, disk);
+        team.write(0, kind, "", b"new");
+        assert_eq!(read_on(&mut team, 0, kind, &mut token, false).last().unwrap(), "new");
+        team.restart(0);
+        team.group(&[reader, 2]);
+        team.run(10);
+        let lines = read_on(&mut team, reader, kind, &mut token, false);
+        assert_eq!(lines, ["gap", "old Late"], "on node {reader}, formatted: {is_formatted}");
+    }
+}
+
+#[test]
+fn a_token_carries_what_it_knows_of_a_fault_to_a_node_that_has_not_heard_of_it() {
+    // The faults before the record that node 1 has, and what it can say of that.
+    for (faults, expected) in [(0, "old Late"), (1, "old Unknown")] {
+        for is_urgent in [false, true] {
+            let (mut team, mut token) = (Script::new(3, None), Token::default());
+            let kind =
+                if is_urgent { team.add_urgent_type(Policy::All, Duration::from_secs(600)) } else { ALL };
+            team.run(3);
+            (0..faults).for_each(|_| team.replace_disk(0, SimDisk::new(8)));
+            team.run(3);
+            team.write(0, kind, "", b"old");
+            team.run(3);
+            team.group(&[1, 2]);
+            team.replace_disk(0, SimDisk::new(9));
+            team.write(0, kind, "", b"new");
+            read_on(&mut team, 0, kind, &mut token, false);
+            assert_eq!(
+                read(&mut team, kind, &mut token, false).last().unwrap(),
+                expected,
+                "urgent: {is_urgent}"
+            );
+        }
+    }
+}
+
+#[test]
+fn after_a_second_fault_new_records_are_never_called_late() {
+    // Node 1 meets the third disk, or only a node that carries its records and has not heard of the second.
+    for (carrier, expected) in
+        [(1, ["third 1 AfterBreak", "third 2"]), (2, ["third 1 Unknown", "third 2 Unknown"])]
+    {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        team.run(3);
+        team.group(&[0, 1]);
+        team.replace_disk(0, SimDisk::new(8));
+        team.write(0, ALL, "", b"second");
+        team.run(10);
+        assert_eq!(read(&mut team, ALL, &mut token, false), ["second AfterBreak"]);
+        team.group(&[]);
+        team.replace_disk(0, SimDisk::new(9));
+        team.write(0, ALL, "", b"third 1");
+        team.write(0, ALL, "", b"third 2");
+        team.group(&[0, carrier]);
+        if carrier != 1 {
+            team.run(10);
+            team.group(&[1, carrier]);
+        }
+        let (mut lines, end) = (Vec::new(), team.now + Duration::from_secs(10));
+        while lines.len() < 2 && team.now < end {
+            team.step();
+            lines.extend(read(&mut team, ALL, &mut token, false));
+        }
+        assert_eq!(lines, expected);
+    }
+}
+
+#[test]
+fn no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed() {
+    // How long the image's record waits for its reader.
+    for (unread, expected) in [(3, "old Unknown"), (700, "old")] {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+        team.run(3);
+        team.write(0, kind, "", b"shared");
+        team.run(unread);
+        read_on(&mut team, 0, kind, &mut token, false);
+        let image = team.disks[0].snapshot();
+        team.wall_ms += 3_600_000;
+        team.restart(0);
+        team.write(0, kind, "", b"old");
+        team.run(3);
+        team.group(&[1, 2]);
+        team.wall_ms -= 3_000_000;
+        team.replace_disk(0, image);
+        team.write(0, kind, "", b"new");
+        assert_eq!(read_on(&mut team, 0, kind, &mut token, false).last().unwrap(), "new");
+        assert_eq!(read(&mut team, kind, &mut token, false), ["gap", expected]);
     }
 }

@@ -155,8 +155,8 @@ pub fn event(shared: &Shared, suspended: Duration, event: Event) -> proto::Event
         record: event.record.map(|each| record(shared, suspended, each)),
         deletion: event.deletion.map(|each| deletion(shared.team(), each)),
         link: event.link,
-        follows_break: event.order == Order::AfterBreak,
-        is_late: event.order == Order::Late,
+        follows_break: matches!(event.order, Order::AfterBreak | Order::Unknown),
+        is_late: matches!(event.order, Order::Late | Order::Unknown),
     }
 }
 

@@ -228,9 +228,10 @@ fn handle(event: Event, memory: &mut Memory, cx: &mut Context) {
 }
 
 fn observe_order(order: Order, id: RecordId, cx: &mut Context) {
-    match order {
-        Order::Next => {}
-        Order::AfterBreak => cx.observe(Observation::AfterBreak(cx.me, recorder::record_id(id))),
-        Order::Late => cx.observe(Observation::Late(cx.me, recorder::record_id(id))),
+    if matches!(order, Order::AfterBreak | Order::Unknown) {
+        cx.observe(Observation::AfterBreak(cx.me, recorder::record_id(id)));
+    }
+    if matches!(order, Order::Late | Order::Unknown) {
+        cx.observe(Observation::Late(cx.me, recorder::record_id(id)));
     }
 }

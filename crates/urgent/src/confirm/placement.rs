@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::feed::{Feed, Held};
 use crate::receive::Word;
 use crate::written::Written;
-use crate::{Coder, EarlierBoots, Urgent, Whole, assemble, coding};
+use crate::{Coder, DiskId, EarlierBoots, Urgent, Whole, assemble, coding};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Placement {
@@ -129,7 +129,7 @@ impl Urgent {
         let plain = Coder::of_survivor(
             &self.schema[kind],
             &whole.record,
-            (None, None),
+            (None, None, DiskId::FIRST),
             (Duration::ZERO, timing),
             whole.is_doubted,
         )
