@@ -41,6 +41,10 @@ A survivor says how wide its bounds are, and whether its version was the wall cl
 
 A read gives one conflict, so several must be ordered. At first that went by their upper bounds, and an earlier survivor then hid the last write in 7 of 200 `conflicts` seeds. A version within the bounds now counts.
 
+## The check
+
+`--focus conflicts` had no wrong answer in 750 seeds. Of 150, a build without the rule of ages failed 3. One that reports no conflict failed 47 of about 63, where that run was stopped.
+
 ## What it costs
 
 - One to four bytes in each `latest` survivor and logged copy, and 2 to 16 in each commit. A fresh pose has no byte and no fsync more.

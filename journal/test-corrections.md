@@ -822,6 +822,6 @@ The oracle and the checker allow "unknown" for a completion as for a release: af
 ## The last write after a short power cut
 
 The checker allows no lead any more. `only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead` is now `no_restart_excuses_a_lead`, and demands a violation in all three cases.
-The scenario `version-falls-after-many-lost-disks` is back unchanged, as a regression.
+The scenario `version-falls-after-many-lost-disks` is back unchanged, but as an open case, with its row. It was never cured: of six seeds it fails one before this change, and two on 0.7.0 and after it. Its history is outside the three conditions, and the checker's rule has none.
 The oracle and the checker allow "unknown" for a completion as for a release: after four revocations.
 The oracle also allows a renewal after a disk fault, for a node that has had to renew before. A backup from before a renewal repeats it, which `deep_endings_and_renewals` showed once the operator's word no longer cleared that duty. All three changes need a second reader.
