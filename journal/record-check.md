@@ -161,6 +161,8 @@ A model that had written none of the product played 2b3f69f2. The host's load wa
 | The same on 0.7.0 | 15 | 7,587 | 110 | 16 | 15 | 209 |
 
 The stops include the power cuts. The audit held with seeds 140001 (`--mixed`) and 140002 (`--upkeep`).
+Seed 140003 (`--mixed --unicast --rate 4000000`) was **cut off without a verdict**, seven minutes after its load. All its objections were ones that time can mend. Several nodes were full. The debts of two that were watched stood at 5 to 7 MB for three minutes, and then fell to 0.3 MB.
+One of those refused reads for over five minutes. Whether the host or the product was slow is not traced.
 
 | objection | verdict | evidence |
 | --- | --- | --- |
@@ -173,8 +175,8 @@ The only other objection was to the order of exports around a disk fault, in 2 o
 
 | repair | tried | result |
 | --- | --- | --- |
-| 0ebf6f69, counterfeit boards | Two of them whose modems also share an address | **Both were granted the task with fence 1**, 3 of 3, and not without the modems. That is `shared-modem-hides-counterfeit-clone`. 0.7.0 does the same. |
-| 2b3f69f2, files on relays | Its script six times. A further file before the relay comes, five times, two of them under the same name. A dead relay, twice. | Each file that the relay surely had came whole. A dead relay held up no later file. |
+| 0ebf6f69, counterfeit boards | Two of them whose modems also share an address | **Both were granted the task with fence 1**, 3 of 3, and not without the modems. That is `shared-modem-hides-counterfeit-clone`. 0.7.0 does the same. Fixed in 10880ea3. |
+| 2b3f69f2, files on relays | Its script six times. A further file before the relay comes, five times, two of them under the same name. A dead relay, twice. | Each file that the relay surely had came whole. A dead relay held up no later file. One of 1.5 MB, which it may have had only in part, ended as lost. |
 | 221a01f4, two groups | Splits of eight nodes that it was not tuned on, with three seeds each | The larger share of bulk was 3.2 to 4.1 times the smaller with one writer against five (0.7.0: 4.6 to 6.1), 1.0 to 2.1 with two against four (1.1 to 1.5), and 1.0 to 1.2 with three each (1.4 to 2.0). None was late. |
 | 534c2d55, `OverRate` | 360 new seeds of `living`, `restarts`, `disks` and `messages`. The first 300 ran on a later build, with the restored `p2_logged`. | No needless refusal. Two of `living` were only late. |
 | 1629ce6c, the bridge | Only read, since the host had no ROS. | |
