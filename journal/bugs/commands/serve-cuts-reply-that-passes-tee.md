@@ -19,3 +19,4 @@ a filter of the program, and is waited for, unless an older process feeds it, as
 A pipeline is now followed to its start, and a named pipe counts on any descriptor that can read it. A review added those that can write too (`--both-ways`),
 and stopped comparing a named pipe's inode with those of other file systems. A process that has read a named pipe to its end, closed it and gone to sleep is a background job like any other.
 A here-document is a pipe too, so a job that has one holds the reply up. It looks like `>(x=$(cat); sleep 1; echo $x)`.
+A job that only inherited a named pipe from `serve` itself then passed for a filter, so those no longer count (`serve-waits-for-job-that-shares-its-log`).

@@ -1,7 +1,7 @@
 //! The programs that `serve` and `sub` run.
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::process::ExitStatus;
@@ -97,6 +97,12 @@ fn possible_filter(output: u64, is_early: bool) -> Option<String> {
     writers.find(|process| process.may_be_fed(&processes, is_early)).map(|it| format!("{:?}", it.name))
 }
 
+/// Every job inherits such a file, as when a supervisor logs through a named pipe.
+fn is_open_here(file: &Metadata) -> bool {
+    let own = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    own.flat_map(|fd| fd.path().metadata()).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+}
+
 struct Writer {
     name: String,
     /// When it started, and its number.
@@ -128,9 +134,10 @@ impl Writer {
 
     /// Whether the program may have written to it, or to an earlier stage of its pipeline.
     fn may_be_fed(&self, all: &[Self], is_early: bool) -> bool {
-        let file = |fd| std::fs::metadata(format!("/proc/{}/fd/{fd}", self.age.1)).map(|it| it.file_type());
+        let file = |fd| std::fs::metadata(format!("/proc/{}/fd/{fd}", self.age.1));
+        let is_stream = |it: &Metadata| it.file_type().is_fifo() || it.file_type().is_socket();
         is_early && !self.is_asleep
-            || self.other_inputs.iter().flat_map(file).any(|it| it.is_fifo() || it.is_socket())
+            || self.other_inputs.iter().flat_map(file).any(|it| is_stream(&it) && !is_open_here(&it))
             || self.input.is_some_and(|pipe| {
                 // In `job | tee &` the job starts first, and the program never writes to that pipe.
                 let mut stages =
