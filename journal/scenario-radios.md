@@ -32,5 +32,5 @@ A mesh that routes and a hub are played in `rille-radio`, so the simulator and r
 A prototype looked journeys up by the frame's address, and told the checker the joined links from the simulator alone.
 Now the checker gets the links between radios, as before, and works out the paths itself (`Routes`). That needs no change in either driver, and lets it tell a path that is too long for the 500 ms.
 
-On seed 1, `routed-mesh` gives 53.3 / 12.5 with 11 late, `access-point` 55.6 / 17.4 and `cellular` 83.9 / 76.9, as the prototype of the model did. Forwarded hops of useful bytes count as useful air.
+On seed 1, `routed-mesh` gives 53.3 / 12.5 with 11 late, `access-point` 55.6 / 17.4 and `cellular` 83.9 / 76.9, as the prototype of the model did. At first every copy of a flood counted as useful air, which an independent test showed. Now only a hop's new listeners do.
 In the first 100 seeds of `--focus networks`, 172 of 15,826 urgent deliveries were late where the arithmetic allows 500 ms, and one seed broke the trains' limit of frames in flight.

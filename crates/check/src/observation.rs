@@ -324,6 +324,8 @@ pub struct Frame {
     pub listeners: u8,
     /// How many of them did.
     pub heard: u8,
+    /// How many of those had heard it on another hop.
+    pub had: u8,
     /// How many missed it because of another frame.
     pub collided: u8,
     /// What its bytes were for, if the driver knows. Otherwise [`Counters::sent`] gives the proportions.

@@ -78,6 +78,8 @@ pub struct Transmission<Tag> {
     pub collided: NodeSet,
     /// Those whose radio received it.
     pub heard: NodeSet,
+    /// Those of them that have had it from another hop, or from its node.
+    pub had: NodeSet,
     /// Those that get it now. The others get it later, have had it already, or only forward it.
     pub delivered: NodeSet,
     /// Zero for the first try.

@@ -71,6 +71,7 @@ impl<Tag: Clone> Medium<Tag> {
         let Some(journey) = hop.journey.take() else { return NodeSet::EMPTY };
         let mut seen = journey.seen.lock().expect("nothing panics with the lock");
         let first_time = hop.delivered - *seen;
+        hop.had = hop.heard & *seen;
         *seen |= first_time;
         (hop.frame, hop.delivered) = (journey.frame.clone(), journey.frame.addressed_among(first_time));
         let arrived = journey.frame.to.map_or(NodeSet::EMPTY, NodeSet::of);

@@ -94,6 +94,7 @@ fn every_radio_repeats_a_flood_and_every_other_node_gets_it_once() {
         let settings = Settings { access, ..lossless(Routing::Mesh { flood_copies: 3 }) };
         let (hops, arrivals) = play(linked(settings, &LINE), full(A, None));
         assert_eq!(hops.len(), 4 * 3, "{access:?}");
+        assert_eq!(hops.iter().map(|hop| (hop.heard - hop.had).len()).sum::<usize>(), 3, "{access:?}");
         assert_eq!(arrivals.iter().map(|(node, _)| *node).collect::<Vec<_>>(), [B, C, D], "{access:?}");
     }
 }

@@ -50,6 +50,10 @@ fn each_mistake_is_named_at_its_line() {
         ("[radios.lte]\nnodes = [\"a\", \"b\"]\nrouting = \"hub\"\nhub = \"c\"".into(), "does not have this radio"),
         ("[radio]\nrouting = \"mesh\"\nhub = \"a\"".into(), "has no `hub`"),
         ("[radio]\nrouting = \"mesh\"\nflood_copies = 9".into(), "`flood_copies` cannot be 9"),
+        (
+            "settle = \"1m\"\nradio = { routing = \"hub\", hub = \"a\" }\n[[fault]]\nat = \"5s\"\nkind = \"retire\"\nnode = \"a\"".into(),
+            "once its hub has gone",
+        ),
         ("[radio]\nflood_copies = 2".into(), "has no `flood_copies`"),
         ("[radio]\nhop_latency = \"1ms\"".into(), "has no `hop_latency`"),
         ("[radio]\nheader_bytes = 900".into(), "`header_bytes` cannot be 900"),

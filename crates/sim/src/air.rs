@@ -101,6 +101,7 @@ impl Air {
             overhead: sent.overhead,
             listeners: sent.listeners.len() as u8,
             heard: sent.heard.len() as u8,
+            had: sent.had.len() as u8,
             collided: sent.collided.len() as u8,
             parts: Some(frame_bytes(sent.frame.tag.1)),
         };

@@ -54,6 +54,8 @@ struct Payload {
     missed: f64,
     /// The part of that which other frames caused.
     collided: f64,
+    /// Each frame's time, times the share of its listeners that had heard it on another hop.
+    repeated: f64,
 }
 
 /// Counts the frames of one radio.
@@ -84,7 +86,12 @@ impl Air {
         let sending = frame.airtime.saturating_sub(frame.overhead).as_secs_f64();
         let all = sending * ratio(payload_bytes.into(), packet_bytes.into(), 0.0);
         let part = |listeners: u8| all * ratio(listeners.into(), frame.listeners.into(), 0.0);
-        let payload = Payload { all, missed: all - part(frame.heard), collided: part(frame.collided) };
+        let payload = Payload {
+            all,
+            missed: all - part(frame.heard),
+            collided: part(frame.collided),
+            repeated: part(frame.had),
+        };
         self.tally.receptions += u64::from(frame.listeners);
         self.tally.collisions += u64::from(frame.collided);
         self.tally.seconds.frame_overhead += frame.overhead.as_secs_f64();
@@ -95,6 +102,7 @@ impl Air {
                 self.unlabelled.all += payload.all;
                 self.unlabelled.missed += payload.missed;
                 self.unlabelled.collided += payload.collided;
+                self.unlabelled.repeated += payload.repeated;
             }
         }
     }
@@ -109,7 +117,8 @@ impl Air {
         seconds.urgent += payload.all * part(parts.urgent);
         seconds.lost += (payload.missed - payload.collided).max(0.0) * bulk;
         seconds.collided += payload.collided * bulk;
-        seconds.useful += (payload.all - payload.missed) * bulk;
+        seconds.duplicate += payload.repeated * bulk;
+        seconds.useful += (payload.all - payload.missed - payload.repeated) * bulk;
     }
 
     pub fn queue_drop(&mut self) {
@@ -134,9 +143,10 @@ impl Air {
         self.tally.usable_s = usable_s(facts, end, |moment| moment.usable[radio]);
         let received = (counters.bulk_useful + counters.bulk_duplicate + counters.bulk_undecodable) as f64;
         let seconds = &mut self.tally.seconds;
-        seconds.duplicate = seconds.useful * ratio(counters.bulk_duplicate as f64, received, 0.0);
+        let duplicate = seconds.useful * ratio(counters.bulk_duplicate as f64, received, 0.0);
+        seconds.duplicate += duplicate;
         seconds.undecodable = seconds.useful * ratio(counters.bulk_undecodable as f64, received, 0.0);
-        seconds.useful -= seconds.duplicate + seconds.undecodable;
+        seconds.useful -= duplicate + seconds.undecodable;
         seconds.idle = (self.tally.usable_s - seconds.busy()).max(0.0);
         self.tally
     }

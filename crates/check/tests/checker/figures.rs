@@ -103,6 +103,7 @@ fn the_account_of_the_air_adds_up_whoever_tells_the_parts() {
             listeners: 2,
             collided: 0,
             heard: 2,
+            had: 0,
             parts: labelled.then_some(parts),
         };
         for index in 0..1000 {

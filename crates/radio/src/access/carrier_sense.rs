@@ -239,6 +239,7 @@ impl<Tag> CarrierSense<Tag> {
             listeners,
             collided: listeners - intact,
             heard,
+            had: NodeSet::EMPTY,
             delivered: if is_copy { NodeSet::EMPTY } else { heard },
             retry,
             forwarders_drops: 0,

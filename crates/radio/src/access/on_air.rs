@@ -53,6 +53,7 @@ impl<Tag> OnAir<Tag> {
             listeners,
             collided: NodeSet::EMPTY,
             heard,
+            had: NodeSet::EMPTY,
             delivered: heard,
             retry: self.retry,
             forwarders_drops: 0,

@@ -159,6 +159,7 @@ impl Air {
             overhead: sent.overhead,
             listeners: (sent.listeners - self.paused).len() as u8,
             heard: (sent.heard - self.paused).len() as u8,
+            had: (sent.had - self.paused).len() as u8,
             collided: (sent.collided - self.paused).len() as u8,
             parts: Some(FrameBytes { header, control, urgent, bulk }),
         })

@@ -40,7 +40,10 @@ impl ScenarioFile {
     fn check(mut self) -> Result<Scenario, Mistake> {
         within("format", self.format.unwrap_or(FORMAT), FORMAT..=FORMAT)?;
         let entries = self.expand_counts()?;
-        self.check_expanded().and_then(roles::check).map_err(|mistake| counts::locate(mistake, &entries))
+        self.check_expanded()
+            .and_then(roles::check)
+            .and_then(radios::check_hub_stays)
+            .map_err(|mistake| counts::locate(mistake, &entries))
     }
 
     fn check_expanded(self) -> Result<Scenario, Mistake> {

@@ -9,7 +9,7 @@ use rille_types::{FurtherRadioTable, Mistake, Radio, RateSetting, Team, TeamRadi
 use super::SHARE;
 use super::values::{RATES, length, node, period, within};
 use crate::file::{OutagesTable, RadioTable, RoutingKind, ScenarioFile, Scope};
-use crate::{Outages, RadioSpec};
+use crate::{FaultKind, Outages, RadioSpec, Scenario, Trouble};
 
 /// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
 const REORDER_BY: Duration = Duration::from_millis(50);
@@ -49,6 +49,22 @@ impl ScenarioFile {
         }
         self.add_topology(team, &mut radios)?;
         Ok(radios)
+    }
+}
+
+/// A team settles over its first radio, which carries nothing without its hub.
+pub(super) fn check_hub_stays(scenario: Scenario) -> Result<Scenario, Mistake> {
+    let ends_hub = scenario.faults.iter().position(|fault| {
+        scenario.radio().routing == Routing::Hub(fault.node)
+            && matches!(fault.kind, FaultKind::Trouble(Trouble::Retire | Trouble::Leave))
+    });
+    match ends_hub.filter(|_| !scenario.settle.is_zero()) {
+        Some(fault) => Err(Mistake::new(
+            format!("fault.{fault}.node"),
+            "the team cannot settle once its hub has gone",
+            r#"name another node, or set `settle` to "0s""#,
+        )),
+        None => Ok(scenario),
     }
 }
 
