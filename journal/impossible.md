@@ -96,3 +96,15 @@ This was argued by the model that built the marks, and awaits an independent che
 In both, `b` has only `p`, and the token only a mark of another boot of the same disk, with a lower version. No clock that `b` can read spans `m`. To tell them apart, `p` would have to name every boot that its disk has ever had.
 Marking `p` would report a fault in each stream whose reader has moved or slept. The answer in both is a gap before `p`, which says that the stream is not whole there.
 `no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed` demands that gap, and both flags where the token still has a mark from before the image.
+
+## A bridge without its notes
+
+A model that had not written the assumption read it, and then mended what it had found.
+
+| one history | the other |
+| --- | --- |
+| A publisher sends 1 to 9, which are saved. The bridge stops and loses its marks. It gets 3 and 4 again, and the publisher freezes. | The same, but the publisher ends. Another with its GID, whose clock has gone back, keeps its own 3 and 4. |
+
+With a `latest` type or a pruned log, the bridge has the same bytes in both. It waits or sets them aside, and says so. That stands where the marks are *lost*.
+Where the bridge has dropped them itself, or never kept them for a volatile topic, every mark would tell the two apart, so that is a cost of bounded notes.
+[A sample](bugs/bridge/bridge-holds-value-behind-long-life.md) now ends that wait for a publisher that goes on. The words in the log had never come while messages did.

@@ -785,8 +785,13 @@ unpruned, and so the right file. It asks for a second damaged file instead, whic
 
 ## The bridge's histories, and its deafness
 
-**Needs a second reader.** `a_history_may_break_off_and_begin_again` pauses for 5,000 s again. Its helper now plays the node's log, which the bridge asks.
-`bridge-stays-deaf-on-localhost-range --own-profile` was open, and demanded that messages pass. It now demands that the bridge ends with an error that names the cure.
+`a_history_may_break_off_and_begin_again` pauses for 5,000 s again. Its helper now plays the node's log, which the bridge asks.
+`bridge-stays-deaf-on-localhost-range --own-profile` was open, and demanded that messages pass. It then demanded that the bridge ends with an error that names the cure.
+
+**A model that wrote neither has read them.** The first is as strict as it was before it was eased. The second was eased, since the messages were still lost. It demands them again, and is open, with its row.
+
+**Needs a second reader.** `bridge-saves-broken-history-twice` demanded that a deep history which breaks off is set aside. A sampled mark now proves it old, so the script demands that nothing is, of 26,000 scans.
+Its new `--lost` has the former demand, without marks.
 
 ## Three checks restored, and a far teammate's first seconds
 

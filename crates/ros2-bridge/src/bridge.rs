@@ -144,7 +144,7 @@ impl Bridge {
                     ros.linger(&self.routes).await;
                     return Err(failure);
                 }
-                (cure, _turn) = ros.deaf(&self.routes).then(async |cure| (cure, self.part().await)) => cure?,
+                _turn = ros.deaf(&self.routes).then(|()| self.part()) => {}
                 _turn = ros.half_blind().then(|()| self.part()) => {}
                 failure = try_join3(handing_over, &mut listening, inbound::carry(self, &ros)) => return failure.map(drop),
             }

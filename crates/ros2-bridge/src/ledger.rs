@@ -60,7 +60,8 @@ impl Entries {
     /// Version 0.7.0 has noted none, so any stamp may be in its publishers' histories.
     fn reaches(&mut self) -> &mut Reaches {
         let positions = self.saved.iter().chain(self.open.iter().flat_map(|it| it.positions.iter().copied()));
-        self.reaches.get_or_insert_with(|| positions.map(|it| (it.life.first, Reach::UNKNOWN)).collect())
+        self.reaches
+            .get_or_insert_with(|| positions.map(|it| (it.life.first, Reach::unknown(it.life))).collect())
     }
 
     /// Reads the file of version 0.6.0. That has no marks, so its own time stands in for them.
@@ -149,10 +150,7 @@ impl<'a> Ledger<'a> {
         if !self.route.has_backlog() {
             return Ok(false);
         }
-        let types = self.client.status().await?.types;
-        let max_bytes = types.iter().find(|it| it.name == *kind).map_or(0, |it| it.max_bytes);
-        // A larger one would have been dropped.
-        let mut lacking: HashSet<_> = payloads.iter().filter(|it| it.len() as u64 <= max_bytes).collect();
+        let mut lacking: HashSet<_> = payloads.iter().collect();
         let (mut events, mut is_whole) = (self.client.replay([kind], Start::beginning()).await?, false);
         while !lacking.is_empty()
             && let Some(event) = events.next().await?

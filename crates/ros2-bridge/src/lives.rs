@@ -20,7 +20,7 @@ use crate::senders::Message;
 const DOUBT_TICKS: u32 = 12;
 /// Those that look old are set aside once their publisher has been out of the graph for this many. It may only be frozen.
 const ABSENCE_TICKS: u32 = 600;
-/// The log tells of them after this many without progress.
+/// The log tells of them this many after the first came.
 const SILENCE_TICKS: u32 = 60;
 
 pub struct Lives<'a> {
@@ -42,6 +42,8 @@ struct Doubt {
     messages: Vec<Message>,
     /// The ticks since the first came, the node was asked about them, or their publisher came or went.
     ticks: u32,
+    /// The ticks since the first came.
+    age: u32,
     is_listed: bool,
     /// Whether the stamp of one suits the known life of its id. That is no proof, but a reason to wait for one.
     looks_old: bool,
@@ -82,19 +84,32 @@ impl<'a> Lives<'a> {
     /// Takes note of a message whose life is known.
     pub fn note(&mut self, position: Position) {
         let Life { first, last } = position.life;
-        let reach = match self.known.get(position.publisher).filter(|it| it.life.first == first) {
-            Some(known) => (last.stamp < known.life.last.stamp).then(|| Reach::of(known.life, &self.reaches)),
-            None => (!self.has_history && first.number > 1).then(|| Reach::before(first)),
-        };
+        let known = self.known.get(position.publisher).filter(|it| it.life.first == first);
         self.known.advance(position);
-        if let Some(reach) = reach
-            && self.reaches.insert(first, reach.with(last)).is_none()
-        {
-            let firsts: BTreeSet<_> = self.known.iter().map(|it| it.life.first).collect();
-            self.reaches.retain(|first, _| firsts.contains(first));
+        match known {
+            Some(known) if last.stamp < known.life.last.stamp => {
+                self.note_reach(first, Reach::of(known.life, &self.reaches).with(last));
+            }
+            None if !self.has_history && first.number > 1 => self.note_reach(first, Reach::before(first)),
+            _ => {}
+        }
+        if known.is_some_and(|it| position.number > it.number + 1) {
+            self.note_loss(Position { number: position.number - 1, ..position });
         }
         if self.has_history {
             self.marks.note(position.life);
+        }
+    }
+
+    /// The node will never have this message, so it proves nothing if its log lacks that.
+    pub fn note_loss(&mut self, Position { number, life, .. }: Position) {
+        self.note_reach(life.first, Reach::of(life, &self.reaches).lacking(number));
+    }
+
+    fn note_reach(&mut self, first: Mark, reach: Reach) {
+        if self.reaches.insert(first, reach).is_none() {
+            let firsts: BTreeSet<_> = self.known.iter().map(|it| it.life.first).collect();
+            self.reaches.retain(|first, _| firsts.contains(first));
         }
     }
 
@@ -186,7 +201,8 @@ impl<'a> Lives<'a> {
         for (publisher, doubt) in &mut self.doubts {
             let was_listed = std::mem::replace(&mut doubt.is_listed, self.known.is_listed(*publisher));
             doubt.ticks = if doubt.looks_old && doubt.is_listed != was_listed { 0 } else { doubt.ticks + 1 };
-            if doubt.ticks == SILENCE_TICKS {
+            doubt.age += 1;
+            if doubt.age == SILENCE_TICKS {
                 let (count, topic) = (doubt.messages.len(), self.topic);
                 tracing::warn!(
                     "{count} messages of {topic} wait until their publisher goes on, as it is unknown whether they are saved already"
@@ -207,8 +223,7 @@ impl<'a> Lives<'a> {
 
     pub fn question(&self, publisher: PublisherId) -> Option<Question> {
         let messages = &self.doubts.get(&publisher)?.messages;
-        // The node has never had those from before the first.
-        let first = self.known.get(publisher).map_or(0, |it| it.life.first.number);
+        let first = self.known.get(publisher).map_or(0, |it| Reach::of(it.life, &self.reaches).whole_from);
         let known = messages.iter().filter(|it| it.position.number >= first);
         let payloads = known.map(|it| it.payload.clone()).collect();
         Some(Question { publisher, payloads, first: messages[0].position, count: messages.len() })

@@ -1,7 +1,9 @@
-//! The marks of each transient-local publisher's last messages, by which the bridge [knows](crate::lives) a history from its first message.
+//! The marks of each transient-local publisher's last messages and of a sample of its older ones, by which the bridge
+//! [tells](crate::lives) a history from a new publisher's messages.
 //!
 //! A mark stays true whether or not its message is saved. The file is not fsynced, as a power cut also ends this host's publishers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
@@ -12,8 +14,11 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::positions::{Life, Mark, Positions};
 
-/// How many of a publisher's last messages are known by their marks.
-const PER_PUBLISHER: usize = 1 << 14;
+/// How many of a publisher's last messages are all known by their marks.
+const RECENT: usize = 1 << 14;
+/// The most older ones that are. They are spread over its whole life, so that any run of numbers soon meets one.
+const SAMPLE: usize = 1 << 13;
+const PER_PUBLISHER: usize = RECENT + SAMPLE;
 /// Beyond this many on a topic, publishers that are not in the graph are forgotten.
 const PER_TOPIC: usize = 8 * PER_PUBLISHER;
 /// An entry has the number and stamp of its publisher's first message, and then its own.
@@ -56,7 +61,7 @@ impl Marks {
     pub fn note(&mut self, life: Life) {
         let marks = self.kept.entry(life.first).or_default();
         if marks.len() == PER_PUBLISHER {
-            marks.pop_front();
+            thin(marks);
         }
         marks.push_back(life.last);
         self.new.push(life);
@@ -69,7 +74,7 @@ impl Marks {
 
     /// What the file lacks. Once that has twice as many entries as are kept, it starts anew with those of the `known` publishers.
     pub fn update(&mut self, known: &Positions) -> Update {
-        let room = 2 * self.kept.values().map(VecDeque::len).sum::<usize>().clamp(PER_PUBLISHER, PER_TOPIC);
+        let room = 2 * self.kept.values().map(VecDeque::len).sum::<usize>().clamp(RECENT, PER_TOPIC);
         let new = std::mem::take(&mut self.new);
         let (start, entries) = match self.stored.filter(|stored| stored + new.len() <= room) {
             Some(stored) => (stored, new),
@@ -97,6 +102,16 @@ impl Marks {
         }
         entries
     }
+}
+
+/// Of the marks before the recent ones, keeps the half whose numbers are multiples of the highest powers of two.
+fn thin(marks: &mut VecDeque<Mark>) {
+    let recent = marks.split_off(SAMPLE);
+    let sample = marks.make_contiguous();
+    sample.sort_unstable_by_key(|it| Reverse(it.number.trailing_zeros()));
+    sample[..SAMPLE / 2].sort_unstable();
+    marks.truncate(SAMPLE / 2);
+    marks.extend(recent);
 }
 
 impl Update {
@@ -130,7 +145,7 @@ mod tests {
         let (mut marks, mut known) = (Marks::read(file.path()), Positions::default());
         known.keep(vec![[0; 16]]);
         let mark = |id: u8, number| Mark { number, stamp: number + i64::from(id) };
-        let busy = 2 * PER_PUBLISHER as i64;
+        let busy = 2 * RECENT as i64;
         for id in 0..30 {
             for number in 1..=if id == 0 { 300 } else { busy } {
                 let life = Life { first: mark(id, 1), last: mark(id, number) };
@@ -146,5 +161,22 @@ mod tests {
             assert_eq!(marks.get(mark(id, 1), number), Some(mark(id, number)));
         }
         assert!(fs::read(file).unwrap().len() <= 2 * PER_TOPIC * ENTRY_BYTES);
+    }
+
+    #[test]
+    fn every_part_of_a_long_life_keeps_marks_through_restarts() {
+        let (file, mut known) = (tempfile::NamedTempFile::new().unwrap(), Positions::default());
+        let mark = |number| Mark { number, stamp: number };
+        let (runs, run) = (10, 100_000);
+        for start in (0..runs).map(|it| it * run) {
+            let mut marks = Marks::read(file.path());
+            (1..=run).for_each(|it| marks.note(Life { first: mark(1), last: mark(start + it) }));
+            let life = Life { first: mark(1), last: mark(start + run) };
+            known.advance(Position { publisher: [0; 16], number: start + run, place: None, life });
+            marks.update(&known).write(file.path()).unwrap();
+        }
+        let kept = Vec::from_iter(Marks::read(file.path()).kept[&mark(1)].iter().map(|it| it.number));
+        let widest = [0].iter().chain(&kept).zip(&kept).map(|(one, next)| next - one).max();
+        assert!(widest <= Some(runs * run / 2048), "{widest:?}");
     }
 }

@@ -23,4 +23,6 @@ A new publisher's messages wait, or are set aside, if all of this holds: it has 
 the same, it is pruned, or the type is `latest`. With lost marks that is indistinguishable from the old history. With a deep one, every mark would tell it.
 A ledger of 0.7.0 has no note of a step of the clock or of a volatile start, so any number and stamp suits the publishers in it.
 
+Two faults of this fix: [a gap passed for proof](bridge-saves-history-with-gap-twice.md), and [a wait had no end](bridge-holds-value-behind-long-life.md).
+
 **Tests.** `bridge-saves-broken-history-twice`, also with `--pause`. `a_history_may_break_off_and_begin_again` has its pause of 5,000 s back. `bridge-holds-messages-that-only-look-old` shows that the log frees new messages, which the timer did after 60 s.

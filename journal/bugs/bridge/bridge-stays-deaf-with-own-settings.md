@@ -14,3 +14,5 @@ one pointer, and frees nothing. Where the turn is impossible or cures nothing, t
 **Cost.** One unheard program ends a bridge that hears others. A program that uses DDS without ROS names no node, so its silence proves nothing, and only gets a warning.
 
 **Test.** `bridge-stays-deaf-on-localhost-range` with `--own-transports` and `--own-file`, where messages must pass, and with `--own-profile` and `--own-transports --wide`, where the bridge must end.
+
+[The end has been taken out again](bridge-ends-for-unheard-program.md), and those two are open.

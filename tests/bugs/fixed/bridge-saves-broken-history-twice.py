@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Each bulk `all` message is saved once, and a restart repeats no transient-local history (ros2.md).
 
-A publisher keeps all but ten of 17,300 scans, which is more than the bridge keeps marks of. The node has all. The bridge restarts, and the
+A publisher keeps all but ten of 26,000 scans, which is more than the bridge keeps marks of. The node has all. The bridge restarts, and the
 publisher is killed while its history is on the way. Its next run has the same GID, and publishes one scan. Expected: the node has each once.
---pause: there are 300 scans, whose marks are lost. The publisher has a long lease, and is frozen for 80 s instead.
+--lost: there are 300 scans, whose marks are lost, so those that came are set aside.
+--pause: the same, but the publisher has a long lease, and is frozen for 80 s instead.
 --control: it is neither killed nor frozen.
 """
-# Variants: --pause
+# Variants: --lost, --pause
 
 import os
 import signal
@@ -19,7 +20,8 @@ from clients_lab import CONTROL, robots
 from connectors_lab import HERE, End, Program, need, spans, verdict
 
 PAUSE = "--pause" in sys.argv
-TOTAL = 300 if PAUSE else 17_300
+LOST = PAUSE or "--lost" in sys.argv
+TOTAL = 300 if LOST else 26_000
 lander, rover = robots(2, [{"name": "/scans", "type": "finding", "qos": "transient-local"}])
 lander.node.stop()
 STATE = Path(os.environ["XDG_STATE_HOME"])
@@ -47,7 +49,7 @@ for number in range(1, TOTAL):
     time.sleep(0.01 if number < 300 else 0.0005)
 need(lambda: time.sleep(1) or stored() == list(range(TOTAL)), "the node has all", 90)
 rover.stop_bridge()
-if PAUSE:
+if LOST:
     next(STATE.rglob("scans.marks")).unlink()
 subprocess.run("tc qdisc add dev lo root tbf rate 16mbit burst 200k limit 64m".split(), check=True)
 rover.start_bridge()
@@ -68,9 +70,8 @@ scans.write(TOTAL)
 need(lambda: time.sleep(1) or TOTAL in stored(), "a new scan is saved", 60)
 time.sleep(2)
 aside = len(list(STATE.rglob("scans.*.unsure/*")))
-is_told = (
-    CONTROL or ("it is unknown" if PAUSE else f"{aside} messages of /scans are set aside") in rover.warnings()
-)
+words = "it is unknown" if PAUSE else f"{aside} messages of /scans are set aside"
+is_told = words in rover.warnings() if LOST and not CONTROL else not aside
 verdict(
     stored() == list(range(TOTAL + 1)) and is_told,
     f"0-{TOTAL} were published; the node has {spans(stored())}, and {aside} are set aside; log: {rover.warnings()!r}",
