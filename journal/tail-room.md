@@ -46,6 +46,10 @@ Every commit takes two on a file system without `fallocate`, on a disk that othe
 
 Somebody copies only the tail and `synced`, with a tool that neither truncates nor sets times, as `dd conv=notrunc`. That is an image of those files, and the manual lists it with images.
 
+**An independent check by a model** found that the stamp's sync had shown that restore after an own `latest` write. So it is a cost of this design, and a known issue.
+Plain power cuts raised no false alarm on ext4 (also with `data=journal`, `bigalloc`, `fast_commit` or no journal), ext3, XFS or Btrfs, full or not. Nor did defragmenting, or an upgrade from 0.7.0.
+When `e2fsck` replayed `fast_commit`, about one cut in six raised one, before this change too.
+
 ## The lease stays
 
 It tells `chown -R` from a backup that is put back with its times. A tail that has kept its room would tell most of those apart too, with no sync at all. But a tool that restores times and truncates only a longer file would then pass for `chown`,

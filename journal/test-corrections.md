@@ -780,8 +780,10 @@ after SIGTERM, `rille sub --cursor` repeats a line that a slow reader takes late
 
 ## A damaged offer
 
-**Needs a second reader.** In `test_a_damaged_copy_never_appears` a second asker had to be told `lost` after the origin's copy was damaged. It now gets the first asker's sound chunk while that is
+In `test_a_damaged_copy_never_appears` a second asker had to be told `lost` after the origin's copy was damaged. It now gets the first asker's sound chunk while that is
 unpruned, and so the right file. It asks for a second damaged file instead, which nobody has fetched.
+
+A model that had not written it found that **eased**: nobody asked for the first file any more. That is restored, and either the right bytes or `lost` will do.
 
 ## The bridge's histories, and its deafness
 
@@ -818,15 +820,20 @@ The reader also found that the two cases of the version clock after a power cut 
 ## Fencing numbers after `rille resume --claims`
 
 Three tests of `claims/src/tests/copies.rs`, `a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_the_operators_word` and `known-10-double-grant-to-clone` demanded that a copy gets its original's number after the operator's word. They now demand [a higher one](bugs/claims/clone-keeps-number-after-lost-disk.md).
-The oracle and the checker allow "unknown" for a completion as for a release: after four revocations. Both changes need a second reader.
+The oracle and the checker allow "unknown" for a completion as for a release: after four revocations.
+It also allows a renewal after a disk fault, for a node that has had to renew before. A backup from before a renewal repeats it, which `deep_endings_and_renewals` showed once the operator's word no longer cleared that duty.
+
+A model that had written none of them read these. The five tests are **stricter**, since a copy may no longer share a number. "Unknown" is **as strict**: it replaces a wrong "not the holder", and a script demands "done" up to the limit.
+The allowance after a disk fault is **sound, but wider than its cause**, since it covers an empty disk too. `neither_a_lost_disk_nor_an_operators_word_gives_a_clone_its_originals_number` demands the same number there.
+
 ## The sync of the stamp
 
-**Needs a second reader.** `commits_of_poses_take_one_fsync_and_keep_no_value_waiting_for_good` demanded a second sync for a `latest` write, which [is gone](tail-room.md). `commits_take_one_fsync_while_the_tail_has_room` demands one for every commit.
+`commits_of_poses_take_one_fsync_and_keep_no_value_waiting_for_good` demanded a second sync for a `latest` write, which [is gone](tail-room.md). `commits_take_one_fsync_while_the_tail_has_room` demands one for every commit.
 `a_backup_that_is_written_in_place_after_a_power_cut_is_noticed` has ten more cases, and truncates after it writes, as rsync does. The failing disk of `outages.rs` now passes on the calls about a file's room, where it said that there was none.
+
+A model that had not written them found these **as strict** or stricter. No test had covered a restore without truncation, which the second sync showed. That now has an open test and a row.
 
 ## The last write after a short power cut
 
 The checker allows no lead any more. `only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead` is now `no_restart_excuses_a_lead`, and demands a violation in all three cases.
 The scenario `version-falls-after-many-lost-disks` is back unchanged, but as an open case, with its row. It was never cured: of six seeds it fails one before this change, and two on 0.7.0 and after it. Its history is outside the three conditions, and the checker's rule has none.
-The oracle and the checker allow "unknown" for a completion as for a release: after four revocations.
-The oracle also allows a renewal after a disk fault, for a node that has had to renew before. A backup from before a renewal repeats it, which `deep_endings_and_renewals` showed once the operator's word no longer cleared that duty. All three changes need a second reader.

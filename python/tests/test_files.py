@@ -179,6 +179,10 @@ def test_a_damaged_copy_never_appears(team: list[Node], inbox: Path) -> None:
     with pytest.raises(rille.Invalid, match="no longer has a sound copy"):
         team[2].client.receive_file("file", "unsent", into=inbox, timeout=LONG)
     assert not list(inbox.iterdir())
+    try:
+        fetch(team[2], source, inbox)
+    except rille.Invalid as error:
+        assert "no longer has a sound copy" in str(error) and not list(inbox.iterdir())
 
 
 @pytest.mark.parametrize("carry", [False, True])

@@ -21,4 +21,8 @@ The list in the standing, its versions, and the second list of each teammate's l
 
 The disk, the teammate and the frames are the same. The value must stay down in the first and rise in the second, and P6 forbids waiting for the others. That is the promise's third condition.
 
+**An independent check by a model.** The two histories above are equal for that node and that teammate. The item and the key are warranted: the old list could not grow within a frame, and a greeting has room for one answer.
+But the list has no bound. Each fault adds one name on every node for good, and a new disk reads them all. And a new log's questions may not fit the first frame, so the greeting can miss the one that counts:
+`an_image_of_a_new_log_with_many_boots_stays_below_its_successor` passes without this change, and is a known issue. One saved name for a new log's hold would end that.
+
 **Test.** `an_image_stays_below_its_successor_after_any_number_of_later_faults`.

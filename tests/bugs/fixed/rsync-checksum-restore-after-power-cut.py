@@ -5,8 +5,10 @@ is catching up, or has the replicated value. `--control` leaves out `-c`.
 --stale-stamp: power fails as soon as the write is saved. Unless strace has seen a sync of the log's stamp by then, that has the time
 that it had in the backup. That shows without `-c` too, so its control is the plain script.
 --teammates-write: the same, but b has written the value, and power fails as soon as a has shown it.
+--no-truncation: the files that differ are written over as by `dd conv=notrunc`.
 """
-# Variants: --stale-stamp, --teammates-write
+# Variants: --stale-stamp, --teammates-write, --no-truncation
+# Open variants: --stale-stamp --no-truncation
 
 import os
 import re
@@ -51,10 +53,13 @@ if is_stale:
     times = [int(seconds) * 10**9 + int(nanos) for _, seconds, nanos in synced]
     durable = times[-1] if times else (team.home / "backup" / stamp.name).stat().st_mtime_ns
     os.utime(stamp, ns=(durable, durable))
-subprocess.run(
-    ["rsync", "-r" if lab.CONTROL else "-rc", "--inplace", f"{team.home}/backup/", f"{a.dir}/log/"],
-    check=True,
-)
+if "--no-truncation" in sys.argv:
+    for file in (team.home / "backup").iterdir():
+        if file.read_bytes() != (target := a.dir / "log" / file.name).read_bytes():
+            subprocess.run(["dd", "conv=notrunc", "status=none", f"if={file}", f"of={target}"], check=True)
+else:
+    flags = "-r" if lab.CONTROL else "-rc"
+    subprocess.run(["rsync", flags, "--inplace", f"{team.home}/backup/", f"{a.dir}/log/"], check=True)
 a.start()
 try:
     value = a.value("map.coarse", "k")

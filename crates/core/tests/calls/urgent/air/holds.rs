@@ -1,5 +1,11 @@
 //! A held value rises above its node's lost past, and not above its own successors.
 
+use std::sync::Arc;
+
+use rille_core::Node;
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
 use super::boots::restart_suspected;
 use super::*;
 
@@ -163,4 +169,32 @@ fn an_image_stays_below_its_successor_after_any_number_of_later_faults() {
         team.run(10);
         assert_eq!(team.get(1, kind, "drill").unwrap(), b"later", "after faults of {struck:?}");
     }
+}
+
+/// Node 0 gets an unused log, and writes alone in each of its boots. Frames are small.
+fn assert_image_stays_below_successor_after(boots: usize) {
+    let mut team = Script::new(2, None);
+    (team.team.radio.mtu, team.team.radio.rate_bps) = (250, 1_000_000);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(3600));
+    meet(&mut team);
+    team.group(&[]);
+    team.disks[0] = SimDisk::new(77);
+    Node::format(&team.team, NodeId(0), Arc::new(team.disks[0].clone())).unwrap();
+    for boot in 0..boots {
+        team.restart_process(0);
+        team.write(0, kind, &format!("k{boot}"), b"");
+        team.run(1);
+    }
+    assert_image_stays_below_successor(&mut team, kind);
+}
+
+#[test]
+fn an_image_of_a_new_log_with_a_few_boots_stays_below_its_successor() {
+    assert_image_stays_below_successor_after(8);
+}
+
+#[test]
+#[should_panic(expected = "the earlier write has won")]
+fn an_image_of_a_new_log_with_many_boots_stays_below_its_successor() {
+    assert_image_stays_below_successor_after(70);
 }
