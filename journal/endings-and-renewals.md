@@ -11,7 +11,7 @@ The two answers meet, since one names a grant by its number and the other raises
 ## Saved endings
 
 A shared design had a page for each task, with the grant that a majority had confirmed and the endings asked for. Its model check gave the three rules that [the manual](../docs/internals/claims.md#calls) has.
-Two more of its rules are for withdrawals, which are not built.
+Two more of its rules are for withdrawals, which [came later](withdrawals-and-choices.md).
 
 I left the noted grant out. The register already has the chosen value, so the ending is a function of that and of the task's jobs, and `held()` is the registers less the endings.
 That saves an entry for each grant, and the list is right from the first start after an upgrade, where the design's was empty until a majority had been heard.

@@ -6,7 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import BINARY, LONG, Node
+from conftest import BINARY, LONG, Node, eventually
 
 import rille
 from rille import rille_pb2 as proto
@@ -133,3 +133,52 @@ def test_a_call_that_has_been_overtaken_is_sent_again(
     monkeypatch.setattr("rille._client.now_us", lambda: 1)
     assert client.release("pit", timeout=LONG)
     assert len(sent) == 2 and sent[0] == 1 < sent[1]
+
+
+def test_claims_that_are_given_up_are_not_left_held(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    assert rover.my_tasks(timeout=LONG) == []
+    team[0].pause()
+    team[2].pause()
+    assert rover.claim("a", within=0.2) == rille.GivenUp() == rover.claim_any(["a", "b"], within=0.2)
+    with pytest.raises(TimeoutError):
+        rover.claim("b", within=LONG, timeout=0.2)
+    with pytest.raises(TimeoutError):
+        rover.claim("stands", timeout=0.2)
+    eventually(lambda: [it.is_saved for it in rover.status().pending_claims] == [True, True, False])
+    team[0].resume()
+    team[2].resume()
+    assert [task.name for task in rover.my_tasks(timeout=LONG)] == ["stands"]
+    assert lander.claim("a", within=LONG) and lander.claim("b", within=LONG)
+
+
+def test_rivals_each_get_one_of_several_tasks(team: list[Node]) -> None:
+    sites = ["near", "far"]
+    with ThreadPoolExecutor() as pool:
+        answers = list(pool.map(lambda node: node.client.claim_any(sites, timeout=LONG), team))
+    assert set(answers) == {rille.Picked("near", 1), rille.Picked("far", 1), rille.NoneFree()}
+    for node, answer in zip(team, answers, strict=True):
+        again = node.client.claim_any(["near", "spare", "far"], timeout=LONG)
+        assert again == (answer or rille.Picked("spare", 1))
+    assert not team[0].client.claim_any([])
+    with pytest.raises(TypeError, match="list of names"):
+        team[0].client.claim_any("near")
+    with pytest.raises(rille.Invalid, match="needs a name"):
+        team[0].client.claim_any(["near", ""])
+
+
+def test_the_command_claims_any_task_and_gives_up(team: list[Node]) -> None:
+    def claim(node: Node, *words: str) -> tuple[int, dict[str, object]]:
+        command = [str(BINARY), "claim", *words, "--json", "--node", str(node.directory)]
+        done = subprocess.run(command, capture_output=True, check=False, timeout=LONG)
+        return done.returncode, json.loads(done.stdout or "{}")
+
+    assert claim(team[0], "--any", "a", "b") == (0, {"task": "a", "outcome": "granted", "fence": 1})
+    assert claim(team[1], "--any", "a") == (3, {"outcome": "none-free"})
+    assert claim(team[1], "a", "b") == (2, {})
+    team[0].pause()
+    team[2].pause()
+    assert claim(team[1], "b", "--within", "100ms") == (3, {"task": "b", "outcome": "given-up"})
+    assert claim(team[1], "--any", "b", "--within", "100ms") == (3, {"outcome": "given-up"})
+    team[0].resume()
+    team[2].resume()

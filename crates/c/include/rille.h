@@ -107,6 +107,10 @@ typedef enum {
   RILLE_REVOKED = 6,
   // The release or completion is on the node's disk. The node repeats it, across restarts, until a majority has answered.
   RILLE_SAVED = 7,
+  // The claim's `within_ms` have passed, or the node is stopping. It ends any grant that the call has made or yet makes.
+  RILLE_GIVEN_UP = 8,
+  // Each task of `rille_claim_any` was another node's, or completed, at some moment during the call.
+  RILLE_NONE_FREE = 9,
 } rille_outcome_kind;
 
 // Where a task stands.
@@ -355,6 +359,8 @@ typedef struct {
   rille_outcome_kind kind;
   const char *node;
   uint64_t fence;
+  // The task that the call has named, or the one that `rille_claim_any` has been granted.
+  const char *task;
 } rille_outcome;
 
 // What a node knows of a task.
@@ -627,6 +633,23 @@ rille_code rille_claim(const rille_client *client,
                        const char *task,
                        int32_t timeout_ms,
                        const rille_outcome **outcome);
+
+// Like `rille_claim`, but the node gives the claim up after `within_ms`, unless that is negative. `RILLE_TIMED_OUT` gives it up too,
+// unless the answer was on its way. Then, and after `RILLE_OUTCOME_UNKNOWN`, `rille_held` lists any grant. Any thread.
+rille_code rille_claim_within(const rille_client *client,
+                              const char *task,
+                              int32_t within_ms,
+                              int32_t timeout_ms,
+                              const rille_outcome **outcome);
+
+// Asks for the first of `count` tasks that is free, and for no other. If this node holds one of them already, that is the answer.
+// It is given up like `rille_claim_within`. Free the outcome with `rille_free`. Any thread.
+rille_code rille_claim_any(const rille_client *client,
+                           const char *const *tasks,
+                           size_t count,
+                           int32_t within_ms,
+                           int32_t timeout_ms,
+                           const rille_outcome **outcome);
 
 // Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that
 // the first call may have worked. Free the outcome with `rille_free`. Any thread.

@@ -275,6 +275,13 @@ public:
     [[nodiscard]] Owned<rille_outcome> claim(Text task, Timeout timeout = {}) const {
         return take<Owned<rille_outcome>>(rille_claim, task.c_str, timeout.ms);
     }
+    [[nodiscard]] Owned<rille_outcome> claim_within(Text task, Timeout within, Timeout timeout = {}) const {
+        return take<Owned<rille_outcome>>(rille_claim_within, task.c_str, within.ms, timeout.ms);
+    }
+    [[nodiscard]] Owned<rille_outcome> claim_any(const std::vector<std::string> &tasks, Timeout within = {},
+                                                 Timeout timeout = {}) const {
+        return take<Owned<rille_outcome>>(rille_claim_any, detail::texts(tasks).data(), tasks.size(), within.ms, timeout.ms);
+    }
     Owned<rille_outcome> release(Text task, Timeout timeout = {}) const {
         return take<Owned<rille_outcome>>(rille_release, task.c_str, timeout.ms);
     }

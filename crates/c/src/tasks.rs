@@ -1,11 +1,12 @@
 //! Claims on tasks.
 
 use std::ffi::{c_char, c_int};
+use std::time::Duration;
 
 use rille_client::proto::task::State;
-use rille_client::{ClaimWatch, Client as RustClient, Ending, RevokeOutcome, Terms};
+use rille_client::{Choice, ClaimWatch, Client as RustClient, Ending, RevokeOutcome, Terms};
 
-use crate::arguments::{required, text};
+use crate::arguments::{array, required, text, time_limit};
 use crate::client::Client;
 use crate::error::{Code, Failure, Result};
 use crate::owned::{Storage, close, give, open};
@@ -31,6 +32,10 @@ pub enum OutcomeKind {
     RilleRevoked = 6,
     /// The release or completion is on the node's disk. The node repeats it, across restarts, until a majority has answered.
     RilleSaved = 7,
+    /// The claim's `within_ms` have passed, or the node is stopping. It ends any grant that the call has made or yet makes.
+    RilleGivenUp = 8,
+    /// Each task of `rille_claim_any` was another node's, or completed, at some moment during the call.
+    RilleNoneFree = 9,
 }
 
 /// A majority's answer. Fields that its kind does not name are empty or 0.
@@ -39,10 +44,19 @@ pub struct Outcome {
     pub kind: OutcomeKind,
     pub node: *const c_char,
     pub fence: u64,
+    /// The task that the call has named, or the one that `rille_claim_any` has been granted.
+    pub task: *const c_char,
 }
 
-/// The fields of an [`Outcome`].
+/// The first fields of an [`Outcome`].
 struct Answer(OutcomeKind, String, u64);
+
+impl Answer {
+    fn about(self, task: &str, storage: &mut Storage) -> Outcome {
+        let Self(kind, node, fence) = self;
+        Outcome { kind, node: storage.text(node), fence, task: storage.text(task.to_owned()) }
+    }
+}
 
 impl From<rille_client::Outcome> for Answer {
     fn from(outcome: rille_client::Outcome) -> Self {
@@ -53,6 +67,7 @@ impl From<rille_client::Outcome> for Answer {
             AlreadyCompleted { by } => Self(OutcomeKind::RilleAlreadyCompleted, by, 0),
             Done => Self(OutcomeKind::RilleDone, String::new(), 0),
             NotHolder => Self(OutcomeKind::RilleNotHolder, String::new(), 0),
+            GivenUp => Self(OutcomeKind::RilleGivenUp, String::new(), 0),
         }
     }
 }
@@ -155,9 +170,9 @@ unsafe fn ask<A: Into<Answer>>(
     unsafe {
         give("outcome", outcome, |storage| {
             let (client, task) = (required("client", client)?, text("task", task)?);
-            let Answer(kind, node, fence) =
+            let answer: Answer =
                 ask_majority(client, (request, task), timeout_ms, call(&client.inner, task))?.into();
-            Ok(Outcome { kind, node: storage.text(node), fence })
+            Ok(answer.about(task, storage))
         })
     }
 }
@@ -185,6 +200,51 @@ pub unsafe extern "C" fn rille_claim(
     outcome: *mut *const Outcome,
 ) -> Code {
     unsafe { ask(client, "claim", task, timeout_ms, outcome, RustClient::claim) }
+}
+
+/// Like `rille_claim`, but the node gives the claim up after `within_ms`, unless that is negative. `RILLE_TIMED_OUT` gives it up too,
+/// unless the answer was on its way. Then, and after `RILLE_OUTCOME_UNKNOWN`, `rille_held` lists any grant. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_claim_within(
+    client: Option<&Client>,
+    task: *const c_char,
+    within_ms: i32,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe {
+        give("outcome", outcome, |storage| {
+            let (client, task) = (required("client", client)?, text("task", task)?);
+            let claim = client.inner.claim_within(task, time_limit(within_ms).unwrap_or(Duration::MAX));
+            Ok(Answer::from(client.call(timeout_ms, claim)?).about(task, storage))
+        })
+    }
+}
+
+/// Asks for the first of `count` tasks that is free, and for no other. If this node holds one of them already, that is the answer.
+/// It is given up like `rille_claim_within`. Free the outcome with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_claim_any(
+    client: Option<&Client>,
+    tasks: *const *const c_char,
+    count: usize,
+    within_ms: i32,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe {
+        give("outcome", outcome, |storage| {
+            let client = required("client", client)?;
+            let tasks = array("tasks", tasks, count)?.iter().map(|task| text("tasks[]", *task));
+            let claim = client.inner.claim_any(tasks.collect::<Result<Vec<_>>>()?, time_limit(within_ms));
+            let (kind, task, fence) = match client.call(timeout_ms, claim)? {
+                Choice::Picked { task, fence } => (OutcomeKind::RilleGranted, task, fence),
+                Choice::NoneFree => (OutcomeKind::RilleNoneFree, String::new(), 0),
+                Choice::GivenUp => (OutcomeKind::RilleGivenUp, String::new(), 0),
+            };
+            Ok(Answer(kind, String::new(), fence).about(&task, storage))
+        })
+    }
 }
 
 /// Gives a task back. After `RILLE_OUTCOME_UNKNOWN` or `RILLE_TIMED_OUT`, ask again: `RILLE_NOT_HOLDER` then means that

@@ -131,6 +131,7 @@ static void expiry() {
     EXPECT(thrown_by([&] { (void)client.claim("site", 50ms); }) == RILLE_TIMED_OUT);
     const rille_outcome *outcome;
     REFUSED(rille_claim(client.handle(), "site", 500, &outcome), RILLE_TIMED_OUT, "waiting for rover");
+    EXPECT(client.claim_within("pit", 50ms)->kind == RILLE_GIVEN_UP && client.claim_any({"pit"}, 50ms)->kind == RILLE_GIVEN_UP);
     EXPECT(client.status()->peers[0].owed_mission_critical > 0);
 }
 
@@ -155,6 +156,10 @@ static void tasks() {
     EXPECT(lander.release_no_wait("x")->kind == RILLE_SAVED && lander.complete_no_wait("y")->kind == RILLE_SAVED);
     EXPECT(lander.held().size() == 0 && lander.my_tasks().size() == 0);
     EXPECT(rover.claim("x")->kind == RILLE_GRANTED && rover.claim("y")->kind == RILLE_ALREADY_COMPLETED);
+
+    const auto picked = lander.claim_any({"x", "y", "day/1", "day/2"});
+    EXPECT(picked->kind == RILLE_GRANTED && picked->task == "day/1"s && picked->fence == 1);
+    EXPECT(rover.claim_within("day/2", 60s)->kind == RILLE_GRANTED && lander.claim_any({"x", "day/2"})->kind == RILLE_NONE_FREE);
 }
 
 static void files() {
@@ -257,7 +262,9 @@ static void mistakes() {
     REFUSED(rille_wait_replicated(client, stale.get(), -1, nullptr), RILLE_INVALID, "`replication`");
     REFUSED(rille_wait_received(client, stale.get(), nullptr, -1, &replication), RILLE_INVALID, "`node`");
     REFUSED(rille_get(client, "pose", "", false, -1, nullptr), RILLE_INVALID, "`values`");
+    const rille_outcome *outcome;
     REFUSED(rille_claim(client, "site", -1, nullptr), RILLE_INVALID, "`outcome`");
+    REFUSED(rille_claim_any(client, nullptr, 1, -1, -1, &outcome), RILLE_INVALID, "`tasks`");
     REFUSED(rille_restore_floors(client, "junk", 4), RILLE_INVALID, "floors");
     REFUSED(rille_acknowledge(client, "reader", "junk", 4, -1), RILLE_INVALID, "token");
 

@@ -1,5 +1,7 @@
 //! What the host and the claims say to each other.
 
+use std::time::Duration;
+
 use rille_types::{BootId, NodeId, NodeSet, Roles};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,10 @@ pub enum DiskState {
 pub enum Request {
     /// Take a task. Claiming a task that this node holds grants it again, with the same fencing number, unless that has been renewed.
     Claim(String),
+    /// The same, but given up after so long.
+    ClaimWithin(String, Duration),
+    /// Take the first of these tasks that is free, unless this node holds one of them already. It may be given up too.
+    ClaimAny(Vec<String>, Option<Duration>),
     /// Give a task back.
     Release(String),
     /// Finish a task for good.
@@ -71,11 +77,31 @@ impl Request {
     /// The task that it is about.
     pub fn task(&self) -> Option<&String> {
         match self {
-            Self::Claim(task) | Self::Release(task) | Self::Complete(task) | Self::Revoke(task, _) => {
-                Some(task)
-            }
-            Self::Mine | Self::Retire(_) | Self::Change(_) => None,
+            Self::Claim(task)
+            | Self::ClaimWithin(task, _)
+            | Self::Release(task)
+            | Self::Complete(task)
+            | Self::Revoke(task, _) => Some(task),
+            Self::ClaimAny(..) | Self::Mine | Self::Retire(_) | Self::Change(_) => None,
         }
+    }
+
+    /// The same for a request that may name several.
+    pub fn tasks(&self) -> &[String] {
+        match self {
+            Self::ClaimAny(tasks, _) => tasks,
+            _ => self.task().map_or(&[], std::slice::from_ref),
+        }
+    }
+
+    /// Whether it asks for a task.
+    pub fn is_claim(&self) -> bool {
+        matches!(self, Self::Claim(_)) || self.can_be_given_up()
+    }
+
+    /// Whether it may be answered with [`Outcome::GivenUp`].
+    pub fn can_be_given_up(&self) -> bool {
+        matches!(self, Self::ClaimWithin(..) | Self::ClaimAny(..))
     }
 }
 
@@ -87,6 +113,17 @@ pub enum Outcome {
         /// Higher than that of every earlier grant of the task.
         fence: u64,
     },
+    /// This one of the tasks of a [`Request::ClaimAny`] is this node's.
+    Picked {
+        /// Its name.
+        task: String,
+        /// As for [`Granted`](Self::Granted).
+        fence: u64,
+    },
+    /// Each of them was another node's, or completed, at some moment during the call.
+    NoneFree,
+    /// The claim has been given up. This node's disk has that, and the node ends any grant that the call has made or yet makes.
+    GivenUp,
     /// Another node held the task at some moment during the call.
     Refused {
         /// That node.
@@ -170,7 +207,7 @@ pub struct Pending {
     pub reason: String,
     /// The nodes whose answer could help.
     pub waiting_for: NodeSet,
-    /// Whether it outlasts a restart of the node. Only a release or a completion can.
+    /// Whether it outlasts a restart of the node. Only a release or a completion can. The withdrawal of a claim shows as a release.
     pub is_saved: bool,
 }
 

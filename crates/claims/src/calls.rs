@@ -9,9 +9,11 @@ use crate::job::{Context, Goal, Job, Step};
 use crate::roll_call::RollCall;
 use crate::succession::{ChangeCall, ROSTER};
 use crate::value::Owner;
+use crate::withdrawals::Attempt;
 use crate::{Claims, Outcome, Output, Request};
 
 /// A [`Request::Mine`]: a barrier, then a confirmation of each task that is or could become this node's.
+/// A [choice](crate::choices) begins with one, of its own tasks.
 #[derive(Clone, Debug, Hash)]
 pub struct Inventory {
     pub call: u64,
@@ -25,6 +27,9 @@ pub struct Calls {
     /// For each task, in the order of the calls. Only the first one runs.
     pub jobs: BTreeMap<String, VecDeque<Job>>,
     pub inventories: Vec<Inventory>,
+    pub attempts: BTreeMap<u64, Attempt>,
+    /// Their deadlines, each with its call.
+    pub deadlines: BTreeSet<(Time, u64)>,
     pub retirements: Vec<(u64, NodeId)>,
     /// The retirements that have yet to find their nodes dead.
     pub roll_calls: BTreeMap<NodeId, RollCall>,
@@ -56,6 +61,9 @@ impl Calls {
     }
 
     pub fn answer(&mut self, call: u64, outcome: Outcome) {
+        if let Some(attempt) = self.attempts.remove(&call) {
+            self.deadlines.remove(&(attempt.deadline, call));
+        }
         self.answers.push(Output::Answer(call, outcome));
     }
 
@@ -75,6 +83,11 @@ impl Claims {
         let calls = &mut self.calls;
         match request {
             Request::Claim(task) => calls.push(task, Job::new(Goal::Claim, Some(call))),
+            Request::ClaimWithin(task, within) => {
+                calls.begin_attempt(self.now, call, Some(within));
+                calls.attempt(call, task);
+            }
+            Request::ClaimAny(tasks, within) => self.open_choice(call, tasks, within),
             Request::Release(task) => calls.push(task, Job::new(Goal::Release, Some(call))),
             Request::Complete(task) => calls.push(task, Job::new(Goal::Complete, Some(call))),
             Request::Revoke(task, terms) => calls.push(task, Job::new(Goal::Revoke(terms), Some(call))),
@@ -99,6 +112,7 @@ impl Claims {
         } else if self.role() == Role::Relay {
             return self.dismiss_calls(&Outcome::Impossible("this node is a relay: ask another".into()));
         }
+        self.give_up_overdue();
         while self.calls.timers.first().is_some_and(|(at, _)| *at <= self.now) {
             self.calls.stirred.extend(self.calls.timers.pop_first().map(|(_, task)| task));
         }
@@ -171,8 +185,10 @@ impl Claims {
                         let barrier = self.barriers.request();
                         queue.iter_mut().for_each(|job| job.share_barrier(barrier));
                     }
-                    self.calls.answers.extend(call.map(|call| Output::Answer(call, outcome)));
                     self.confirm(task, goal);
+                    if let Some(call) = call {
+                        self.conclude(call, task, outcome);
+                    }
                 }
             }
         }
@@ -182,6 +198,7 @@ impl Claims {
     fn confirm(&mut self, task: &str, goal: Goal) {
         self.note_view(task);
         self.endings.stir(task);
+        self.withdrawals.remove(task);
         self.woken |= self.shared_fences.forget(task);
         let value = self.tasks.get(task).chosen_value();
         if value.owner == Owner::Holder(self.config.me) {
@@ -206,15 +223,18 @@ impl Claims {
             if inventory.unconfirmed.is_some() || !self.barriers.has_passed(inventory.barrier) {
                 continue;
             }
-            let mut unconfirmed = BTreeSet::new();
-            for (task, register) in self.tasks.iter() {
-                let mine = register.chosen_value().owner == Owner::Holder(self.config.me);
-                if mine || register.open_ballot().is_some() {
-                    unconfirmed.insert(task.clone());
-                }
-            }
-            // An earlier call may have been given up, and must not take effect after the answer.
-            unconfirmed.extend(self.calls.jobs.keys().filter(|task| *task != ROSTER).cloned());
+            let may_be_mine = |task: &&String| {
+                let register = self.tasks.get(task);
+                // The caller of an earlier job may have left, and it must not take effect after the answer.
+                register.chosen_value().owner == Owner::Holder(self.config.me)
+                    || register.open_ballot().is_some()
+                    || self.calls.jobs.contains_key(*task)
+            };
+            let all = self.tasks.iter().map(|(task, _)| task).chain(self.calls.jobs.keys());
+            let unconfirmed: BTreeSet<String> = match self.untried(inventory.call) {
+                Some(tasks) => tasks.filter(may_be_mine).cloned().collect(),
+                None => all.filter(|task| *task != ROSTER).filter(may_be_mine).cloned().collect(),
+            };
             for task in &unconfirmed {
                 self.calls.push(task.clone(), Job::confirm_after_barrier(&self.tasks.get(task)));
             }
@@ -225,16 +245,21 @@ impl Claims {
     fn finish_inventories(&mut self) {
         let finished =
             |inventory: &mut Inventory| inventory.unconfirmed.as_ref().is_some_and(BTreeSet::is_empty);
-        for inventory in self.calls.inventories.extract_if(.., finished) {
-            // A task that is on its way out of this node's hands must not be reported: a teammate may have it by now.
-            let leaving = |task: &String| {
-                let first = self.calls.jobs.get(task).and_then(VecDeque::front);
-                first.is_some_and(Job::may_have_given_up)
-            };
-            let held = self.calls.confirmed.iter().filter(|(task, _)| !leaving(task));
-            let held = held.map(|(task, &fence)| (task.clone(), fence)).collect();
-            self.calls.answers.push(Output::Answer(inventory.call, Outcome::Mine(held)));
+        for Inventory { call, .. } in Vec::from_iter(self.calls.inventories.extract_if(.., finished)) {
+            if self.untried(call).is_some() {
+                self.choose(call);
+                continue;
+            }
+            let held = self.calls.confirmed.keys();
+            let held = held.filter_map(|task| Some((task.clone(), self.confirmed_fence(task)?))).collect();
+            self.calls.answer(call, Outcome::Mine(held));
         }
+    }
+
+    /// A task that is on its way out of this node's hands has none: a teammate may have it by now.
+    pub(crate) fn confirmed_fence(&self, task: &str) -> Option<u64> {
+        let first = self.calls.jobs.get(task).and_then(VecDeque::front);
+        self.calls.confirmed.get(task).copied().filter(|_| !first.is_some_and(Job::may_have_given_up))
     }
 
     /// A call to retire this very node stays, and is done like any other.

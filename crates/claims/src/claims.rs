@@ -23,6 +23,7 @@ use crate::tasks::Tasks;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::wire::{Message, Position};
+use crate::withdrawals::Withdrawals;
 use crate::{Config, DiskState, Output, Request, TaskState, TaskView};
 
 /// One node's part in the team's claims.
@@ -70,6 +71,7 @@ pub struct Claims {
     pub(crate) witness: Witness,
     pub(crate) calls: Calls,
     pub(crate) endings: Endings,
+    pub(crate) withdrawals: Withdrawals,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
     /// The same as the disk had it.
@@ -135,6 +137,7 @@ impl Claims {
             witness: Witness::default(),
             calls: Calls::default(),
             endings: Endings::default(),
+            withdrawals: Withdrawals::default(),
             sent: None,
             sent_before: None,
             snapshot_wanted: false,
@@ -220,7 +223,8 @@ impl Claims {
             return self.now;
         }
         let call = self.calls.timers.first().map_or(Time::NEVER, |(at, _)| *at);
-        call.min(self.snapshot_at())
+        let deadline = self.calls.deadlines.first().map_or(Time::NEVER, |(at, _)| *at);
+        call.min(deadline).min(self.snapshot_at())
     }
 
     /// The next thing to do.

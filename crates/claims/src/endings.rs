@@ -76,6 +76,7 @@ impl Claims {
         let held = self.tasks.iter().filter(|(task, register)| {
             [register.chosen_value(), register.accepted_value()].iter().all(|it| it.grant_of(me).is_some())
                 && !self.endings.has(task)
+                && !self.may_withdraw(task, &register.chosen_value())
         });
         self.knows_own_grants().then(|| held.map(|(task, _)| self.view(task)).collect())
     }
@@ -91,21 +92,29 @@ impl Claims {
         !is_behind && !self.has_copy() && !self.retired.contains(self.config.me) && self.role() != Role::Relay
     }
 
-    /// Queues the saved endings, while there are no other jobs.
+    /// Queues the saved withdrawals and endings, while there are no other jobs.
     pub(crate) fn resume_endings(&mut self) {
+        for (task, &withdrawal) in &self.withdrawals.open {
+            self.calls.push(task.clone(), Job::new(Goal::Withdraw(withdrawal), None));
+        }
         for (task, &ending) in &self.endings.saved {
             self.calls.push(task.clone(), Job::new(Goal::End(ending), None));
         }
     }
 
-    /// Drops the endings that have no caller in this boot.
+    /// Drops the endings that have no caller in this boot, and the withdrawals of earlier ones.
     pub(crate) fn drop_inherited_endings(&mut self) {
         #[cfg(test)]
         if self.mistake == Some(Mistake::KeepInheritedEndings) {
             return;
         }
         for (task, queue) in &mut self.calls.jobs {
-            if let Some(job) = queue.front_mut().filter(|job| matches!(job.goal, Goal::End(_))) {
+            for job in queue {
+                match job.goal {
+                    Goal::End(_) => {}
+                    Goal::Withdraw(it) if it.boot != self.config.boot => self.withdrawals.remove(task),
+                    _ => continue,
+                }
                 *job = Job::new(Goal::Confirm, None);
                 self.calls.stirred.insert(task.clone());
                 self.endings.stir(task);
@@ -155,6 +164,7 @@ impl Claims {
     /// For each job of a task, how it would end the present grant.
     fn endings_of(&self, task: &str) -> impl Iterator<Item = Option<Ending>> {
         let value = self.tasks.get(task).chosen_value();
+        let is_final = !self.may_withdraw(task, &value);
         self.jobs_of(task).map(move |job| {
             let ending = match job.goal {
                 Goal::Release | Goal::Complete => Ending {
@@ -166,7 +176,7 @@ impl Claims {
                 Goal::End(ending) => ending,
                 _ => return None,
             };
-            ending.ends(self.config.me, &value).then_some(ending)
+            (is_final && ending.ends(self.config.me, &value)).then_some(ending)
         })
     }
 
@@ -179,8 +189,10 @@ impl Claims {
     pub(crate) fn plant_mistake(&mut self, mistake: Option<Mistake>) {
         self.mistake = mistake;
         for job in self.calls.jobs.values_mut().flatten() {
-            if let Goal::End(ending) = &mut job.goal {
-                ending.mistake = mistake;
+            match &mut job.goal {
+                Goal::End(ending) => ending.mistake = mistake,
+                Goal::Withdraw(withdrawal) => withdrawal.mistake = mistake,
+                _ => {}
             }
         }
     }

@@ -202,6 +202,7 @@ impl Claims {
         self.tasks.save(&mut self.outputs);
         // A disk that has a boot or a generation has also drawn the consequences for its grants.
         self.save_endings();
+        self.withdrawals.save(&mut self.outputs);
         self.shared_fences.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
         self.capacities.save(&mut self.outputs);

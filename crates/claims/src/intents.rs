@@ -67,7 +67,7 @@ impl Claims {
                 && promises.voters(&self.peers).len() + 1 >= self.roster.majority()
                 && register.accepted_value() == Value::free(fence)
             {
-                let value = register.accepted_value().granted_to(ballot.node);
+                let value = register.accepted_value().granted_by(ballot);
                 self.learn(&task, &Fact::Accepted(Proposal { ballot, value }));
                 self.tasks.mark_due(&task);
                 self.intents.counts.remove(&task);

@@ -11,6 +11,7 @@ use crate::register::{Ballot, Proposal, Register};
 use crate::roster::Roster;
 use crate::value::{Ender, Owner, Value};
 use crate::wire::Fact;
+use crate::withdrawals::Withdrawal;
 use crate::{Config, Outcome, Revocation};
 
 /// Added to each round trip that a node grants a rival. With it, one wait outlasts a round on a connected mesh.
@@ -23,6 +24,8 @@ pub enum Goal {
     Complete,
     /// Carry out a saved release or completion, whose call has ended.
     End(Ending),
+    /// End any grant of a claim that has been given up.
+    Withdraw(Withdrawal),
     /// Find out for certain whether the task is this node's.
     Confirm,
     Revoke(Revocation),
@@ -100,6 +103,8 @@ pub struct Job {
     pub has_proposed: bool,
     /// The grant that one of its rounds proposed to take away. It takes away no later one.
     taken: Option<Value>,
+    /// The rounds that it has started.
+    rounds: Option<Withdrawal>,
 }
 
 impl Job {
@@ -116,6 +121,7 @@ impl Job {
             held: None,
             has_proposed: false,
             taken: None,
+            rounds: None,
         }
     }
 
@@ -131,6 +137,7 @@ impl Job {
             held: self.held,
             has_proposed: self.has_proposed,
             taken: self.taken.take(),
+            rounds: self.rounds,
             ..Self::new(self.goal, self.call)
         };
     }
@@ -175,6 +182,11 @@ impl Job {
             && matches!(self.goal, Goal::Release | Goal::Complete | Goal::End(_) | Goal::Revoke(_))
     }
 
+    /// For a claim that may have made a grant: what would end that.
+    pub fn withdrawal(&self) -> Option<Withdrawal> {
+        self.rounds.filter(|_| self.has_proposed)
+    }
+
     pub fn step(&mut self, register: &Register, context: &mut Context) -> Step {
         if let Some(step) = self.drive_round(register, context) {
             return step;
@@ -192,7 +204,10 @@ impl Job {
         {
             return self.outcome(&value, context).map_or(Step::Wait(Time::NEVER), Step::Finish);
         }
-        let rival = register.open_ballot().filter(|&ballot| !context.peers.abandoned(ballot));
+        // A round that this boot has given up is overtaken at once, so that teammates who hear of both never vote for it.
+        let is_rival =
+            |&ballot: &Ballot| !context.peers.abandoned(ballot) && ballot.boot != context.config.boot;
+        let rival = register.open_ballot().filter(is_rival);
         if rival.is_none() {
             self.patience = None;
             if wants_change || register.open_ballot().is_some() {
@@ -222,6 +237,7 @@ impl Job {
         self.least_ballot = self.least_ballot.and(Some(Some(ballot)));
         self.patience = None;
         self.rounds_started += 1;
+        self.rounds = Some(Withdrawal::through(self.rounds, ballot.boot, round));
         self.has_proposed |= intent.is_some();
         Step::Say(intent.map_or(Fact::Promised(ballot), |fence| Fact::Intent(ballot, fence)))
     }
@@ -288,9 +304,12 @@ impl Job {
     fn change(&self, value: &Value, context: &Context) -> Value {
         let me = context.config.me;
         let owned_by = |owner| value.owned_by(owner);
+        let round = self.round.as_ref().map_or(0, |round| round.ballot.round);
+        let granted = || value.granted_by(Ballot { round, node: me, boot: context.config.boot });
         let next = match (self.goal, &value.owner) {
-            (Goal::Claim, Owner::Nobody) => value.granted_to(me),
-            (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => value.granted_to(me),
+            (Goal::Claim, Owner::Nobody) => granted(),
+            (Goal::Claim, Owner::Holder(holder)) if context.retired.contains(*holder) => granted(),
+            (Goal::Withdraw(withdrawal), _) if withdrawal.ends(value) => owned_by(Owner::Nobody),
             (Goal::End(ending), _) if ending.ends(me, value) => {
                 owned_by(if ending.completes { Owner::Finisher(me) } else { Owner::Nobody })
             }

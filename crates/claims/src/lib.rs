@@ -20,6 +20,7 @@ mod barrier;
 mod boots;
 mod calls;
 mod capacity;
+mod choices;
 mod claims;
 mod copies;
 mod endings;
@@ -43,7 +44,9 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 mod value;
+mod value_format;
 mod wire;
+mod withdrawals;
 
 pub use api::{
     Config, DiskState, Objection, Obstacle, Outcome, Output, Pending, Request, Revocation, TaskState,

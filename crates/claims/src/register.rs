@@ -4,6 +4,7 @@ use rille_types::{BootId, NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::value::Value;
+use crate::value_format::ProposalFormat;
 use crate::wire::Fact;
 
 /// Orders the attempts to change a task. The boot keeps it unique when a disk forgets earlier attempts.
@@ -30,6 +31,7 @@ impl Ballot {
 
 /// A ballot and the only value that it ever carries.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "ProposalFormat", into = "ProposalFormat")]
 pub struct Proposal {
     pub ballot: Ballot,
     pub value: Value,

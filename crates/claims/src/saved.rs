@@ -41,6 +41,8 @@ pub enum Key {
     Ending(String),
     /// The fencing numbers that a copy may have, of the tasks that have yet to be renewed.
     SharedFences,
+    /// The rounds of a claim that has been given up, until a majority has that.
+    Withdrawal(String),
 }
 
 impl Key {
@@ -67,9 +69,9 @@ impl Claims {
         if let Key::Retirement(node) = decode(key)? { Some(node) } else { None }
     }
 
-    /// The task whose release or completion an entry is, if it is one. The host should make that durable at once.
+    /// The task whose release, completion or withdrawal an entry is, if it is one. The host should make that durable at once.
     pub fn ended_task(key: &[u8]) -> Option<String> {
-        if let Key::Ending(task) = decode(key)? { Some(task) } else { None }
+        if let Key::Ending(task) | Key::Withdrawal(task) = decode(key)? { Some(task) } else { None }
     }
 
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
@@ -107,6 +109,7 @@ impl Claims {
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
             Key::Ending(task) => self.endings.restore(task, decode(value)?),
+            Key::Withdrawal(task) => drop(self.withdrawals.open.insert(task, decode(value)?)),
             Key::SharedFences => self.shared_fences = decode(value)?,
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,

@@ -36,12 +36,12 @@ impl Claims {
                     Goal::Release => Request::Release(task.clone()),
                     Goal::Complete => Request::Complete(task.clone()),
                     Goal::End(ending) if ending.completes => Request::Complete(task.clone()),
-                    Goal::End(_) => Request::Release(task.clone()),
+                    Goal::End(_) | Goal::Withdraw(_) => Request::Release(task.clone()),
                     Goal::Revoke(terms) => Request::Revoke(task.clone(), terms),
                     Goal::Confirm | Goal::NextRoster => continue,
                 };
                 waits.push((request, self.explain_job(&queue[0])));
-                saved.push(is_saved);
+                saved.push(is_saved || matches!(job.goal, Goal::Withdraw(_)));
             }
         }
         for inventory in &self.calls.inventories {
@@ -49,7 +49,9 @@ impl Claims {
                 inventory.unconfirmed.iter().flatten().find_map(|task| self.calls.jobs.get(task)?.front());
             let wait =
                 job.map_or_else(|| self.explain_barrier(inventory.barrier), |job| self.explain_job(job));
-            waits.push((Request::Mine, wait));
+            let choice =
+                self.untried(inventory.call).map(|tasks| Request::ClaimAny(tasks.cloned().collect(), None));
+            waits.push((choice.unwrap_or(Request::Mine), wait));
         }
         let Calls { retirements, changes, .. } = &self.calls;
         waits.extend(

@@ -3,6 +3,7 @@
 use rille_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::register::Ballot;
 use crate::roster::Roster;
 
 /// How many revocations a task remembers. A call that more of them overtake cannot tell whether it has ended its grant.
@@ -18,23 +19,24 @@ pub enum Owner {
     Roster(Box<Roster>),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "(EncodedOwner, u64)", into = "(EncodedOwner, u64)")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Value {
     pub owner: Owner,
     /// It rises with each grant, and with each renewal.
     pub fence: u64,
     /// How far renewals have raised that during the present grant, or the completed one.
-    raised_by: u64,
+    pub raised_by: u64,
     /// The last grants that have been taken away, oldest first.
-    revocations: Vec<Revoked>,
+    pub revocations: Vec<Revoked>,
+    /// While it is held: the ballot that first proposed the grant. Up to 0.7.0 that was not noted.
+    pub made_by: Option<Ballot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Revoked {
-    first_fence: u64,
-    by: NodeId,
-    was_completed: bool,
+pub struct Revoked {
+    pub first_fence: u64,
+    pub by: NodeId,
+    pub was_completed: bool,
 }
 
 /// Who has ended a grant.
@@ -56,11 +58,12 @@ impl Value {
 
     pub fn owned_by(&self, owner: Owner) -> Self {
         let raised_by = if matches!(owner, Owner::Finisher(_)) { self.raised_by } else { 0 };
-        Self { owner, fence: self.fence, raised_by, revocations: self.revocations.clone() }
+        Self { owner, fence: self.fence, raised_by, revocations: self.revocations.clone(), made_by: None }
     }
 
-    pub fn granted_to(&self, node: NodeId) -> Self {
-        Self { fence: self.fence.saturating_add(1), ..self.owned_by(Owner::Holder(node)) }
+    pub fn granted_by(&self, ballot: Ballot) -> Self {
+        let held = self.owned_by(Owner::Holder(ballot.node));
+        Self { fence: self.fence.saturating_add(1), made_by: Some(ballot), ..held }
     }
 
     /// The same grant, with a fencing number above `fence`.
@@ -112,58 +115,5 @@ impl Value {
             Owner::Roster(roster) if roster.number > number => Some(roster),
             _ => None,
         }
-    }
-}
-
-/// A value takes the first of these that can hold it. Up to 0.6.0 there were four, and 0.7.0 had five.
-#[derive(Serialize, Deserialize)]
-enum EncodedOwner {
-    Nobody,
-    Holder(NodeId),
-    Finisher(NodeId),
-    Roster(Box<Roster>),
-    AfterRevocations(Vec<(u64, NodeId)>, Owner),
-    Full(u64, Vec<Revoked>, Owner),
-}
-
-impl From<Value> for (EncodedOwner, u64) {
-    fn from(Value { owner, fence, raised_by, revocations }: Value) -> Self {
-        let encoded = match owner {
-            owner if raised_by > 0 || revocations.iter().any(|it| it.was_completed) => {
-                EncodedOwner::Full(raised_by, revocations, owner)
-            }
-            owner if !revocations.is_empty() => EncodedOwner::AfterRevocations(
-                revocations.iter().map(|it| (it.first_fence, it.by)).collect(),
-                owner,
-            ),
-            Owner::Nobody => EncodedOwner::Nobody,
-            Owner::Holder(node) => EncodedOwner::Holder(node),
-            Owner::Finisher(node) => EncodedOwner::Finisher(node),
-            Owner::Roster(roster) => EncodedOwner::Roster(roster),
-        };
-        (encoded, fence)
-    }
-}
-
-impl From<(EncodedOwner, u64)> for Value {
-    fn from((encoded, fence): (EncodedOwner, u64)) -> Self {
-        let owner = match encoded {
-            EncodedOwner::AfterRevocations(revocations, owner) => {
-                let revoked = |(first_fence, by)| Revoked { first_fence, by, was_completed: false };
-                return Self {
-                    owner,
-                    revocations: revocations.into_iter().map(revoked).collect(),
-                    ..Self::free(fence)
-                };
-            }
-            EncodedOwner::Full(raised_by, revocations, owner) => {
-                return Self { owner, fence, raised_by, revocations };
-            }
-            EncodedOwner::Nobody => Owner::Nobody,
-            EncodedOwner::Holder(node) => Owner::Holder(node),
-            EncodedOwner::Finisher(node) => Owner::Finisher(node),
-            EncodedOwner::Roster(roster) => Owner::Roster(roster),
-        };
-        Self::free(fence).owned_by(owner)
     }
 }

@@ -6,15 +6,16 @@ use std::time::Duration;
 use tonic::Streaming;
 use tonic::transport::Channel;
 
-use crate::connection::{Connection, Repeat, receive, repeated};
+use crate::connection::{Connection, Repeat, check_size, receive, repeated};
 use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
-    self, ChangeTeamRequest, Empty, Newcomer, PendingClaim, RetireRequest, RevokeRequest, TaskRequest, Tasks,
+    self, ChangeTeamRequest, ClaimAnyRequest, Empty, Newcomer, PendingClaim, RetireRequest, RevokeRequest,
+    TaskRequest, Tasks,
 };
 use crate::{Client, Error, Result, Task, clock};
 
-/// A majority's answer to a claim, a release or a completion.
+/// The answer to a claim, a release or a completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "a claim may have been refused"]
 pub enum Outcome {
@@ -37,6 +38,8 @@ pub enum Outcome {
     Done,
     /// This node does not hold the task that it tried to release or complete.
     NotHolder,
+    /// The time of [`Client::claim_within`] is up, or the node is stopping. It ends any grant that the call has made or yet makes.
+    GivenUp,
 }
 
 impl TryFrom<proto::Outcome> for Outcome {
@@ -49,9 +52,29 @@ impl TryFrom<proto::Outcome> for Outcome {
             Kind::AlreadyCompleted => Ok(Self::AlreadyCompleted { by: outcome.node }),
             Kind::Done => Ok(Self::Done),
             Kind::NotHolder => Ok(Self::NotHolder),
-            Kind::Unspecified | Kind::Revoked | Kind::Saved => Err(Error::BadAnswer("known outcome")),
+            Kind::GivenUp => Ok(Self::GivenUp),
+            Kind::Unspecified | Kind::Revoked | Kind::Saved | Kind::NoneFree => {
+                Err(Error::BadAnswer("known outcome"))
+            }
         }
     }
+}
+
+/// The answer to [`Client::claim_any`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "no task may have been granted"]
+pub enum Choice {
+    /// This task is this node's.
+    Picked {
+        /// Its name.
+        task: String,
+        /// Higher than that of every earlier grant of the task.
+        fence: u64,
+    },
+    /// Each task was another node's, or completed, at some moment during the call.
+    NoneFree,
+    /// As [`Outcome::GivenUp`].
+    GivenUp,
 }
 
 /// The answer to a release or a completion that does not wait.
@@ -135,6 +158,38 @@ impl Client {
         repeated(|repeat| self.ask_in_order(repeat, claim), is_final).await?.try_into()
     }
 
+    /// The same, but the node gives the claim up after `within`, or if the call is cancelled before the answer is on its way.
+    ///
+    /// A crash of the node is [`Error::OutcomeUnknown`], and withdraws nothing: [`held`](Self::held) lists any grant.
+    pub async fn claim_within(&self, task: &str, within: Duration) -> Result<Outcome> {
+        let claim = |mut node: Node, called_us| async move {
+            node.claim(TaskRequest { within_us: Some(micros(within)), ..named(task, called_us, false) }).await
+        };
+        self.ask_in_order(Repeat::Never, claim).await?.try_into()
+    }
+
+    /// Takes the first of `tasks` that is free, and no other. If this node holds one of them already, that is the answer, so the
+    /// call is safe to repeat. It is given up like a [`claim_within`](Self::claim_within).
+    pub async fn claim_any(
+        &self,
+        tasks: impl IntoIterator<Item: Into<String>>,
+        within: Option<Duration>,
+    ) -> Result<Choice> {
+        let tasks = tasks.into_iter().map(Into::into).collect();
+        let request = &ClaimAnyRequest { tasks, called_us: None, within_us: within.map(micros) };
+        check_size(request)?;
+        let claim = |mut node: Node, called_us| async move {
+            node.claim_any(ClaimAnyRequest { called_us, ..request.clone() }).await
+        };
+        let outcome = self.ask_in_order(Repeat::Never, claim).await?;
+        match outcome.kind() {
+            Kind::Granted => Ok(Choice::Picked { task: outcome.task, fence: outcome.fence }),
+            Kind::NoneFree => Ok(Choice::NoneFree),
+            Kind::GivenUp => Ok(Choice::GivenUp),
+            _ => Err(Error::BadAnswer("known outcome")),
+        }
+    }
+
     /// Gives a task back. If [`held`](Self::held) lists it, the node saves the request, and goes on with it after a restart.
     ///
     /// After [`Error::OutcomeUnknown`], ask again: [`Outcome::NotHolder`] then means that the first call may have worked.
@@ -194,9 +249,7 @@ impl Client {
             Kind::Done => Ok(RevokeOutcome::WasFree),
             Kind::Refused => Ok(RevokeOutcome::Refused { holder: outcome.node }),
             Kind::AlreadyCompleted => Ok(RevokeOutcome::AlreadyCompleted { by: outcome.node }),
-            Kind::Unspecified | Kind::Granted | Kind::NotHolder | Kind::Saved => {
-                Err(Error::BadAnswer("known outcome"))
-            }
+            _ => Err(Error::BadAnswer("known outcome")),
         }
     }
 
@@ -290,7 +343,11 @@ impl Client {
 type Node = NodeClient<Channel>;
 
 fn named(task: &str, called_us: Option<u64>, no_wait: bool) -> TaskRequest {
-    TaskRequest { task: task.into(), called_us, no_wait }
+    TaskRequest { task: task.into(), called_us, no_wait, within_us: None }
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 async fn open_watch(connection: &Connection) -> Result<Streaming<Tasks>> {

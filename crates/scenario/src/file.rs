@@ -304,6 +304,9 @@ pub struct ClaimsTable {
     pub hold: DurationText,
     #[serde(default)]
     pub complete: f64,
+    pub within: Option<DurationText>,
+    #[serde(default)]
+    pub fallbacks: usize,
 }
 
 #[derive(Deserialize)]

@@ -283,6 +283,10 @@ pub struct ClaimLoad {
     pub hold: Duration,
     /// The share of grants that end in completion, not release.
     pub complete: f64,
+    /// When a claim is given up.
+    pub within: Option<Duration>,
+    /// How many further tasks a claim names, of which any will do.
+    pub fallbacks: usize,
 }
 
 /// A `[[fault]]` entry.

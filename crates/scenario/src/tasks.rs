@@ -17,6 +17,10 @@ pub struct TaskKeeper {
     tasks: BTreeMap<String, Task>,
     /// After a wipe, the question which tasks are this node's. No other call is made until it has an answer.
     asking: Option<Call>,
+    /// The same question after a claim has been given up, beside other calls. An earlier try that was cut off may have been granted.
+    audit: Option<Call>,
+    /// The claim of any of several tasks. Its `task` and `fallbacks` get no other call.
+    choice: Option<(PlannedClaim, Call)>,
     /// What this node's operator has asked for.
     orders: Vec<(Request, Call)>,
     /// How long to keep the tasks that the answer names.
@@ -34,6 +38,7 @@ struct Task {
     stage: Stage,
     hold: Duration,
     complete: bool,
+    within: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,7 +49,17 @@ enum Stage {
     Releasing,
 }
 
+impl PlannedClaim {
+    fn tasks(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.task).chain(&self.fallbacks)
+    }
+}
+
 impl Task {
+    fn held(now: Time, hold: Duration, complete: bool) -> Self {
+        Self { stage: Stage::Held(now + hold), hold, complete, within: None }
+    }
+
     fn due(&self) -> Time {
         match self.stage {
             Stage::Claiming(Call::Due) => Time::ZERO,
@@ -62,15 +77,35 @@ impl TaskKeeper {
         Self {
             tasks: BTreeMap::new(),
             asking: None,
+            audit: None,
+            choice: None,
             orders: Vec::new(),
             inherited_hold: holds.max().unwrap_or_default(),
         }
     }
 
     /// Takes up a planned claim, unless the task is already held or asked for.
-    pub fn claim(&mut self, claim: PlannedClaim) {
-        let task = Task { stage: Stage::Claiming(Call::Due), hold: claim.hold, complete: claim.complete };
-        self.tasks.entry(claim.task).or_insert(task);
+    pub fn claim(&mut self, mut claim: PlannedClaim) {
+        claim.fallbacks.retain(|task| !self.has(task));
+        if self.has(&claim.task) {
+            return;
+        }
+        if claim.fallbacks.is_empty() || self.choice.is_some() {
+            let PlannedClaim { task, hold, complete, within, .. } = claim;
+            self.tasks.insert(task, Task { stage: Stage::Claiming(Call::Due), hold, complete, within });
+        } else {
+            self.choice = Some((claim, Call::Due));
+        }
+    }
+
+    fn has(&self, task: &str) -> bool {
+        self.tasks.contains_key(task)
+            || self.choice.iter().any(|(claim, _)| claim.tasks().any(|it| it == task))
+    }
+
+    /// Whether it has yet to hear which tasks it had before a wipe.
+    pub fn is_wiped(&self) -> bool {
+        self.asking.is_some()
     }
 
     /// Asks the team to retire a dead node.
@@ -94,11 +129,22 @@ impl TaskKeeper {
             *call = Call::Open;
             return Some(request.clone());
         }
+        if let Some(call @ Call::Due) = &mut self.audit {
+            *call = Call::Open;
+            return Some(Request::Mine);
+        }
+        if let Some((claim, call @ Call::Due)) = &mut self.choice {
+            *call = Call::Open;
+            return Some(Request::ClaimAny(claim.tasks().cloned().collect(), claim.within));
+        }
         let (name, task) = self.tasks.iter_mut().find(|(_, task)| task.due() <= now)?;
         let name = name.clone();
         if let Stage::Claiming(call) = &mut task.stage {
             *call = Call::Open;
-            return Some(Request::Claim(name));
+            return Some(match task.within {
+                Some(within) => Request::ClaimWithin(name, within),
+                None => Request::Claim(name),
+            });
         }
         task.stage = Stage::Releasing;
         Some(if task.complete { Request::Complete(name) } else { Request::Release(name) })
@@ -109,29 +155,53 @@ impl TaskKeeper {
         match self.asking {
             Some(Call::Due) => Time::ZERO,
             Some(Call::Open) => Time::NEVER,
-            None if self.orders.iter().any(|(_, call)| *call == Call::Due) => Time::ZERO,
+            None if self.other_calls().any(|call| call == Call::Due) => Time::ZERO,
             None => self.tasks.values().map(Task::due).min().unwrap_or(Time::NEVER),
         }
     }
 
+    fn other_calls(&self) -> impl Iterator<Item = Call> {
+        self.orders
+            .iter()
+            .map(|(_, call)| *call)
+            .chain(self.audit)
+            .chain(self.choice.as_ref().map(|(_, call)| *call))
+    }
+
     /// Takes the answer to a call.
     pub fn answered(&mut self, now: Time, request: &Request, outcome: &Outcome) {
+        if *outcome == Outcome::GivenUp {
+            self.audit.get_or_insert(Call::Due);
+        }
         match (request, outcome) {
-            (Request::Claim(name), Outcome::Granted { .. }) => {
+            (Request::Claim(name) | Request::ClaimWithin(name, _), Outcome::Granted { .. }) => {
                 if let Some(task) = self.tasks.get_mut(name) {
                     task.stage = Stage::Held(now + task.hold);
                 }
             }
-            (Request::Claim(name) | Request::Release(name) | Request::Complete(name), _) => {
+            (Request::ClaimAny(..), _) => {
+                if let (Some((claim, _)), Outcome::Picked { task, .. }) = (self.choice.take(), outcome) {
+                    self.tasks.insert(task.clone(), Task::held(now, claim.hold, claim.complete));
+                }
+            }
+            (
+                Request::Claim(name)
+                | Request::ClaimWithin(name, _)
+                | Request::Release(name)
+                | Request::Complete(name),
+                _,
+            ) => {
                 self.tasks.remove(name);
             }
             (Request::Mine, _) => {
-                self.asking = None;
+                let was_wiped = self.asking.take().is_some();
+                self.audit = None;
                 let Outcome::Mine(held) = outcome else { return };
-                let hold = self.inherited_hold;
                 for (name, _) in held {
-                    self.tasks
-                        .insert(name.clone(), Task { stage: Stage::Held(now + hold), hold, complete: false });
+                    self.choice.take_if(|(claim, _)| was_wiped && claim.tasks().any(|task| task == name));
+                    if was_wiped || !self.has(name) {
+                        self.tasks.insert(name.clone(), Task::held(now, self.inherited_hold, false));
+                    }
                 }
             }
             (Request::Retire(_) | Request::Revoke(..) | Request::Change(_), _) => {
@@ -143,7 +213,9 @@ impl TaskKeeper {
     /// The node's boot has ended, and the open calls with it. They are made again.
     pub fn disconnected(&mut self) {
         self.asking = self.asking.map(|_| Call::Due);
+        self.audit = self.audit.map(|_| Call::Due);
         self.orders.iter_mut().for_each(|(_, call)| *call = Call::Due);
+        self.choice.iter_mut().for_each(|(_, call)| *call = Call::Due);
         for task in self.tasks.values_mut() {
             task.stage = match task.stage {
                 Stage::Claiming(_) => Stage::Claiming(Call::Due),
@@ -156,12 +228,12 @@ impl TaskKeeper {
     /// The application forgets everything, and asks which tasks are its own.
     pub fn wiped(&mut self) {
         self.tasks.clear();
-        self.asking = Some(Call::Due);
+        (self.asking, self.audit, self.choice) = (Some(Call::Due), None, None);
     }
 
     /// Whether no call is open or waits to be made. Tasks may still be held.
     pub fn is_idle(&self, now: Time) -> bool {
         let resting = |task: &Task| matches!(task.stage, Stage::Held(until) if until > now);
-        self.asking.is_none() && self.orders.is_empty() && self.tasks.values().all(resting)
+        self.asking.is_none() && self.other_calls().next().is_none() && self.tasks.values().all(resting)
     }
 }

@@ -12,7 +12,7 @@ use rille_content::Source;
 use rille_types::{NodeId, Policy, Time, TypeId};
 
 use crate::random::{Zipf, exponential};
-use crate::{Load, Scenario};
+use crate::{ClaimLoad, Load, Scenario};
 
 /// Random payloads of this length do not repeat.
 const UNIQUE_BYTES: usize = 8;
@@ -62,6 +62,10 @@ pub struct PlannedClaim {
     pub hold: Duration,
     /// Whether to complete it then, rather than release it.
     pub complete: bool,
+    /// When to give it up.
+    pub within: Option<Duration>,
+    /// Further tasks, of which any will do.
+    pub fallbacks: Vec<String>,
 }
 
 impl Scenario {
@@ -100,12 +104,14 @@ impl Scenario {
             let times =
                 arrivals(self.rng("claim arrivals", number), load.every, false, Time::ZERO..self.end());
             let (tasks, mut rng) = (Zipf::new(load.tasks, load.zipf), self.rng("claims", number));
-            let (hold, complete) = (load.hold, load.complete);
+            let ClaimLoad { hold, complete, within, fallbacks, .. } = *load;
             while_awake(times, awake.clone()).map(move |at| PlannedClaim {
                 at,
                 task: format!("task-{}", tasks.draw(&mut rng)),
                 hold,
                 complete: rng.random_bool(complete),
+                within,
+                fallbacks: (0..fallbacks).map(|_| format!("task-{}", tasks.draw(&mut rng))).collect(),
             })
         });
         merge(streams, |claim| claim.at)

@@ -101,8 +101,14 @@ fn the_seed_alone_decides_the_plan() {
 fn the_application_repeats_cut_off_calls_and_asks_after_a_wipe() {
     let scenario =
         pair("duration = \"1m\"\nclaims = [{ nodes = [\"a\"], every = \"1s\", tasks = 1, hold = \"5s\" }]");
-    let planned =
-        PlannedClaim { at: Time::ZERO, task: "t".into(), hold: Duration::from_secs(5), complete: false };
+    let planned = PlannedClaim {
+        at: Time::ZERO,
+        task: "t".into(),
+        hold: Duration::from_secs(5),
+        complete: false,
+        within: None,
+        fallbacks: Vec::new(),
+    };
     let (claim, release) = (Request::Claim("t".into()), Request::Release("t".into()));
     let mut keeper = TaskKeeper::new(&scenario, A);
     keeper.claim(planned.clone());

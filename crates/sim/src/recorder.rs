@@ -74,6 +74,8 @@ pub enum Path {
     ClaimCutOff,
     ClaimGranted,
     ClaimRefused,
+    ClaimGivenUp,
+    FallbackGranted,
     ClaimOfCompletedTask,
     TaskRegainedAfterWipe,
     NodeRetired,

@@ -174,6 +174,7 @@ class Client:
     remove_file = _block(AsyncClient.remove_file)
     transfers = _block(AsyncClient.transfers)
     claim = _block(AsyncClient.claim)
+    claim_any = _block(AsyncClient.claim_any)
     release = _block(AsyncClient.release)
     complete = _block(AsyncClient.complete)
     held = _block(AsyncClient.held)

@@ -26,7 +26,18 @@ from ._records import (
 )
 from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
-from ._tasks import Outcome, RevokeOutcome, Task, explained, outcome_from, revoke_outcome_from, tasks_from
+from ._tasks import (
+    Choice,
+    Outcome,
+    RevokeOutcome,
+    Task,
+    choice_from,
+    explained,
+    outcome_from,
+    revoke_outcome_from,
+    tasks_from,
+    within_us,
+)
 from ._transport import AsyncioTransport, Transport
 from ._wants import AsyncWant
 from ._writes import Payload, Write, now_us
@@ -243,12 +254,32 @@ class AsyncClient:
         """Every file that the node sends or is a recipient of, oldest first."""
         return list((await self._connection.call("ListTransfers", proto.Empty(), proto.Transfers)).transfers)
 
-    async def claim(self, task: str, *, timeout: float | None = None) -> Outcome:
-        """Takes a task, once a majority agrees. A timeout does not withdraw the claim: ask again."""
-        claim = partial(self._ask, "Claim", proto.TaskRequest(task=task))
+    async def claim(self, task: str, *, within: float | None = None, timeout: float | None = None) -> Outcome:
+        """Takes a task, once a majority agrees. A timeout alone does not withdraw the claim: ask again.
+
+        With `within`, the node gives the claim up after so many seconds. So it does if the call is cancelled
+        or times out before the answer is on its way. A crash of the node raises `OutcomeUnknown`, and
+        withdraws nothing: `held` lists any grant.
+        """
+        request = proto.TaskRequest(task=task, within_us=within_us(within))
+        if within is not None:
+            return outcome_from(await self._ask("Claim", request, timeout, once=True))
+        claim = partial(self._ask, "Claim", request)
         # A grant to a retired node counts for nothing.
         answer = repeated(claim, timeout, Retired)
         return outcome_from(await explained(self._connection, "claim", task, answer))
+
+    async def claim_any(
+        self, tasks: Iterable[str], *, within: float | None = None, timeout: float | None = None
+    ) -> Choice:
+        """Takes the first of `tasks` that is free, and no other. It is given up like a `claim` with `within`.
+
+        If this node holds one of them already, that is the answer, so the call is safe to repeat.
+        """
+        if isinstance(tasks, str):
+            raise TypeError("`tasks` is a list of names, not one str")
+        request = proto.ClaimAnyRequest(tasks=list(tasks), within_us=within_us(within))
+        return choice_from(await self._ask("ClaimAny", request, timeout, once=True))
 
     async def release(self, task: str, *, wait: bool = True, timeout: float | None = None) -> Outcome:
         """Gives a task back. After `OutcomeUnknown` or a timeout, `NotHolder` may mean that it worked.
@@ -409,7 +440,7 @@ class AsyncClient:
     async def _ask(
         self,
         method: str,
-        request: proto.TaskRequest | proto.RevokeRequest,
+        request: proto.TaskRequest | proto.ClaimAnyRequest | proto.RevokeRequest,
         timeout: float | None,
         *,
         once: bool,

@@ -1,5 +1,6 @@
 """Tasks, and the answers to claims on them. An answer is true if the request worked."""
 
+import math
 from collections.abc import Awaitable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from ._errors import Error
 
 # The seconds that a call whose time is up waits for its node to say why. The node may be frozen.
 _REASON = 0.2
+_UNKNOWN = "the node's answer has no known outcome; is it of another version?"
 
 T = TypeVar("T")
 
@@ -40,6 +42,14 @@ class Task:
 class Granted:
     """The task is this node's. `fence` is higher than that of every earlier grant of the task."""
 
+    fence: int
+
+
+@dataclass(frozen=True)
+class Picked:
+    """This one of the tasks of `claim_any` is this node's. `fence` is as in `Granted`."""
+
+    task: str
     fence: int
 
 
@@ -85,7 +95,18 @@ class NotHolder(_No):
     """This node does not hold the task that it tried to release or complete."""
 
 
-Outcome = Granted | Done | Saved | Refused | AlreadyCompleted | NotHolder
+@dataclass(frozen=True)
+class NoneFree(_No):
+    """Each task of `claim_any` was another node's, or completed, at some moment during the call."""
+
+
+@dataclass(frozen=True)
+class GivenUp(_No):
+    """The claim's time is up, or the node is stopping. The node ends any grant that the call makes."""
+
+
+Outcome = Granted | Done | Saved | Refused | AlreadyCompleted | NotHolder | GivenUp
+Choice = Picked | NoneFree | GivenUp
 RevokeOutcome = Revoked | Outcome
 
 
@@ -107,7 +128,27 @@ def outcome_from(message: proto.Outcome) -> Outcome:
             return Saved()
         case proto.Outcome.KIND_NOT_HOLDER:
             return NotHolder()
-    raise Error("the node's answer has no known outcome; is it of another version?")
+        case proto.Outcome.KIND_GIVEN_UP:
+            return GivenUp()
+    raise Error(_UNKNOWN)
+
+
+def choice_from(message: proto.Outcome) -> Choice:
+    match message.kind:
+        case proto.Outcome.KIND_GRANTED:
+            return Picked(message.task, message.fence)
+        case proto.Outcome.KIND_NONE_FREE:
+            return NoneFree()
+        case proto.Outcome.KIND_GIVEN_UP:
+            return GivenUp()
+    raise Error(_UNKNOWN)
+
+
+def within_us(within: float | None) -> int | None:
+    """A time that has passed counts as 0."""
+    if within is not None and math.isnan(within):
+        raise ValueError("`within` is a number of seconds, not nan")
+    return None if within is None else int(min(max(within, 0) * 1e6, 2**63))
 
 
 def revoke_outcome_from(message: proto.Outcome) -> RevokeOutcome:

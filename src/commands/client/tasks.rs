@@ -50,10 +50,7 @@ impl TaskArgs {
             let Some(outcome) = self.timeout.wait(call(&client, &self.task)).await? else {
                 return still_pending(&client, request, &self.task, self.output).await;
             };
-            let worked =
-                matches!(outcome, Ending::Saved | Ending::Answered(Outcome::Granted { .. } | Outcome::Done));
-            self.output.answer(&Answer { task: &self.task, outcome, done });
-            Ok(if worked { ExitCode::SUCCESS } else { NO.into() })
+            Ok(Answer { task: &self.task, outcome, done }.give(self.output))
         })
     }
 }
@@ -95,26 +92,41 @@ pub async fn explain(
     fate: Option<&str>,
 ) -> Result<ExitCode> {
     let claim = tokio::time::timeout(REASON_TIME, client.pending(request, subject)).await;
-    output.answer(&Pending { subject, claim: claim.ok().and_then(Result::ok).flatten(), fate });
+    output.answer(&Pending {
+        subject,
+        claim: claim.ok().and_then(Result::ok).flatten(),
+        fate,
+        is_cancelled: false,
+    });
     Ok(PENDING.into())
+}
+
+/// Says that a claim which ends with its call has timed out.
+pub fn cancelled(subject: &str, output: Output) -> ExitCode {
+    let fate =
+        "The claim is given up, unless its answer was on the way: `rille claims --held` then lists the task";
+    output.answer(&Pending { subject, claim: None, fate: Some(fate), is_cancelled: true });
+    PENDING.into()
 }
 
 struct Pending<'a> {
     subject: &'a str,
     claim: Option<PendingClaim>,
     fate: Option<&'a str>,
+    is_cancelled: bool,
 }
 
 impl Printable for Pending<'_> {
     fn text(&self) -> String {
         let advice = "Repeat the command to learn how it went";
-        match &self.claim {
-            Some(claim) => safe(format_args!(
+        match (&self.claim, self.fate.filter(|_| self.is_cancelled)) {
+            (Some(claim), _) => safe(format_args!(
                 "pending: {}. {}. {advice}",
                 claim.cause(),
                 self.fate.unwrap_or(claim.fate())
             )),
-            None => {
+            (None, Some(fate)) => format!("no answer has come. {fate}"),
+            (None, None) => {
                 format!("pending: no answer has come, and the node may not have begun the request. {advice}")
             }
         }
@@ -127,10 +139,22 @@ impl Printable for Pending<'_> {
     }
 }
 
-struct Answer<'a> {
-    task: &'a str,
-    outcome: Ending,
-    done: &'static str,
+/// How a call about a task has ended. `done` is the word for one that worked.
+pub struct Answer<'a> {
+    pub task: &'a str,
+    pub outcome: Ending,
+    pub done: &'static str,
+}
+
+impl Answer<'_> {
+    /// Prints it, and returns the exit status.
+    pub fn give(self, output: Output) -> ExitCode {
+        output.answer(&self);
+        match self.outcome {
+            Ending::Saved | Ending::Answered(Outcome::Granted { .. } | Outcome::Done) => ExitCode::SUCCESS,
+            Ending::Answered(_) => NO.into(),
+        }
+    }
 }
 
 impl Printable for Answer<'_> {
@@ -145,6 +169,7 @@ impl Printable for Answer<'_> {
             Outcome::AlreadyCompleted { by } => format!("refused: {by} has completed {task}"),
             Outcome::Done => format!("{done} {task}"),
             Outcome::NotHolder => format!("refused: this node does not hold {task}"),
+            Outcome::GivenUp => format!("given up: no majority has granted {task} in time"),
         })
     }
 
@@ -159,6 +184,7 @@ impl Printable for Answer<'_> {
             }
             Outcome::Done => json!({"task": task, "outcome": done}),
             Outcome::NotHolder => json!({"task": task, "outcome": "not-holder"}),
+            Outcome::GivenUp => json!({"task": task, "outcome": "given-up"}),
         }
     }
 }

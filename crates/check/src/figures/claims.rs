@@ -42,7 +42,8 @@ pub fn count_claims(facts: &Facts, calls: &[Call], end: Time) -> ClaimTally {
     let mut tally = ClaimTally::default();
     // For each node and task: when a claim that was cut off was first made, and when it was cut off.
     let mut interrupted = FxHashMap::default();
-    for call in calls {
+    // Those that choose among tasks, or have been given up, say nothing about how long a claim takes.
+    for call in calls.iter().filter(|call| !call.is_part && call.outcome != Some(Outcome::GivenUp)) {
         let Request::Claim(task) = &call.request else { continue };
         let mut began = call.called;
         if let Some((first, cut_off)) = interrupted.remove(&(call.node, task)) {

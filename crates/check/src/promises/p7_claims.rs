@@ -4,8 +4,11 @@
 //! call to claim until the release is answered. Grants are judged against the first, refusals against the
 //! second. Refusals wait until the end of the run, when it is known which of the claims beside them won.
 //! A grant that an operator's call may take away is never certain, and is over once that call says so.
+//! A claim that is given up may have held its task, but its node never lists that.
+//! A claim of any of several tasks counts as a claim of each, of which at most one is won.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rille_claims::{Outcome, Request, Revocation};
 use rille_types::{NodeId, NodeSet, Time};
@@ -26,9 +29,19 @@ pub struct Call {
     held: Vec<String>,
     /// For a claim: how its task stood when it called.
     before: Standing,
+    /// It stands for one task of a [`Request::ClaimAny`], whose call it follows.
+    pub is_part: bool,
+    /// For a claim: it could be given up.
+    is_limited: bool,
 }
 
 impl Call {
+    /// Whether it is a claim that may have made a grant. One that was given up does not keep that.
+    fn may_have_won(&self) -> bool {
+        matches!(self.request, Request::Claim(_))
+            && matches!(self.outcome, None | Some(Outcome::Granted { .. } | Outcome::GivenUp))
+    }
+
     fn gives_up(&self) -> bool {
         matches!(self.request, Request::Release(_) | Request::Complete(_))
     }
@@ -111,6 +124,28 @@ pub struct Claims {
 
 impl Claims {
     pub fn called(&mut self, at: Time, name: u64, node: NodeId, request: Request) {
+        self.cut_off(at, name);
+        self.names.insert(name, self.calls.len());
+        self.open.insert(name, self.calls.len());
+        let is_limited = request.can_be_given_up();
+        match request {
+            Request::ClaimWithin(title, _) => self.add(at, node, Request::Claim(title)).is_limited = true,
+            request => {
+                let mut seen = BTreeSet::new();
+                let parts = request.tasks().iter().filter(|title| is_limited && seen.insert(*title));
+                let parts: Vec<_> = parts.cloned().map(Request::Claim).collect();
+                self.add(at, node, request).is_limited = is_limited;
+                parts.into_iter().for_each(|part| self.add(at, node, part).is_part = true);
+            }
+        }
+    }
+
+    /// The places of the parts of a call.
+    fn parts(&self, index: usize) -> Range<usize> {
+        index + 1..index + 1 + self.calls[index + 1..].iter().take_while(|call| call.is_part).count()
+    }
+
+    fn add(&mut self, at: Time, node: NodeId, request: Request) -> &mut Call {
         let holds = |task: &Task| task.holder.is_some_and(|grant| grant.node == node);
         let (mut held, mut before) = (Vec::new(), Standing::default());
         match &request {
@@ -130,16 +165,28 @@ impl Claims {
                 task.holder.take_if(|grant| terms.fence.is_none_or(|named| grant.fence == named));
                 task.standing.completed &= !terms.reopen;
             }
-            Request::Change(_) => {}
+            Request::Change(_) | Request::ClaimWithin(..) => {}
+            Request::ClaimAny(titles, _) => {
+                held.extend(titles.iter().filter(|title| self.tasks.get(*title).is_some_and(holds)).cloned())
+            }
             Request::Mine => {
                 held.extend(self.tasks.iter().filter(|(_, task)| holds(task)).map(|(title, _)| title.clone()))
             }
             Request::Retire(dead) => self.retire(*dead),
         }
-        self.cut_off(at, name);
-        self.names.insert(name, self.calls.len());
-        self.open.insert(name, self.calls.len());
-        self.calls.push(Call { node, request, called: at, ended: Time::NEVER, outcome: None, held, before });
+        let (ended, is_part, is_limited) = (Time::NEVER, false, false);
+        self.calls.push(Call {
+            node,
+            request,
+            called: at,
+            ended,
+            outcome: None,
+            held,
+            before,
+            is_part,
+            is_limited,
+        });
+        self.calls.last_mut().expect("it has been added")
     }
 
     pub fn retire(&mut self, node: NodeId) {
@@ -151,7 +198,7 @@ impl Claims {
 
     pub fn cut_off(&mut self, at: Time, name: u64) {
         if let Some(index) = self.open.remove(&name) {
-            self.calls[index].ended = at;
+            (index..self.parts(index).end).for_each(|index| self.calls[index].ended = at);
         }
     }
 
@@ -187,20 +234,24 @@ impl Claims {
         let call = &mut self.calls[index];
         (call.ended, call.outcome) = (at, Some(outcome.clone()));
         let (node, called) = (call.node, call.called);
-        let mut objections = Vec::new();
-        match (call.request.clone(), outcome) {
+        let (request, is_limited) = (call.request.clone(), call.is_limited);
+        let mut objections = self.answer_parts(facts, index);
+        match (request, outcome) {
+            (_, Outcome::GivenUp) if is_limited => {}
+            (Request::ClaimAny(..), Outcome::NoneFree) => {}
+            (Request::ClaimAny(titles, _), Outcome::Picked { task, .. }) if titles.contains(&task) => {}
             (Request::Claim(title), Outcome::Granted { fence }) => {
                 objections.extend(self.judge_grant(facts, index, &title, fence));
                 objections.extend(self.hold(facts, index, &title, fence));
             }
             (Request::Mine, Outcome::Mine(listed)) => {
                 for (title, fence) in &listed {
+                    objections.extend(self.judge_listing(facts, index, title));
                     objections.extend(self.hold(facts, index, title, *fence));
                 }
-                let still_held =
-                    |title: &&String| self.tasks[*title].holder.is_some_and(|grant| grant.node == node);
-                let held = self.calls[index].held.iter().filter(still_held);
-                let left_out = held.filter(|title| listed.iter().all(|(listed, _)| listed != *title));
+                let left_out = self
+                    .held_throughout(index)
+                    .filter(|title| listed.iter().all(|(listed, _)| listed != *title));
                 objections.extend(
                     left_out.map(|title| format!("holds {title:?}, which its list of tasks left out")),
                 );
@@ -271,6 +322,73 @@ impl Claims {
         }
         objections.into_iter().for_each(|evidence| violations.add(Promise::P7, at, node, || evidence));
         None
+    }
+
+    /// The tasks that a call is about and that its node has held for certain all the while.
+    fn held_throughout(&self, index: usize) -> impl Iterator<Item = &String> {
+        let Call { node, called, ref held, .. } = self.calls[index];
+        held.iter().filter(move |title| {
+            let has_ended = |call: &Call| match call.request {
+                Request::Revoke(..) => call.called >= called,
+                _ => call.node == node && call.gives_up() && call.called >= called,
+            };
+            self.tasks[*title].holder.is_some_and(|grant| grant.node == node)
+                && !self.calls_of(title).any(has_ended)
+        })
+    }
+
+    /// The claims but `claim` by which its node may have held a task since then.
+    fn other_claims(&self, facts: &Facts, title: &str, claim: &Call) -> impl Iterator<Item = &Call> {
+        let holds = self.possible_holds(facts, title, claim.node);
+        holds
+            .filter(move |(other, until)| *until >= claim.called && !std::ptr::eq(*other, claim))
+            .map(|(other, _)| other)
+    }
+
+    /// What is wrong with a list of tasks that has one which the node has not been left with. A disk fault may lose a withdrawal.
+    fn judge_listing(&self, facts: &Facts, index: usize, title: &str) -> Option<String> {
+        let list = &self.calls[index];
+        let is_faulty =
+            facts.world.last_loss(list.node).or(facts.world.last(list.node, NodeChange::Damage)).is_some();
+        let has_right = self
+            .other_claims(facts, title, list)
+            .any(|claim| is_faulty || claim.outcome != Some(Outcome::GivenUp));
+        let has_none = |claim: &Call| {
+            claim.node == list.node && (claim.is_part || claim.outcome == Some(Outcome::GivenUp))
+        };
+        (!has_right && self.calls_of(title).any(has_none))
+            .then(|| format!("is left with {title:?}, whose claim was given up or got another task"))
+    }
+
+    /// Passes the answer to a claim of any task on to its parts. Returns what is wrong with it.
+    fn answer_parts(&mut self, facts: &Facts, index: usize) -> Vec<String> {
+        let (Call { ended, outcome, .. }, mut objections) = (&self.calls[index], Vec::new());
+        let (ended, outcome) = (*ended, outcome.clone());
+        let mut is_new = matches!(outcome, Some(Outcome::Picked { .. } | Outcome::NoneFree));
+        for part in self.parts(index) {
+            let title = self.calls[part].request.tasks()[0].clone();
+            (self.calls[part].ended, self.calls[part].outcome) = match &outcome {
+                Some(Outcome::Picked { task, fence }) if *task == title => {
+                    (ended, Some(Outcome::Granted { fence: *fence }))
+                }
+                Some(Outcome::Picked { .. }) => (ended, Some(Outcome::NotHolder)),
+                other => (ended, other.clone()),
+            };
+            if let Some(Outcome::Granted { fence }) = self.calls[part].outcome {
+                objections.extend(self.judge_grant(facts, part, &title, fence));
+                objections.extend(self.hold(facts, part, &title, fence));
+                is_new = self.other_claims(facts, &title, &self.calls[part]).next().is_none();
+                // The tasks before a new grant have been found not to be free.
+                (index + 1..part)
+                    .filter(|_| is_new)
+                    .for_each(|it| self.calls[it].outcome = Some(Outcome::NoneFree));
+            }
+        }
+        let passed_over = self.held_throughout(index).filter(|_| is_new);
+        objections.extend(
+            passed_over.map(|title| format!("holds {title:?}, which its claim of any task passed over")),
+        );
+        objections
     }
 
     /// How many other calls may have taken a grant of the task away during the call `index`.
@@ -345,7 +463,7 @@ impl Claims {
             ));
         }
         let holds = self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called);
-        let since = holds.map(|(from, _)| from).min().unwrap_or(called);
+        let since = holds.map(|(claim, _)| claim.called).min().unwrap_or(called);
         let giving_up = own_calls().any(|call| call.gives_up() && call.ended > called)
             || self.calls_of(title).any(|call| call.may_revoke(fence) && call.ended >= since);
         let task = self.tasks.get_mut(title).expect("it has calls");
@@ -361,18 +479,17 @@ impl Claims {
         Some(format!("was granted {title:?}, which {holder} has held since {since:.3} s"))
     }
 
-    /// The stretches in which `node` may have held a task, one for each claim that it may have won.
-    fn possible_holds(&self, facts: &Facts, title: &str, node: NodeId) -> impl Iterator<Item = (Time, Time)> {
+    /// The claims that `node` may have won, and until when each may have held the task.
+    fn possible_holds(
+        &self,
+        facts: &Facts,
+        title: &str,
+        node: NodeId,
+    ) -> impl Iterator<Item = (&Call, Time)> {
         let calls = self.calls_of(title);
         let own_calls = calls.clone().filter(move |call| call.node == node);
         let retired = facts.world.last(node, NodeChange::Retire).unwrap_or(Time::NEVER);
-        let may_have_won = |call: &&Call| {
-            matches!(
-                (&call.request, &call.outcome),
-                (Request::Claim(_), None | Some(Outcome::Granted { .. }))
-            )
-        };
-        own_calls.filter(may_have_won).map(move |claim| {
+        own_calls.filter(|call| call.may_have_won()).map(move |claim| {
             let ends_it = |call: &&Call| match claim.outcome {
                 Some(Outcome::Granted { fence }) if call.has_revoked(fence) => true,
                 _ => {
@@ -383,8 +500,19 @@ impl Claims {
                 }
             };
             let ends = calls.clone().filter(ends_it).map(|call| call.ended);
-            (claim.called, ends.fold(retired, Time::min))
+            (claim, ends.fold(retired, Time::min))
         })
+    }
+
+    /// Whether `node` may have held a task at some moment of `call`.
+    fn may_have_held(&self, facts: &Facts, title: &str, node: NodeId, call: &Call) -> bool {
+        let undone = self.calls_of(title).filter(|claim| {
+            let is_claim = claim.node == node && matches!(claim.request, Request::Claim(_));
+            is_claim && self.calls_of(title).any(|call| call.may_have_undone(claim))
+        });
+        let mut holds =
+            self.possible_holds(facts, title, node).chain(undone.map(|claim| (claim, claim.ended)));
+        holds.any(|(claim, until)| claim.called <= call.ended && until >= call.called)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -393,19 +521,24 @@ impl Claims {
 
     pub fn judge_refusals(&self, facts: &Facts, violations: &mut Violations) {
         for call in &self.calls {
+            if let (Request::Claim(title), Some(Outcome::NoneFree)) = (&call.request, &call.outcome) {
+                let takes = |other: &Call| match other.request {
+                    Request::Complete(_) => other.called <= call.ended,
+                    _ => other.node != call.node && self.may_have_held(facts, title, other.node, call),
+                };
+                if !self.calls_of(title).any(takes) {
+                    violations.add(Promise::P7, call.ended, call.node, || {
+                        format!("passed over {title:?}, which was free")
+                    });
+                }
+            }
             let (Request::Claim(title) | Request::Revoke(title, _), Some(Outcome::Refused { holder })) =
                 (&call.request, &call.outcome)
             else {
                 continue;
             };
-            let undone = self.calls_of(title).filter(|claim| {
-                let is_claim = claim.node == *holder && matches!(claim.request, Request::Claim(_));
-                is_claim && self.calls_of(title).any(|call| call.may_have_undone(claim))
-            });
-            let undone = undone.map(|claim| (claim.called, claim.ended));
-            let mut holds = self.possible_holds(facts, title, *holder).chain(undone);
             let is_own_claim = *holder == call.node && matches!(call.request, Request::Claim(_));
-            if is_own_claim || !holds.any(|(from, until)| from <= call.ended && until >= call.called) {
+            if is_own_claim || !self.may_have_held(facts, title, *holder, call) {
                 violations.add(Promise::P7, call.ended, call.node, || {
                     let (holder, called) = (facts.name(*holder), seconds(call.called));
                     format!("was refused {title:?} for {holder}, which has not held it since the call at {called:.3} s")

@@ -305,3 +305,73 @@ fn a_change_may_be_refused_only_if_it_raises_the_disk_faults() {
         refused(disk_faults).breaks(Promise::P7, "was answered Impossible");
     }
 }
+
+fn attempt() -> Request {
+    Request::ClaimWithin("crater".to_owned(), std::time::Duration::from_secs(1))
+}
+
+fn choice() -> Request {
+    Request::ClaimAny(vec!["crater".to_owned(), "pit".to_owned()], None)
+}
+
+fn picked(task: &str) -> Outcome {
+    Outcome::Picked { task: task.to_owned(), fence: 1 }
+}
+
+fn listing(task: &str) -> Outcome {
+    Outcome::Mine(vec![(task.to_owned(), 1)])
+}
+
+#[test]
+fn a_claim_that_is_given_up_may_be_named_in_a_refusal_and_is_not_left_held() {
+    for (request, is_restored) in [(attempt(), false), (choice(), false), (attempt(), true)] {
+        let mut story = Story::new();
+        story.at(1.0).exchange(A, request, Outcome::GivenUp);
+        story.at(2.0).exchange(B, claim(), Outcome::Refused { holder: A });
+        if is_restored {
+            story.wipe(A);
+        }
+        story.at(3.0).exchange(A, Request::Mine, listing("crater"));
+        if is_restored {
+            story.keeps_all();
+        } else {
+            story.breaks(Promise::P7, "is left with");
+        }
+    }
+}
+
+#[test]
+fn a_plain_claim_is_never_given_up() {
+    let mut story = Story::new();
+    story.at(1.0).exchange(A, claim(), Outcome::GivenUp);
+    story.breaks(Promise::P7, "was answered GivenUp");
+}
+
+#[test]
+fn a_claim_of_any_task_gets_the_first_that_is_free_and_no_other() {
+    let mut story = held();
+    story.exchange(B, choice(), picked("pit"));
+    story.at(3.0).exchange(C, choice(), Outcome::NoneFree);
+    story.keeps_all();
+
+    let mut story = held();
+    story.exchange(B, choice(), Outcome::Picked { task: "crater".to_owned(), fence: 6 });
+    story.breaks(Promise::P7, "which a has held since");
+
+    let mut story = held();
+    story.exchange(A, Request::ClaimAny(vec!["crater".to_owned()], None), Outcome::NoneFree);
+    story.breaks(Promise::P7, "which its claim of any task passed over");
+
+    let mut story = Story::new();
+    story.at(1.0).exchange(A, choice(), picked("pit"));
+    story.breaks(Promise::P7, "passed over \"crater\", which was free");
+
+    let mut story = Story::new();
+    story.at(1.0).exchange(A, choice(), picked("crater"));
+    story.at(2.0).exchange(
+        A,
+        Request::Mine,
+        Outcome::Mine(vec![("crater".to_owned(), 1), ("pit".to_owned(), 1)]),
+    );
+    story.breaks(Promise::P7, "is left with \"pit\"");
+}

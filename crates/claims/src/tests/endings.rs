@@ -1,9 +1,10 @@
-//! Saved endings and renewals, under every order of calls, restarts, reboots, backups and restores of one rover.
+//! Saved endings, withdrawals, choices and renewals, under every order of calls, restarts, reboots, backups and restores of one rover.
 //!
 //! From each state the team is healed, a rival claims the task, and the rover lists its own.
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Role};
 
@@ -12,21 +13,35 @@ use super::copies::guest;
 use super::oracle::Verdict;
 use super::scripts::{A, B, C, call, claim, release};
 use super::world::{Disk, Mistake, World};
-use crate::{Change, Claims, DiskState, Outcome, Request, Revocation, TaskState};
+use crate::{Change, Claims, DiskState, Outcome, Request, Revocation, TaskState, TaskView};
 
-const ROVER: NodeId = A;
+pub const ROVER: NodeId = A;
 const RIVAL: NodeId = C;
 
 fn complete() -> Request {
     Request::Complete("task-17".into())
 }
 
+/// With a deadline that never comes by itself.
+fn attempt() -> Request {
+    Request::ClaimWithin("task-17".into(), Duration::MAX)
+}
+
+fn choice() -> Request {
+    Request::ClaimAny(vec!["task-17".into(), "task-18".into()], None)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Move {
     Claim,
+    Attempt,
+    Choose,
+    /// The caller of the first open attempt or choice leaves.
+    GiveUp,
     Release,
     Complete,
     RivalClaims,
+    RivalReleases,
     /// A teammate takes the first grant away.
     Revoke,
     /// A teammate gives the rover this role.
@@ -74,6 +89,10 @@ impl State {
         };
         match step {
             Claim => ask(ROVER, claim())?,
+            Attempt => ask(ROVER, attempt())?,
+            Choose => ask(ROVER, choice())?,
+            GiveUp => world.give_up(ROVER, *world.oracle.attempts(ROVER).first()?),
+            RivalReleases => ask(RIVAL, release())?,
             Release => ask(ROVER, release())?,
             Complete => ask(ROVER, complete())?,
             RivalClaims => ask(RIVAL, claim())?,
@@ -104,17 +123,23 @@ impl State {
         }
         *is_revoked |= step == Revoke;
         let pending = world.claims(ROVER).pending();
-        let is_claiming = pending.iter().any(|it| it.request == claim());
-        let stands = pending.into_iter().find(|it| it.is_saved).map(|it| it.request);
+        let is_claiming = pending.iter().any(|it| it.request.is_claim());
+        // A withdrawal comes first, and stands for no request.
+        let withdrawals = world.claims(ROVER).withdrawals.open.len();
+        let stands = pending.into_iter().filter(|it| it.is_saved).nth(withdrawals).map(|it| it.request);
         *saved = saved.take().or(stands).filter(|_| !(is_claiming || *has_lost_disk || *is_revoked));
         Some(next)
     }
 
     fn judge(&self) -> Verdict {
         let world = &mut self.world.clone();
-        let is_listed = world.claims(ROVER).held().map(|held| !held.is_empty());
-        let holds = |node| !world.oracle.held_by(node).is_empty();
-        let is_ending = world.oracle.open_calls().any(|(node, request)| node == ROVER && *request != claim());
+        let is_listed = world.claims(ROVER).held().map(|held| held.iter().any(|it| it.task == "task-17"));
+        let holds = |node| world.oracle.held_by(node).contains(&"task-17".into());
+        let is_ending = world.oracle.open_calls().any(|(node, request)| node == ROVER && !request.is_claim());
+        let is_unearned = |it: &TaskView| !world.oracle.is_entitled(ROVER, &it.task);
+        if !self.has_lost_disk && world.claims(ROVER).held().iter().flatten().any(is_unearned) {
+            return Err("listed, and may be withdrawn".into());
+        }
         match is_listed.filter(|_| !self.has_lost_disk && !self.is_revoked) {
             Some(true) if holds(RIVAL) || self.saved.is_some() => return Err("listed wrongly".into()),
             Some(false) if holds(ROVER) && !is_ending => return Err("not listed".into()),
@@ -133,6 +158,9 @@ impl State {
         world.verdict.clone()?;
         // A relay keeps its ending for later.
         let Some(Outcome::Mine(held)) = &world.answers[ROVER.index()] else { return Ok(()) };
+        if held.len() > 1 {
+            return Err("choices have made two grants".into());
+        }
         let is_completed = world.answers[RIVAL.index()] == Some(Outcome::AlreadyCompleted { by: ROVER });
         if self.saved.as_ref().is_some_and(|it| !held.is_empty() || *it == complete() && !is_completed) {
             return Err("a saved request is lost".into());
@@ -198,7 +226,34 @@ fn change_of_role(depth: usize) -> Model {
     Model { size: 4, opening, moves, depth, mistake: None }
 }
 
-fn assert_safe(models: [Model; 4]) {
+/// The task is free at first.
+fn withdrawals(opening: &[Move], depth: usize) -> Model {
+    let moves = [Attempt, GiveUp, Complete, RivalClaims, Restart, Reboot, Backup, Wipe, Restore];
+    Model { opening: opening.into(), ..model(&[], &moves, depth) }
+}
+
+fn choices(opening: &[Move], depth: usize) -> Model {
+    let moves = [Choose, GiveUp, RivalClaims, RivalReleases, Restart, Wipe, Restore, Trip(0b101)];
+    Model { opening: opening.into(), ..model(&[], &moves, depth) }
+}
+
+/// As [`change_of_role`], with a claim that has been given up.
+fn withdrawal_by_relay(depth: usize) -> Model {
+    let opening = vec![Attempt, Trip(0b1111), Becomes(Role::Relay), Settle(0b1110), GiveUp, Backup];
+    Model { opening, ..change_of_role(depth) }
+}
+
+fn attempts(depth: usize) -> [Model; 5] {
+    [
+        withdrawals(&[Attempt], depth),
+        withdrawals(&[Attempt, Trip(0b011), GiveUp, Backup], depth),
+        withdrawal_by_relay(depth + 2),
+        choices(&[RivalClaims, Settle(0b111), Choose, Settle(0b011)], depth),
+        choices(&[Choose, Trip(0b011), Trip(0b011)], depth),
+    ]
+}
+
+fn assert_safe(models: impl IntoIterator<Item = Model>) {
     for model in models {
         let states = model.search().unwrap_or_else(|found| panic!("after {:?}: {found:?}", model.opening));
         println!("after {:?}: {states} states within {} moves", model.opening, model.depth);
@@ -223,14 +278,42 @@ fn deep_endings_and_renewals() {
 }
 
 #[test]
+fn claims_that_are_given_up_are_not_left_held_and_choices_make_one_grant() {
+    assert_safe(attempts(3));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_withdrawals_and_choices() {
+    assert_safe(attempts(5 + super::model::further_moves()));
+}
+
+#[test]
+fn the_search_finds_each_mistake_in_withdrawals_and_choices() {
+    let given_up = [Attempt, Trip(0b011), GiveUp, Backup];
+    let one_is_taken = [RivalClaims, Settle(0b111), Choose, Settle(0b011)];
+    assert_caught([
+        (Mistake::OnlyStopClaim, withdrawals(&[Attempt], 2), "left held"),
+        (Mistake::ForgetWithdrawals, withdrawals(&given_up, 2), "left held"),
+        (Mistake::WithdrawAnyGrant, withdrawals(&given_up, 4), "double grant"),
+        (Mistake::KeepInheritedEndings, withdrawals(&[&given_up[..], &[Wipe]].concat(), 4), "double grant"),
+        (Mistake::ListUnansweredGrants, withdrawals(&[Attempt], 5), "listed, and may be withdrawn"),
+        (Mistake::ChooseWithoutInventory, choices(&one_is_taken, 3), "a holder lost its task"),
+    ]);
+}
+
+#[test]
 fn the_search_finds_each_mistake_in_endings_and_renewals() {
-    let cases = [
+    assert_caught([
         (Mistake::EndAnyGrant, endings(&[Release, Backup], 4), "double grant"),
         (Mistake::KeepInheritedEndings, endings(&[Release, Backup, Wipe], 4), "double grant"),
         (Mistake::RelayDropsEndings, change_of_role(6), "a saved request is lost"),
         (Mistake::EndNoRenewal, renewal(5), "a saved request is lost"),
         (Mistake::ForgetSharedFences, renewal(3), "a copy may have that number"),
-    ];
+    ]);
+}
+
+fn assert_caught(cases: impl IntoIterator<Item = (Mistake, Model, &'static str)>) {
     for (mistake, model, expected) in cases {
         let (complaint, moves) = Model { mistake: Some(mistake), ..model }.search().expect_err(expected);
         println!("{mistake:?}: {complaint} after {moves:?}");

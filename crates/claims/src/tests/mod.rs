@@ -13,4 +13,5 @@ mod scripts;
 mod team_changes;
 mod world;
 
+pub use endings::ROVER;
 pub use world::Mistake;

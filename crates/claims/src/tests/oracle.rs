@@ -37,6 +37,8 @@ struct Task {
     may_renew: NodeSet,
     /// Those that have ever had to.
     doubted: NodeSet,
+    /// The nodes that may have it by a claim that they have not given up.
+    entitled: NodeSet,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -50,11 +52,14 @@ struct Call {
     /// Its node held the task when its turn came, and nobody has since asked to take that away.
     held_at_turn: bool,
     retired_at_start: NodeSet,
+    /// Those of its tasks that another node may have had at some moment of the call, and those that its own may have had before.
+    contested: BTreeSet<String>,
+    inherited: BTreeSet<String>,
     /// For each task, when the call began: the highest fencing numbers that had been granted, and taken away.
     fences_at_start: BTreeMap<String, (u64, u64)>,
 }
 
-/// Expects no open call of a node beside its `Mine`, and rising numbers for each node's calls.
+/// Expects no open call of a node beside its `Mine` or `ClaimAny`, and rising numbers for each node's calls.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Oracle {
     tasks: BTreeMap<String, Task>,
@@ -64,6 +69,8 @@ pub struct Oracle {
     retired: NodeSet,
     /// The nodes that have been relays, whose calls may be turned away.
     pub relays: NodeSet,
+    /// The nodes that have had a disk fault, which may cost them their withdrawals.
+    faulted: NodeSet,
 }
 
 fn require(holds: bool, complaint: &str) -> Verdict {
@@ -77,7 +84,8 @@ impl Oracle {
 
     /// Whether the call can be judged, and leaves its node with at most `pile` open calls on the task.
     pub fn may_ask(&self, node: NodeId, request: &Request, pile: usize) -> bool {
-        let is_clash = |(caller, open)| caller == node && [open, request].contains(&&Request::Mine);
+        let is_inventory = |request: &Request| matches!(request, Request::Mine | Request::ClaimAny(..));
+        let is_clash = |(caller, open)| caller == node && (is_inventory(open) || is_inventory(request));
         !self.open_calls().any(is_clash) && self.queue(node, request).count() < pile
     }
 
@@ -85,6 +93,19 @@ impl Oracle {
     pub fn queue(&self, node: NodeId, request: &Request) -> impl Iterator<Item = u64> {
         let is_fellow = move |call: &Call| call.node == node && call.request.task() == request.task();
         self.calls.iter().filter(move |(_, call)| is_fellow(call)).map(|(number, _)| *number)
+    }
+
+    /// The numbers of the node's open calls that can be given up.
+    pub fn attempts(&self, node: NodeId) -> Vec<u64> {
+        let is_attempt = |call: &Call| call.node == node && call.request.can_be_given_up();
+        self.calls.iter().filter(|(_, call)| is_attempt(call)).map(|(number, _)| *number).collect()
+    }
+
+    /// Whether the node may have the task by a claim that it has not given up, and can no longer.
+    pub fn is_entitled(&self, node: NodeId, name: &str) -> bool {
+        let is_claim = |(caller, open)| caller == node && open == &Request::Claim(name.into());
+        self.tasks.get(name).is_some_and(|task| task.entitled.contains(node))
+            || self.open_calls().any(is_claim)
     }
 
     /// The highest fencing number with which a task is known to have been granted.
@@ -104,12 +125,28 @@ impl Oracle {
         if let Request::Retire(dead) = request {
             self.leaving.insert(dead);
         }
-        let task = request.task().map(|name| self.tasks.entry(name.clone()).or_default());
+        request.tasks().iter().for_each(|name| _ = self.tasks.entry(name.clone()).or_default());
+        let those = |has: &dyn Fn(&Task) -> bool| {
+            request.tasks().iter().filter(|name| has(&self.tasks[*name])).cloned().collect()
+        };
+        let contested = those(&|task| !((task.possible - NodeSet::of(node)) | task.finishers).is_empty());
+        let inherited = those(&|task| task.possible.contains(node));
+        let task = request.task().map(|name| &self.tasks[name]);
         let (holders, retired_at_start) = (task.map_or(NodeSet::EMPTY, |task| task.possible), self.retired);
         let is_first = request.task().is_none() || self.queue(node, &request).next().is_none();
         let fences_at_start = self.tasks.iter().map(|(name, task)| (name.clone(), task.fences())).collect();
         let (has_turn, held_at_turn) = (false, false);
-        let call = Call { node, request, holders, has_turn, held_at_turn, retired_at_start, fences_at_start };
+        let call = Call {
+            node,
+            request,
+            holders,
+            has_turn,
+            held_at_turn,
+            retired_at_start,
+            contested,
+            inherited,
+            fences_at_start,
+        };
         self.calls.insert(number, call);
         if is_first {
             self.give_turn(number);
@@ -127,6 +164,7 @@ impl Oracle {
 
     /// The node's disk may be from before a renewal, which it then repeats.
     pub fn swapped_disk(&mut self, node: NodeId) {
+        self.faulted.insert(node);
         for task in self.tasks.values_mut() {
             task.may_renew |= task.doubted & NodeSet::of(node);
         }
@@ -137,16 +175,10 @@ impl Oracle {
         let call = self.calls.get_mut(&number).expect("an open call");
         let (node, request) = (call.node, call.request.clone());
         call.has_turn = true;
-        let Some(task) = request.task().and_then(|name| self.tasks.get_mut(name)) else { return };
-        if let Request::Claim(_) = request {
-            task.possible.insert(node);
-            task.told.remove(&node);
-            if task.revocations > 0 {
-                task.expose();
-            }
-            let fellows = self.calls.values_mut().filter(|call| call.request.task() == request.task());
-            return fellows.for_each(|call| call.holders.insert(node));
+        if request.is_claim() {
+            return request.tasks().iter().for_each(|name| self.begin_claim(node, name));
         }
+        let Some(task) = request.task().and_then(|name| self.tasks.get_mut(name)) else { return };
         if let Request::Revoke(_, terms) = request {
             task.revocations += 1;
             task.revocations_asked += 1;
@@ -161,6 +193,26 @@ impl Oracle {
         }
     }
 
+    fn begin_claim(&mut self, node: NodeId, name: &String) {
+        let task = self.tasks.get_mut(name).expect("it has been asked for");
+        task.possible.insert(node);
+        task.told.remove(&node);
+        if task.revocations > 0 {
+            task.expose();
+        }
+        for call in self.calls.values_mut().filter(|call| call.request.tasks().contains(name)) {
+            call.holders.insert(node);
+            call.contested.extend((call.node != node).then(|| name.clone()));
+        }
+    }
+
+    /// The call has no answer, and may still take effect.
+    fn leave_open(&mut self, call: &Call) {
+        for name in call.request.tasks().iter().filter(|_| call.request.is_claim()) {
+            self.tasks.get_mut(name).expect("it has been asked for").entitled.insert(call.node);
+        }
+    }
+
     /// The node's open calls get no answer, and may still take effect. So may those behind an answer that was lost.
     pub fn crashed(&mut self, node: NodeId) {
         let waiting = self.calls.iter().filter(|(_, call)| call.node == node && !call.has_turn);
@@ -168,7 +220,10 @@ impl Oracle {
         waiting.into_iter().for_each(|number| self.give_turn(number));
         let cut_off: Vec<u64> =
             self.calls.iter().filter(|(_, call)| call.node == node).map(|(n, _)| *n).collect();
-        cut_off.into_iter().for_each(|number| drop(self.end(number)));
+        for number in cut_off {
+            let call = self.end(number).expect("an open call");
+            self.leave_open(&call);
+        }
     }
 
     fn end(&mut self, number: u64) -> Option<Call> {
@@ -181,6 +236,9 @@ impl Oracle {
 
     pub fn answered(&mut self, number: u64, outcome: &Outcome) -> Verdict {
         let call = self.end(number).ok_or("an answer to no open call")?;
+        if *outcome == Outcome::GivenUp && call.request.can_be_given_up() && !call.has_turn {
+            return Ok(());
+        }
         let verdict = require(call.has_turn, "an answer out of turn").and(self.judge(&call, outcome));
         let next = self.queue(call.node, &call.request).next().filter(|_| call.request.task().is_some());
         next.into_iter().for_each(|next| self.give_turn(next));
@@ -196,21 +254,38 @@ impl Oracle {
             }
             (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
             // Like a call that a crash cuts off, it may still take effect.
-            (_, Outcome::Unknown) if (self.relays | self.leaving).contains(node) => Ok(()),
+            (_, Outcome::Unknown) if (self.relays | self.leaving).contains(node) => {
+                self.leave_open(call);
+                Ok(())
+            }
+            (request, Outcome::GivenUp) if request.can_be_given_up() => Ok(()),
             (_, Outcome::Impossible(_)) if self.relays.contains(node) => Ok(()),
             // A node that is being retired may lose its tasks at any moment.
             (_, outcome) if self.leaving.contains(node) => {
-                let is_grant = matches!(outcome, Outcome::Granted { .. });
+                let is_grant = matches!(outcome, Outcome::Granted { .. } | Outcome::Picked { .. });
                 require(!is_grant || !call.retired_at_start.contains(node), "a grant to a retired node")
             }
             (Request::Mine, Outcome::Mine(held)) => {
                 for (name, task) in self.tasks.iter_mut() {
                     match held.iter().find(|(held, _)| held == name) {
+                        Some(_) if !(task.entitled | self.faulted).contains(node) => {
+                            return Err("left held".into());
+                        }
                         Some(&(_, fence)) => task.grant(call, name, fence, self.leaving)?,
                         None => task.deny(node)?,
                     }
                 }
                 Ok(())
+            }
+            (Request::ClaimAny(names, _), Outcome::NoneFree) => self.judge_choice(call, names, None),
+            (Request::ClaimAny(names, _), Outcome::Picked { task, fence }) if names.contains(task) => {
+                self.tasks.get_mut(task).expect("it has been asked for").grant(
+                    call,
+                    task,
+                    *fence,
+                    self.leaving,
+                )?;
+                self.judge_choice(call, names, Some(task))
             }
             (request, _) => {
                 let task = request
@@ -221,12 +296,26 @@ impl Oracle {
             }
         }
     }
+
+    /// What a choice says about the tasks that it has not picked.
+    fn judge_choice(&mut self, call: &Call, names: &[String], picked: Option<&String>) -> Verdict {
+        let is_new = picked.is_none_or(|name| !call.inherited.contains(name));
+        let mut is_before = true;
+        for name in names {
+            is_before &= Some(name) != picked;
+            require(!(is_new && is_before) || call.contested.contains(name), "a free task was passed over")?;
+            if Some(name) != picked && (is_new || is_before || !call.inherited.contains(name)) {
+                self.tasks.get_mut(name).expect("it has been asked for").deny(call.node)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Task {
     fn judge(&mut self, call: &Call, outcome: &Outcome, leaving: NodeSet) -> Verdict {
         match (&call.request, outcome) {
-            (Request::Claim(name), &Outcome::Granted { fence }) => {
+            (Request::Claim(name) | Request::ClaimWithin(name, _), &Outcome::Granted { fence }) => {
                 return self.grant(call, name, fence, leaving);
             }
             (Request::Release(_) | Request::Complete(_) | Request::Revoke(..), Outcome::Unknown) => {
@@ -235,11 +324,14 @@ impl Task {
             (Request::Revoke(name, terms), outcome) => {
                 return self.judge_revocation(call, name, *terms, outcome);
             }
-            (Request::Claim(_), &Outcome::Refused { holder }) => {
+            (Request::Claim(_) | Request::ClaimWithin(..), &Outcome::Refused { holder }) => {
                 require(holder != call.node && call.holders.contains(holder), "a refusal names no holder")?;
                 require(!call.retired_at_start.contains(holder), "a refusal names a retired node")?;
             }
-            (Request::Claim(_) | Request::Complete(_), &Outcome::AlreadyCompleted { by }) => {
+            (
+                Request::Claim(_) | Request::ClaimWithin(..) | Request::Complete(_),
+                &Outcome::AlreadyCompleted { by },
+            ) => {
                 require(self.finishers.contains(by) && !call.held_at_turn, "a completion that never was")?;
                 self.completed |= !self.reopened.contains(by);
             }
@@ -310,6 +402,7 @@ impl Task {
         self.may_renew.remove(node);
         require(Some(fence) == newest || is_next || is_late, "a wrong fencing number")?;
         self.told.insert(node, fence);
+        self.entitled.insert(node);
         if !is_exposed {
             self.certain = Some(node);
             self.reopened.remove(node);
@@ -319,6 +412,7 @@ impl Task {
 
     fn deny(&mut self, node: NodeId) -> Verdict {
         self.possible.remove(node);
+        self.entitled.remove(node);
         self.exposed.remove(node);
         require(self.certain != Some(node), "a holder lost its task")
     }

@@ -1,6 +1,7 @@
 //! Seeded runs: safety under every fault at once, then progress once they stop.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,8 @@ use crate::{Change, Newcomer, Outcome, Request, Revocation};
 const WITH_ROLES: u64 = 1 << 32;
 /// Seeds with this bit have restarts within one process.
 const WITH_HANDOVERS: u64 = 1 << 31;
+/// Seeds with this bit give claims up, and claim any of several tasks.
+const WITH_ATTEMPTS: u64 = 1 << 30;
 const ROLES: [Role; 5] = [Role::Voter, Role::Member, Role::Member, Role::Observer, Role::Relay];
 
 #[derive(Debug, Default)]
@@ -30,6 +33,8 @@ struct Counts {
     changes: u64,
     changes_of_role: u64,
     revocations: u64,
+    given_up: u64,
+    choices: u64,
     /// Runs that ended on a later roster, and on one with newcomers.
     changed_teams: u64,
     grown_teams: u64,
@@ -52,6 +57,7 @@ struct Run<'a> {
     has_changed: bool,
     has_roles: bool,
     has_handovers: bool,
+    has_attempts: bool,
     /// The nodes for which somebody has asked for a role without a vote.
     demoted: NodeSet,
     counts: &'a mut Counts,
@@ -107,6 +113,7 @@ impl<'a> Run<'a> {
             has_changed: false,
             has_roles,
             has_handovers: seed & WITH_HANDOVERS != 0,
+            has_attempts: seed & WITH_ATTEMPTS != 0,
             demoted: NodeSet::EMPTY,
             counts,
         }
@@ -116,6 +123,13 @@ impl<'a> Run<'a> {
         let node = self.group.iter().choose(&mut self.random).unwrap();
         if !self.world.is_up(node) {
             return self.world.boot(node);
+        }
+        if self.has_attempts
+            && self.random.random_bool(0.3)
+            && let Some(&call) = self.world.oracle.attempts(node).choose(&mut self.random)
+        {
+            self.counts.given_up += 1;
+            self.world.give_up(node, call);
         }
         let actions: [usize; 15] = std::array::from_fn(|action| action);
         match actions.choose_weighted(&mut self.random, |&action| self.weights[action]).unwrap() {
@@ -171,7 +185,26 @@ impl<'a> Run<'a> {
         self.try_ask(node, request);
     }
 
+    /// Another way to claim `task`, or the plain one.
+    fn vary_claim(&mut self, task: String) -> Request {
+        let within = Duration::from_millis(*[100, 1000, 1 << 40].choose(&mut self.random).unwrap());
+        match self.random.random_range(0..4) {
+            0 => Request::Claim(task),
+            1 => {
+                self.counts.choices += 1;
+                let mut tasks = Vec::from_iter(self.tasks.choose_multiple(&mut self.random, 3).cloned());
+                tasks.insert(0, task);
+                Request::ClaimAny(tasks, Some(within).filter(|_| self.random.random()))
+            }
+            _ => Request::ClaimWithin(task, within),
+        }
+    }
+
     fn try_ask(&mut self, node: NodeId, request: Request) {
+        let request = match request {
+            Request::Claim(task) if self.has_attempts => self.vary_claim(task),
+            request => request,
+        };
         if self.world.is_up(node) && self.world.oracle.may_ask(node, &request, self.pile) {
             self.counts.calls += 1;
             self.counts.piled_calls += u64::from(self.world.oracle.queue(node, &request).count() >= 2);
@@ -494,6 +527,14 @@ fn random_faults_break_no_promise_in_teams_with_roles() {
 #[test]
 fn random_faults_break_no_promise_with_handovers() {
     check_seeds(WITH_HANDOVERS..WITH_HANDOVERS + 300);
+}
+
+#[test]
+fn random_faults_break_no_promise_with_claims_that_are_given_up() {
+    for first in [WITH_ATTEMPTS, WITH_ATTEMPTS | WITH_ROLES | WITH_HANDOVERS] {
+        let counts = check_seeds(first..first + 300);
+        assert!(counts.given_up > 500 && counts.choices > 500, "a kind of call is too rare: {counts:?}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use rille_types::{BootId, NodeId, NodeSet, Role, Roles, Time};
 
 use super::oracle::{Oracle, Verdict};
 use crate::saved::Key;
-use crate::wire::encode;
+use crate::wire::{decode, encode};
 use crate::{Claims, Config, DiskState, Fingerprint, Outcome, Output, Request, Roster};
 
 /// Ways to get recovery or a change of the team wrong, which the checks must catch.
@@ -34,6 +34,15 @@ pub enum Mistake {
     RelayDropsEndings,
     /// A restart ends the duty to renew.
     ForgetSharedFences,
+    /// A withdrawal ends whichever grant its node has.
+    WithdrawAnyGrant,
+    /// A claim that is given up is not withdrawn.
+    OnlyStopClaim,
+    /// A restart drops the withdrawals.
+    ForgetWithdrawals,
+    /// A grant counts as held while it may be withdrawn.
+    ListUnansweredGrants,
+    ChooseWithoutInventory,
 }
 
 pub const MISTAKES: [Mistake; 6] = [
@@ -218,6 +227,9 @@ impl World {
         if mistake == Some(Mistake::ForgetSharedFences) {
             machine.disk.saved.remove(&encode(&Key::SharedFences));
         }
+        if mistake == Some(Mistake::ForgetWithdrawals) {
+            machine.disk.saved.retain(|key, _| !matches!(decode(key), Some(Key::Withdrawal(_))));
+        }
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
         claims.plant_mistake(mistake);
@@ -303,6 +315,13 @@ impl World {
         machine.claims.as_mut().expect("the node is up").request(machine.clock, call, request.clone());
         self.oracle.asked(call, node, request);
         self.answers[node.index()] = None;
+        self.run(node);
+    }
+
+    /// The caller of an open claim leaves.
+    pub fn give_up(&mut self, node: NodeId, call: u64) {
+        let machine = self.machine_mut(node);
+        machine.claims.as_mut().expect("the node is up").give_up(machine.clock, call);
         self.run(node);
     }
 

@@ -121,6 +121,22 @@ impl Node {
         Ok(call)
     }
 
+    /// Gives up a claim whose caller has left, if it [can be](Request::can_be_given_up) and has no answer yet.
+    pub fn give_up_claim(&mut self, now: Time, call: CallId) {
+        if self.claims.open.contains_key(&call.0) {
+            self.claims.machine.give_up(now, call.0);
+            self.step_claims(now);
+        }
+    }
+
+    /// Gives up all of those, since the node is about to stop.
+    pub(super) fn give_up_claims(&mut self, now: Time) {
+        let open = self.claims.open.iter().filter(|(_, (request, _))| request.can_be_given_up());
+        Vec::from_iter(open.map(|(call, _)| CallId(*call)))
+            .into_iter()
+            .for_each(|it| self.give_up_claim(now, it));
+    }
+
     /// Ends a change of roles whose caller has given up, so that it cannot undo a later one.
     pub fn withdraw_roles(&mut self, now: Time, call: CallId) {
         if self.claims.open.remove(&call.0).is_some() {
@@ -146,17 +162,19 @@ impl Node {
 
     fn admit_claim(&mut self, request: &Request) -> Result<CallId, Refusal> {
         self.check_application()?;
-        match (request, request.task()) {
-            (_, Some(task)) if task.is_empty() => return Err(Refusal::Invalid("a task needs a name".into())),
-            (Request::Claim(task), _) if !self.claims.machine.has_task(task) => {
-                check_name("a task's name", task)?;
-                self.check_room_for_task()?
+        for task in request.tasks() {
+            if task.is_empty() {
+                return Err(Refusal::Invalid("a task needs a name".into()));
             }
-            (_, Some(task)) => check_name("a task's name", task)?,
-            (&Request::Retire(node), _) if !self.knows(Some(node)) => {
-                return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));
-            }
-            _ => {}
+            check_name("a task's name", task)?;
+        }
+        if request.is_claim() && request.tasks().iter().any(|task| !self.claims.machine.has_task(task)) {
+            self.check_room_for_task()?;
+        }
+        if let &Request::Retire(node) = request
+            && !self.knows(Some(node))
+        {
+            return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));
         }
         let call = self.next_call();
         self.claims.open.insert(call.0, (request.clone(), false));

@@ -120,6 +120,7 @@ impl Node {
 
     /// Has the next commit start at once, and save what would otherwise wait. The driver calls this before it stops.
     pub fn flush(&mut self, now: Time) {
+        self.give_up_claims(now);
         self.store.save_acks();
         self.store.save_known_ends(self.store.teammates());
         self.note_clean_stop();

@@ -324,3 +324,32 @@ fn a_completion_is_called_saved_only_once_a_power_cut_cannot_take_it() {
     team.run(5);
     assert_eq!(team.nodes[1].tasks()[0].state, TaskState::Completed(NodeId(0)));
 }
+
+#[test]
+fn a_claim_that_ends_at_its_deadline_or_at_a_stop_is_not_left_held() {
+    let mut team = Script::new(3, None);
+    team.run(3);
+    team.group(&[1, 2]);
+    let mut claim = |task: &str, seconds| {
+        let request = Request::ClaimWithin(task.into(), std::time::Duration::from_secs(seconds));
+        Notice::Claim(team.nodes[0].claim(team.now, request).unwrap(), Outcome::GivenUp)
+    };
+    let (short, long) = (claim("near", 2), claim("far", 600));
+    team.run(1);
+    assert!(!team.notices[0].contains(&short));
+    team.run(2);
+    assert!(team.notices[0].contains(&short) && !team.notices[0].contains(&long));
+    team.nodes[0].flush(team.now);
+    team.run(1);
+    assert!(team.notices[0].contains(&long));
+    team.restart(0);
+    assert!(team.nodes[0].status(team.now).pending_claims.iter().map(|it| it.is_saved).eq([true; 2]));
+    team.group(&[0, 1, 2]);
+    assert_eq!(answer(&mut team, 0, Request::Mine), Some(Outcome::Mine(Vec::new())));
+    let either = Request::ClaimAny(vec!["far".into(), "near".into()], None);
+    for (node, picked) in [(1, "far"), (2, "near"), (1, "far")] {
+        let outcome = answer(&mut team, node, either.clone());
+        assert!(matches!(&outcome, Some(Outcome::Picked { task, .. }) if task == picked), "{outcome:?}");
+    }
+    assert_eq!(answer(&mut team, 0, either), Some(Outcome::NoneFree));
+}

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rille_claims::{self as claims, Newcomer, Objection, Outcome, TaskState, TaskView};
 use rille_client::proto::{self, Empty, TaskRequest, node_server};
@@ -54,14 +55,14 @@ impl Drop for Wait<'_> {
     }
 }
 
-/// Withdraws a change of roles when its caller leaves.
-struct RoleChange<'a>(Wait<'a>);
+/// Withdraws a change of roles or a claim in this way when its caller leaves.
+struct Withdrawal<'a>(Wait<'a>, fn(&mut Node, Time, CallId));
 
-impl Drop for RoleChange<'_> {
+impl Drop for Withdrawal<'_> {
     fn drop(&mut self) {
         let Wait { shared, boot, call } = self.0;
         shared.wake_driver();
-        let _ = shared.with_same_boot(boot, |boot, now| boot.node.withdraw_roles(now, call));
+        let _ = shared.with_same_boot(boot, |boot, now| self.1(&mut boot.node, now, call));
     }
 }
 
@@ -180,13 +181,15 @@ impl Calls {
     ) -> Reply<proto::Outcome> {
         // For clients that give no time: a call whose cancellation has come along with it ends here.
         tokio::task::yield_now().await;
-        if let Some(Err(now_us)) =
-            request.task().map(|task| self.task_order.begin(&[Subject::of(task)], called_us))
-        {
+        let subjects: Vec<_> = request.tasks().iter().map(Subject::of).collect();
+        if let Err(now_us) = self.task_order.begin(&subjects, called_us) {
             return Ok(proto::Outcome { overtaken_us: Some(now_us), ..Default::default() }.into());
         }
         let ask = if no_wait { Node::claim_until_saved } else { Node::claim };
-        let (_, _, answer) = self.start(|node, now| ask(node, now, request))?;
+        let can_be_given_up = request.can_be_given_up();
+        let (boot, call, answer) = self.start(|node, now| ask(node, now, request))?;
+        let _claim = can_be_given_up
+            .then(|| Withdrawal(Wait { shared: &self.shared, boot, call }, Node::give_up_claim));
         Ok(replies::outcome(self.team(), outcome_in(answer.await?)?)?.into())
     }
 }
@@ -290,17 +293,27 @@ impl node_server::Node for Calls {
     }
 
     async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, .. } = request.into_inner();
-        self.ask_about_task(claims::Request::Claim(task), called_us, false).await
+        let TaskRequest { task, called_us, within_us, .. } = request.into_inner();
+        let claim = match within_us {
+            Some(within_us) => claims::Request::ClaimWithin(task, Duration::from_micros(within_us)),
+            None => claims::Request::Claim(task),
+        };
+        self.ask_about_task(claim, called_us, false).await
+    }
+
+    async fn claim_any(&self, request: Request<proto::ClaimAnyRequest>) -> Reply<proto::Outcome> {
+        let proto::ClaimAnyRequest { tasks, called_us, within_us } = request.into_inner();
+        let claim = claims::Request::ClaimAny(tasks, within_us.map(Duration::from_micros));
+        self.ask_about_task(claim, called_us, false).await
     }
 
     async fn release(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, no_wait } = request.into_inner();
+        let TaskRequest { task, called_us, no_wait, .. } = request.into_inner();
         self.ask_about_task(claims::Request::Release(task), called_us, no_wait).await
     }
 
     async fn complete(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, no_wait } = request.into_inner();
+        let TaskRequest { task, called_us, no_wait, .. } = request.into_inner();
         self.ask_about_task(claims::Request::Complete(task), called_us, no_wait).await
     }
 
@@ -385,7 +398,8 @@ impl node_server::Node for Calls {
         self.role_order.admit(&subjects, sent_us, None)?;
         let (boot, call, answer) =
             self.start(|node, now| node.claim(now, claims::Request::Change(change)))?;
-        let _change = (!subjects.is_empty()).then(|| RoleChange(Wait { shared: &self.shared, boot, call }));
+        let _change = (!subjects.is_empty())
+            .then(|| Withdrawal(Wait { shared: &self.shared, boot, call }, Node::withdraw_roles));
         match outcome_in(answer.await?)? {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),

@@ -172,8 +172,11 @@ pub fn token(team: &Team, Token(marks): Token) -> proto::Token {
 }
 
 pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
+    let task = if let Outcome::Picked { task, .. } = &outcome { task.clone() } else { String::new() };
     let (kind, fence, node) = match outcome {
-        Outcome::Granted { fence } => (outcome::Kind::Granted, fence, None),
+        Outcome::Granted { fence } | Outcome::Picked { fence, .. } => (outcome::Kind::Granted, fence, None),
+        Outcome::GivenUp => (outcome::Kind::GivenUp, 0, None),
+        Outcome::NoneFree => (outcome::Kind::NoneFree, 0, None),
         Outcome::Refused { holder } => (outcome::Kind::Refused, 0, Some(holder)),
         Outcome::AlreadyCompleted { by } => (outcome::Kind::AlreadyCompleted, 0, Some(by)),
         Outcome::Revoked { from, fence } => (outcome::Kind::Revoked, fence, Some(from)),
@@ -183,7 +186,7 @@ pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
         other => return Err(mismatch(other)),
     };
     let node = node.map(|node| node_name(team, node)).unwrap_or_default();
-    Ok(proto::Outcome { kind: kind.into(), fence, node, overtaken_us: None })
+    Ok(proto::Outcome { kind: kind.into(), fence, node, task, overtaken_us: None })
 }
 
 pub fn tasks(shared: &Shared, views: impl IntoIterator<Item = TaskView>) -> proto::Tasks {

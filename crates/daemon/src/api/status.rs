@@ -138,7 +138,8 @@ fn wanted(team: &Team, (node, Wanted { kind, keys, prefixes }): (NodeId, Wanted)
 
 fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
     let (request, subject) = match pending.request {
-        Request::Claim(task) => ("claim", task),
+        Request::Claim(task) | Request::ClaimWithin(task, _) => ("claim", task),
+        Request::ClaimAny(..) => ("claim-any", String::new()),
         Request::Release(task) => ("release", task),
         Request::Complete(task) => ("complete", task),
         Request::Revoke(task, _) => ("revoke", task),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Observation, Outcome, Request};
-use rille_client::{Error, Newcomer, RevokeOutcome, Terms};
+use rille_client::{Choice, Error, Newcomer, RevokeOutcome, Terms};
 use rille_scenario::{FaultKind, PlannedClaim, TaskKeeper};
 use rille_types::Time;
 use tokio::sync::watch;
@@ -84,6 +84,14 @@ impl Session<'_> {
         use rille_client::Outcome as Answer;
         let answer = match request {
             Request::Claim(task) => self.client.claim(task).await?,
+            Request::ClaimWithin(task, within) => self.client.claim_within(task, *within).await?,
+            Request::ClaimAny(tasks, within) => {
+                return Ok(match self.client.claim_any(tasks, *within).await? {
+                    Choice::Picked { task, fence } => Outcome::Picked { task, fence },
+                    Choice::NoneFree => Outcome::NoneFree,
+                    Choice::GivenUp => Outcome::GivenUp,
+                });
+            }
             Request::Release(task) => self.client.release(task).await?,
             Request::Complete(task) => self.client.complete(task).await?,
             Request::Mine => {
@@ -121,6 +129,7 @@ impl Session<'_> {
             Answer::AlreadyCompleted { by } => Outcome::AlreadyCompleted { by: self.recorder.node_id(&by)? },
             Answer::Done => Outcome::Done,
             Answer::NotHolder => Outcome::NotHolder,
+            Answer::GivenUp => Outcome::GivenUp,
         })
     }
 }

@@ -225,6 +225,8 @@ impl ClaimsTable {
             zipf: within("zipf", self.zipf, SKEW)?,
             hold: length("hold", self.hold)?,
             complete: within("complete", self.complete, SHARE)?,
+            within: self.within.map(|within| length("within", within)).transpose()?,
+            fallbacks: within("fallbacks", self.fallbacks, 0..=1000)?,
         })
     }
 }

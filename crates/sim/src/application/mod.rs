@@ -536,7 +536,13 @@ impl Application {
             (_, Outcome::Granted { .. }) => cx.recorder.count(Path::ClaimGranted),
             (_, Outcome::Refused { .. }) => cx.recorder.count(Path::ClaimRefused),
             (_, Outcome::AlreadyCompleted { .. }) => cx.recorder.count(Path::ClaimOfCompletedTask),
-            (_, Outcome::Mine(tasks)) => cx.recorder.add(Path::TaskRegainedAfterWipe, tasks.len() as u64),
+            (_, Outcome::GivenUp) => cx.recorder.count(Path::ClaimGivenUp),
+            (_, Outcome::Picked { task, .. }) if *task != request.tasks()[0] => {
+                cx.recorder.count(Path::FallbackGranted)
+            }
+            (_, Outcome::Mine(tasks)) if self.tasks.is_wiped() => {
+                cx.recorder.add(Path::TaskRegainedAfterWipe, tasks.len() as u64)
+            }
             (Request::Retire(_), Outcome::Done) => cx.recorder.count(Path::NodeRetired),
             (Request::Change(_), Outcome::Done) => cx.recorder.count(Path::TeamChanged),
             (_, Outcome::Revoked { .. }) => cx.recorder.count(Path::TaskTakenAway),

@@ -24,6 +24,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
         draw.change_of_key(&case);
     }
     draw.team_statuses(&case);
+    draw.attempts(&case);
     text + &draw.tables
 }
 

@@ -22,6 +22,7 @@ mod roles;
 mod room;
 mod skipped;
 mod spread;
+mod tasks;
 mod traffic;
 mod wants;
 

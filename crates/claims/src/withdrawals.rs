@@ -1,0 +1,157 @@
+//! Claims that end at a deadline or when their callers leave, and the grants that they may have made by then.
+//!
+//! Invariants:
+//! - A withdrawal names the rounds of one call, and ends no grant that another has made.
+//! - Only a caller gives a claim up. A crash withdraws nothing, since the answer may have been a grant.
+//! - Nobody is told that the node has a grant which may yet be withdrawn.
+//! - The rules of [saved endings](crate::endings) hold for withdrawals too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use rille_types::{BootId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::Calls;
+use crate::job::{Goal, Job};
+use crate::saved::Key;
+#[cfg(test)]
+use crate::tests::Mistake;
+use crate::value::Value;
+use crate::{Claims, Outcome, Output};
+
+/// The rounds in which one claim may have made a grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub boot: BootId,
+    first_round: u64,
+    last_round: u64,
+    #[cfg(test)]
+    #[serde(skip)]
+    pub mistake: Option<Mistake>,
+}
+
+impl Withdrawal {
+    /// The rounds of `earlier`, and this one.
+    pub fn through(earlier: Option<Self>, boot: BootId, round: u64) -> Self {
+        Self {
+            boot,
+            first_round: earlier.map_or(round, |it| it.first_round),
+            last_round: round,
+            #[cfg(test)]
+            mistake: None,
+        }
+    }
+
+    /// Whether `value` is a grant of these rounds.
+    pub fn ends(self, value: &Value) -> bool {
+        #[cfg(test)]
+        if self.mistake == Some(Mistake::WithdrawAnyGrant) {
+            return value.made_by.is_some_and(|it| it.node == crate::tests::ROVER);
+        }
+        let rounds = self.first_round..=self.last_round;
+        value.made_by.is_some_and(|it| it.boot == self.boot && rounds.contains(&it.round))
+    }
+}
+
+/// Those that no majority has yet. A task has at most one, which is its first job.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Withdrawals {
+    pub open: BTreeMap<String, Withdrawal>,
+    unsaved: BTreeSet<String>,
+}
+
+impl Withdrawals {
+    pub fn insert(&mut self, task: &str, withdrawal: Withdrawal) {
+        self.open.insert(task.into(), withdrawal);
+        self.unsaved.insert(task.into());
+    }
+
+    pub fn remove(&mut self, task: &str) {
+        self.unsaved.extend(self.open.remove_entry(task).map(|(task, _)| task));
+    }
+
+    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
+        outputs.extend(take(&mut self.unsaved).into_iter().map(|task| match self.open.get(&task) {
+            Some(withdrawal) => Key::Withdrawal(task).save(withdrawal),
+            None => Key::Withdrawal(task).remove(),
+        }));
+    }
+}
+
+/// An open claim that can be given up.
+#[derive(Clone, Debug, Hash)]
+pub struct Attempt {
+    pub deadline: Time,
+    /// The task among whose jobs it is, unless it has yet to choose one.
+    pub task: Option<String>,
+    /// For a [choice](crate::choices): the tasks that it has yet to try, the last one first.
+    pub untried: Option<Vec<String>>,
+}
+
+impl Calls {
+    pub fn begin_attempt(&mut self, now: Time, call: u64, within: Option<Duration>) -> &mut Attempt {
+        let deadline = within.map_or(Time::NEVER, |within| now + within);
+        self.deadlines.insert((deadline, call));
+        self.attempts.entry(call).or_insert(Attempt { deadline, task: None, untried: None })
+    }
+
+    /// Has an attempt claim `task`.
+    pub fn attempt(&mut self, call: u64, task: String) {
+        self.attempts.get_mut(&call).expect("it has begun").task = Some(task.clone());
+        self.push(task, Job::new(Goal::Claim, Some(call)));
+    }
+}
+
+impl Claims {
+    /// Answers a [`ClaimWithin`](crate::Request::ClaimWithin) or a [`ClaimAny`](crate::Request::ClaimAny) with
+    /// [`Outcome::GivenUp`], unless it has an answer.
+    pub fn give_up(&mut self, now: Time, call: u64) {
+        self.wake(now);
+        self.give_up_attempt(call);
+    }
+
+    pub(crate) fn give_up_overdue(&mut self) {
+        while let Some(&(_, call)) = self.calls.deadlines.first().filter(|(at, _)| *at <= self.now) {
+            self.give_up_attempt(call);
+        }
+    }
+
+    fn give_up_attempt(&mut self, call: u64) {
+        let Some(Attempt { task, .. }) = self.calls.attempts.get(&call).cloned() else { return };
+        self.calls.answer(call, Outcome::GivenUp);
+        let Some(task) = task else { return self.calls.inventories.retain(|it| it.call != call) };
+        let queue = self.calls.jobs.get_mut(&task).expect("an attempt has a job");
+        let place = queue.iter().position(|job| job.call == Some(call)).expect("an attempt has a job");
+        let withdrawal = queue[place].withdrawal();
+        #[cfg(test)]
+        let withdrawal = withdrawal
+            .filter(|_| self.mistake != Some(Mistake::OnlyStopClaim))
+            .map(|it| Withdrawal { mistake: self.mistake, ..it });
+        match withdrawal {
+            // It takes a new job, since the ballot of an intent may carry no other value.
+            Some(withdrawal) => {
+                queue[place] = Job::new(Goal::Withdraw(withdrawal), None);
+                self.withdrawals.insert(&task, withdrawal);
+            }
+            // The node may have relied on this job to confirm an earlier grant.
+            None if queue.len() == 1 => queue[place] = Job::new(Goal::Confirm, None),
+            None => drop(queue.remove(place)),
+        }
+        self.endings.stir(&task);
+        self.calls.stirred.insert(task);
+    }
+
+    /// Whether `value` is a grant that is being withdrawn, or whose claim can still be given up.
+    pub(crate) fn may_withdraw(&self, task: &str, value: &Value) -> bool {
+        #[cfg(test)]
+        if self.mistake == Some(Mistake::ListUnansweredGrants) {
+            return false;
+        }
+        let is_attempt = |job: &&Job| job.call.is_some_and(|call| self.calls.attempts.contains_key(&call));
+        let attempt = self.calls.jobs.get(task).and_then(|queue| queue.front()).filter(is_attempt);
+        let withdrawal = self.withdrawals.open.get(task).copied().or_else(|| attempt?.withdrawal());
+        withdrawal.is_some_and(|it| it.ends(value))
+    }
+}
