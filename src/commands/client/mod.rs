@@ -1,6 +1,7 @@
 //! What the commands that talk to a running node share.
 
 pub mod files;
+mod filters;
 pub mod payload;
 pub mod program;
 pub mod records;

@@ -1,14 +1,13 @@
 //! The programs that `serve` and `sub` run.
 
 use std::ffi::OsString;
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use procfs::process::{FDPermissions, FDTarget, Process, Stat, all_processes};
 use rille_client::clock;
 use rille_types::MAX_RECORD_BYTES;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -16,6 +15,8 @@ use tokio::io::AsyncReadExt;
 use tokio::process::{Child, ChildStdout, Command};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+
+use super::filters::possible_filter;
 
 /// How long after a program's exit its output may stay open before the cause is sought. Each further pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -81,68 +82,15 @@ impl Printed {
         Ok(std::mem::take(&mut self.bytes))
     }
 
-    /// Drops all further output, since a job would die of its next line if nobody read it.
+    /// Drops all further output, since a job would die of its next line if nobody read it. Says so if there is any.
     pub fn discard_rest(mut self) {
-        tokio::spawn(async move { tokio::io::copy(&mut self.pipe, &mut tokio::io::sink()).await });
-    }
-}
-
-/// Names a process that writes to the pipe `output`, and may be fed by a program that has exited. `None` if all are jobs.
-fn possible_filter(output: u64, is_early: bool) -> Option<String> {
-    let processes: Vec<_> = all_processes().into_iter().flatten().flatten().filter_map(Writer::of).collect();
-    let mut writers = processes.iter().filter(|process| process.pipes.contains(&output)).peekable();
-    if writers.peek().is_none() {
-        return Some("another user's process".into());
-    }
-    writers.find(|process| process.may_be_fed(&processes, is_early)).map(|it| format!("{:?}", it.name))
-}
-
-/// Every job inherits such a file, as when a supervisor logs through a named pipe.
-fn is_open_here(file: &Metadata) -> bool {
-    let own = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    own.flat_map(|fd| fd.path().metadata()).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-}
-
-struct Writer {
-    name: String,
-    /// When it started, and its number.
-    age: (u64, i32),
-    is_asleep: bool,
-    /// The inodes of those that it can write to.
-    pipes: Vec<u64>,
-    /// The inode of its standard input, if that is a pipe without a name.
-    input: Option<u64>,
-    /// The descriptors that may be a named pipe which it reads, or a socket as its standard input.
-    other_inputs: Vec<i32>,
-}
-
-impl Writer {
-    fn of(process: Process) -> Option<Self> {
-        let Stat { comm: name, starttime, pid, state, .. } = process.stat().ok()?;
-        let (mut pipes, mut input, mut other_inputs) = (Vec::new(), None, Vec::new());
-        for fd in process.fd().ok()?.flatten() {
-            match fd.target {
-                FDTarget::Pipe(inode) if fd.mode().contains(FDPermissions::WRITE) => pipes.push(inode),
-                FDTarget::Pipe(inode) if fd.fd == 0 => input = Some(inode),
-                FDTarget::Socket(_) if fd.fd == 0 => other_inputs.push(fd.fd),
-                FDTarget::Path(_) if fd.mode().contains(FDPermissions::READ) => other_inputs.push(fd.fd),
-                _ => {}
+        tokio::spawn(async move {
+            if self.pipe.read_u8().await.is_ok() {
+                rille_program::note(format_args!(
+                    "warning: a background job has printed after the reply, which lacks that output"
+                ));
             }
-        }
-        Some(Self { name, age: (starttime, pid), is_asleep: state == 'S', pipes, input, other_inputs })
-    }
-
-    /// Whether the program may have written to it, or to an earlier stage of its pipeline.
-    fn may_be_fed(&self, all: &[Self], is_early: bool) -> bool {
-        let file = |fd| std::fs::metadata(format!("/proc/{}/fd/{fd}", self.age.1));
-        let is_stream = |it: &Metadata| it.file_type().is_fifo() || it.file_type().is_socket();
-        is_early && !self.is_asleep
-            || self.other_inputs.iter().flat_map(file).any(|it| is_stream(&it) && !is_open_here(&it))
-            || self.input.is_some_and(|pipe| {
-                // In `job | tee &` the job starts first, and the program never writes to that pipe.
-                let mut stages =
-                    all.iter().filter(|it| it.age < self.age && it.pipes.contains(&pipe)).peekable();
-                stages.peek().is_none() || stages.any(|stage| stage.may_be_fed(all, is_early))
-            })
+            tokio::io::copy(&mut self.pipe, &mut tokio::io::sink()).await
+        });
     }
 }
