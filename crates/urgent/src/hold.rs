@@ -134,8 +134,11 @@ impl ValueHold {
             }
             hold.save(store);
         }
+        if stage == ValueStage::NewLog {
+            hold.names.reserve(store);
+        }
         if matches!(stage, ValueStage::Behind | ValueStage::NewLog) {
-            hold.names.doubt(store, stage == ValueStage::NewLog || saved.is_some() && !was_new);
+            hold.names.doubt(stage == ValueStage::NewLog || saved.is_some() && !was_new);
         }
         hold
     }
@@ -180,12 +183,13 @@ impl ValueHold {
             top > earlier.top && Version::from(top).time() < Version::from(earlier.top).time()
         };
         let held = match self.names.earlier() {
-            _ if self.names.is_own(store, ended) => self.this_boot.clone(),
+            _ if self.names.is_own(ended) => self.this_boot.clone(),
             Some(earlier) if is_lost(earlier) && !earlier.names.contains(&ended) => earlier.held.clone(),
             _ => return,
         };
         (self.first_version, self.finals) = held;
         Self::stage_end(store);
+        self.names.drop_reserved();
         self.names.begin(store, None);
     }
 

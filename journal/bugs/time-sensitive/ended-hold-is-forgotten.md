@@ -12,7 +12,7 @@ so the first greeting answers just that.
 **Why a new item and a new key.** A greeting cannot list all of a node's names, and the teammate sends it before it has heard the node's own. Waiting for a second one would cost a round trip at each such meeting (P6).
 The list in the standing, its versions, and the second list of each teammate's last hold are gone.
 
-**Cost.** A team with faults sends 5 bytes of this to each new boot, where it sent up to 52. Echoes no longer name a hold unasked. A boot that asks adds 4 bytes to each frame until it is greeted, and a new log 4 for each earlier boot with living records.
+**Cost.** A team with faults sends 5 bytes of this to each new boot, where it sent up to 52. Echoes no longer name a hold unasked. A boot that asks adds 4 bytes to each frame until it is greeted.
 
 **What no design can tell.** The first teammate has been out of touch with all who know of the hold's end, and is in a later epoch through other faults.
 
@@ -23,6 +23,6 @@ The disk, the teammate and the frames are the same. The value must stay down in 
 
 **An independent check by a model.** The two histories above are equal for that node and that teammate. The item and the key are warranted: the old list could not grow within a frame, and a greeting has room for one answer.
 But the list has no bound. Each fault adds one name on every node for good, and a new disk reads them all. And a new log's questions may not fit the first frame, so the greeting can miss the one that counts:
-`an_image_of_a_new_log_with_many_boots_stays_below_its_successor` passes without this change, and is a known issue. One saved name for a new log's hold would end that.
+`an_image_of_a_new_log_with_many_boots_stays_below_its_successor` passed without this change, and failed with it. So a new log now keeps one name, from its first boot that wrote, and asks only about that.
 
 **Test.** `an_image_stays_below_its_successor_after_any_number_of_later_faults`.

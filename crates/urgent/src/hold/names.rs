@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// The key of the names, in the section of the running time.
 const KEY: &[u8] = &[4];
+/// The key of the name that a new log's hold will get.
+const RESERVED_KEY: &[u8] = &[13];
 /// A name takes three bytes in a frame, and is never 0.
 const NAMES: u64 = (1 << 21) - 1;
 
@@ -23,6 +25,9 @@ pub struct HoldNames {
     earlier: Option<EarlierHold>,
     /// Format 5 has each teammate's last hold that has ended here, and the boot that has shown so.
     ended: BTreeMap<NodeId, (u32, BootId)>,
+    /// The name that a new log's hold gets if it turns out to follow a lost past. It comes from the first boot that wrote.
+    #[serde(skip)]
+    reserved: Option<u32>,
     /// What each has last named, and in which boot.
     #[serde(skip)]
     heard: PerNode<(u32, Option<BootId>)>,
@@ -53,21 +58,32 @@ impl HoldNames {
         names
     }
 
-    /// The names that the hold on this disk may have. A new log's gets one only from the boot that ends it.
-    fn own_names(&self, store: &Store) -> Vec<u32> {
-        match self.own {
-            0 => store.boots_with_births(&[]).into_iter().map(|boot| name_after(0, boot)).collect(),
-            own => vec![own],
-        }
+    /// Keeps one name through all the boots of a new log, so that the first frame has room to ask about it.
+    pub fn reserve(&mut self, store: &mut Store) {
+        self.reserved = store.load(Section::UrgentBoots, RESERVED_KEY).or_else(|| {
+            let name = name_after(0, *store.boots_with_births(&[]).first()?);
+            store.save(Section::UrgentBoots, RESERVED_KEY, &name);
+            Some(name)
+        });
     }
 
-    pub fn is_own(&self, store: &Store, name: u32) -> bool {
-        self.own_names(store).contains(&name)
+    /// The name of the hold on this disk.
+    fn own_name(&self) -> Option<u32> {
+        Some(self.own).filter(|name| *name != 0).or(self.reserved)
+    }
+
+    pub fn is_own(&self, name: u32) -> bool {
+        self.own_name() == Some(name)
+    }
+
+    /// Notes that the hold on this disk has ended before, so that the next one gets another name.
+    pub fn drop_reserved(&mut self) {
+        self.reserved = None;
     }
 
     /// Notes what to ask about, at the start of a boot that is behind or on a new log. `is_continued`: whether its hold began earlier.
-    pub fn doubt(&mut self, store: &Store, is_continued: bool) {
-        self.doubted = if is_continued { self.own_names(store) } else { Vec::new() };
+    pub fn doubt(&mut self, is_continued: bool) {
+        self.doubted = self.own_name().into_iter().filter(|_| is_continued).collect();
         self.doubted.extend(self.earlier.iter().flat_map(|earlier| &earlier.names));
     }
 
@@ -98,7 +114,8 @@ impl HoldNames {
             names.extend(Some(self.own).filter(|name| *name != 0));
             EarlierHold { names, held, top: store.saved_top() }
         });
-        self.own = name_after(self.own, store.boot);
+        let reserved = self.reserved.take().filter(|_| self.own == 0);
+        self.own = reserved.unwrap_or(name_after(self.own, store.boot));
         store.save(Section::UrgentBoots, KEY, self);
     }
 

@@ -194,7 +194,6 @@ fn an_image_of_a_new_log_with_a_few_boots_stays_below_its_successor() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier write has won")]
 fn an_image_of_a_new_log_with_many_boots_stays_below_its_successor() {
     assert_image_stays_below_successor_after(70);
 }

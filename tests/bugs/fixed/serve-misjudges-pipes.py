@@ -1,9 +1,9 @@
 """A command's reply is its program's whole output, and does not wait for a background job.
 
-By default, a filter reads a named pipe to its end, closes it, and prints later. --substituted: it reads `<(cat PIPE)`. Both replies are empty.
+By default, a filter reads `<(cat PIPE)`. --closed: it reads a named pipe to its end, closes it, and prints later.
 --job: the program has a named pipe open, which a job inherits and never reads. No reply comes in time. --control: the job closes it.
 """
-# Variants: --substituted, --job
+# Open variants: --closed, --job
 
 import json
 import subprocess
@@ -13,8 +13,8 @@ import time
 from lab import FOLDER, RILLE, started, team, verdict
 
 SCRIPT = {
-    "": '(lines=$(cat $1); sleep 1.5; echo "$lines") &\nexec >$1',
-    "--substituted": "awk '{system(\"sleep 0.4\"); print}' <(cat $1) &\nexec >$1",
+    "--closed": '(lines=$(cat $1); sleep 1.5; echo "$lines") &\nexec >$1',
+    "": "awk '{system(\"sleep 0.4\"); print}' <(cat $1) &\nexec >$1",
     "--job": "exec 9<>$1\nsleep 7 &",
     "--control": "exec 9<>$1\nsleep 7 9<&- &",
 }["".join(sys.argv[1:])]
