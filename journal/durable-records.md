@@ -45,5 +45,5 @@ Measured in the simulator, on one build with the sweep's logging switched off an
 With it off, the checker's new rule objects in 10 of 10 seeds of `living`.
 
 A model tester then measured two costs on real nodes. After a restart of a whole team of eight, each holder sends 500 values again in its own feed of copies, so reads are in step after 20 s instead of 4.
-And 5.8 MB of unasked copies fill a budget of 8 MiB so far that key writes are refused.
+And 5.8 MB of unasked copies fill a budget of 8 MiB so far that key writes are refused. [Both have since been mended](bugs/time-sensitive/open-after-logging-every-record.md).
 A restart with 35,000 living keys also passed the bound on a step's work, until a value counted as two records.

@@ -9,9 +9,7 @@ These are worse than in 0.7.0, and come first:
 
 | test | brought by | an idea |
 | --- | --- | --- |
-| `dead-voter-stops-confirmations` | [Logging every lasting record](durable-records.md) | Confirm at once if the holder's own log has the earlier records, dated or not. |
-| `woken-team-repeats-values` | The same | Let the feeds of copies supersede each other, in the order of boots. |
-| `unasked-copies-fill-small-budget`, `far-observer-stays-out-of-step` | The same, and reads that wait for a missing value | |
+| `dead-voter-stops-confirmations --unsent` | [Logging every lasting record](durable-records.md) | Have the origin send its undated records only to be logged. |
 | `busy-caller-loses-command` | [Withdrawing commands](commands-and-their-callers.md) | One streaming call that sends and waits, and no timer. |
 | `fast-clock-keeps-forgotten-name --asleep` | Remembering the names that were taken | A manifest says how far its sender knew each origin whose time is ahead. |
 | `bridge-stays-deaf-on-localhost-range --own-file` | The bridge's turn to UDP | |

@@ -41,6 +41,8 @@ pub struct Board {
     pub streams: StreamIndex,
     /// For each type and origin, until when any of its values may be missing. The origin's word ends that.
     pub(super) missing: BTreeMap<(TypeId, NodeId), Time>,
+    /// How long the node is known to have been off. Missing values end so much sooner.
+    pub(super) downtime: Duration,
 }
 
 pub struct Post {
@@ -223,7 +225,8 @@ impl Board {
         counted(self.slots.range((kind, first.to_owned(), NodeId(0))..))
             .take_while(move |((slot_kind, ..), _)| *slot_kind == kind)
             .map(move |((_, key, origin), slot)| {
-                let is_missing = now < slot.missing_until && self.missing.contains_key(&(kind, *origin));
+                let is_missing =
+                    now + self.downtime < slot.missing_until && self.missing.contains_key(&(kind, *origin));
                 (key.as_str(), now < slot.refused_until || is_missing)
             })
     }
@@ -333,7 +336,7 @@ impl Board {
             }
         }
         self.streams.sweep();
-        self.missing.retain(|_, until| now < *until);
+        self.missing.retain(|_, until| now + self.downtime < *until);
         let mut changed = Vec::new();
         self.sweeper.retain(&mut self.slots, |(kind, key, origin), slot| {
             let keep = slot.keep_until > now;

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rille_link::Session;
-use rille_link::clock::{Anchor, SUSPEND_ERROR};
+use rille_link::clock::{Anchor, DRIFT_DIVISOR, SUSPEND_ERROR};
 use rille_store::{Section, Store};
 use rille_types::{BootId, NodeId, PerNode, Time};
 use rille_wire::{ClockState, Draft, Envelope, Item, PastItem};
@@ -33,6 +33,9 @@ const SOUGHT_CLOCKS: u32 = 2;
 const MOST_CLOCK_BOOTS: usize = 32;
 /// The boots whose dates stay in memory, at 32 bytes each. That is eight for each node of the largest team.
 const MOST_KNOWN: usize = 1024;
+
+/// Present in the section of the running time if the last boot's clock had no name.
+const NAMELESS: &[u8] = &[9];
 
 /// When one clock read `theirs`, another read `ours` at least. Both are in microseconds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +79,8 @@ pub struct Dating {
     /// The dates of boots' stamps on the present clock, as teammates have given them, the last given last.
     known: VecDeque<(BootId, Date)>,
     has_learned: bool,
+    /// The last boot's clock, and a reading by which it had made its last commit.
+    last_stop: Option<(u64, i64)>,
     /// Whether this boot has made a commit.
     is_saved: bool,
     /// How often the present clock has been suspended, and each teammate's by its last frame.
@@ -164,13 +169,22 @@ impl Dating {
             }
         }
         store.load_births(now, name, |name| dating.clocks.values().any(|clock| clock.name == name));
-        if let Some(name) = name.filter(|_| store.schema.ids().any(|kind| store.schema.is_lasting(kind))) {
-            dating.begin(now.0 as i64, store, name);
+        let last = dating.clocks.values().next_back().filter(|_| !store.opened_damaged());
+        dating.last_stop = last
+            .filter(|_| store.load::<()>(Section::UrgentBoots, NAMELESS).is_none())
+            .map(|clock| (clock.name, clock.ended + READING_GAP.as_micros() as i64));
+        match name {
+            _ if !store.schema.ids().any(|kind| store.schema.is_lasting(kind)) => {}
+            Some(name) => dating.begin(now.0 as i64, store, name),
+            None => store.save(Section::UrgentBoots, NAMELESS, &()),
         }
         dating
     }
 
     fn begin(&mut self, now: i64, store: &mut Store, name: u64) {
+        if store.load::<()>(Section::UrgentBoots, NAMELESS).is_some() {
+            store.delete(Section::UrgentBoots, NAMELESS);
+        }
         let number =
             self.clocks.last_key_value().map_or(0, |(last, clock)| last + u32::from(clock.name != name));
         let clock = self.clocks.entry(number).or_insert(OwnClock { name, began: now, ..OwnClock::default() });
@@ -334,6 +348,13 @@ impl Dating {
         let number = self.number(name)?;
         let suspends = [self.clocks[&number].suspends, self.suspends];
         self.dates.get(&number).map(|date| (date.earliest(time, suspends), date.is_tight))
+    }
+
+    /// The time from the last boot's last commit to `born`, less what a tight date can be off by. Zero while that is unknown.
+    pub(super) fn downtime(&self, born: Time) -> Duration {
+        let stop = self.last_stop.and_then(|(name, time)| self.earliest(name, time));
+        let micros = stop.filter(|(_, is_tight)| *is_tight).map_or(0, |(stop, _)| born.0 as i64 - stop);
+        Duration::from_micros((micros - 2 * micros / DRIFT_DIVISOR - LEAST_GAIN).max(0) as u64)
     }
 
     fn number(&self, name: u64) -> Option<u32> {

@@ -86,6 +86,8 @@ pub struct Feed {
     /// When its first part came, and its last.
     pub opened: Time,
     pub updated: Time,
+    /// Until when another feed is likely to go on bringing the same values.
+    pub yields_until: Time,
     /// For each node, what it last said that it has.
     pub acks: Vec<FeedAck>,
     /// Who knows what this node has.
@@ -207,6 +209,7 @@ impl Feed {
             youngest: i64::MIN,
             opened: Time::NEVER,
             updated: Time::ZERO,
+            yields_until: Time::ZERO,
             acks: vec![FeedAck::default(); team_size],
             told: Tellings::default(),
             covers: PerLink::filled(&schema.team, Time::ZERO),
@@ -496,8 +499,11 @@ impl Feed {
     }
 
     /// Notes that another feed has this version of a key, which lives until about then.
-    pub fn supersede_until(&mut self, key: &str, heir: (u64, Time)) {
-        if let Some((_, first)) = self.newest(key).filter(|_| self.newest_until(key) <= Some(heir)) {
+    pub fn supersede_until(&mut self, now: Time, key: &str, heir: (u64, Time)) {
+        if let Some((version, first)) = self.newest(key).filter(|_| self.newest_until(key) <= Some(heir)) {
+            if version == heir.0 && self.sends(first) {
+                self.yields_until = now + PATIENCE;
+            }
             self.supersede(first, first);
         }
     }

@@ -31,6 +31,8 @@ enum Incomplete {
     NoRoomUntil { clock: u64, micros: u64 },
 }
 
+/// What a floor's deadline can lose when it is saved in whole seconds.
+const ROUNDING: Duration = Duration::from_secs(1);
 /// Stands for the deadline of a floor whose room is lent.
 const LENT: u64 = u64::MAX;
 
@@ -65,6 +67,12 @@ fn set_flag(store: &mut Store, kind: TypeId, flag: Option<Incomplete>) -> bool {
 
 pub(super) fn floor_key(store: &Store, kind: TypeId, key: &str, origin: NodeId) -> Vec<u8> {
     [&store.type_prefix(kind), &[origin.0][..], key.as_bytes()].concat()
+}
+
+/// The key of the last deadline of a type's floors whose values are known to have expired.
+fn expired_key(store: &Store, kind: TypeId) -> [u8; 3] {
+    let [high, low] = store.type_prefix(kind);
+    [high, low, 2]
 }
 
 impl Urgent {
@@ -136,7 +144,9 @@ impl Urgent {
 
     /// Stages a floor with the second of the running time by which it is of no more use, so that restarts do not keep it for ever.
     fn stage_floor(&mut self, now: Time, store: &mut Store, (kind, key): (TypeId, &[u8]), version: u64) {
-        let deadline = self.boots.deadline(now, self.limits(kind).expiry * 2 + Duration::from_secs(1));
+        // No floor of an earlier boot has the same second.
+        let early = (self.born + ROUNDING * 2).max(now) - now;
+        let deadline = self.boots.deadline(now, self.limits(kind).expiry * 2 + ROUNDING + early);
         store.save(Section::UrgentFloors, key, &(version, deadline.as_secs()));
     }
 
@@ -179,7 +189,10 @@ impl Urgent {
                 let (key, floor, keep_until) =
                     (String::from_utf8_lossy(key).into_owned(), refined(floor), now + life);
                 self.board.set_floor(kind, key.clone(), NodeId(*origin), floor, keep_until);
-                if self.has_floors(kind) && NodeId(*origin) != self.me {
+                let has_expired = store
+                    .load(Section::UrgentBoots, &expired_key(store, kind))
+                    .is_some_and(|last: u64| (1..=last).contains(&deadline));
+                if self.has_floors(kind) && NodeId(*origin) != self.me && !has_expired {
                     self.board
                         .set_missing((kind, key, NodeId(*origin)), keep_until - self.limits(kind).expiry);
                 }
@@ -285,8 +298,27 @@ impl Urgent {
         }
     }
 
+    /// Counts the time that the node was off against its missing values, and tells later boots which that has ended.
+    fn count_downtime(&mut self, now: Time, store: &mut Store) {
+        let downtime = self.dating.downtime(self.born);
+        if downtime <= self.board.downtime {
+            return;
+        }
+        self.board.downtime = downtime;
+        let start = self.boots.deadline(now, Duration::ZERO).saturating_sub(now - self.born);
+        for kind in self.schema.urgent_latest().filter(|kind| self.has_floors(*kind)) {
+            let (expiry, key) = (self.limits(kind).expiry, expired_key(store, kind));
+            // This boot's floors have later deadlines.
+            let last = (start + expiry + downtime.min(expiry + ROUNDING)).as_secs();
+            if store.load(Section::UrgentBoots, &key) < Some(last) {
+                store.save(Section::UrgentBoots, &key, &last);
+            }
+        }
+    }
+
     /// Drops the expired records, and the floors that have outlived their use. Saves those that have room now.
     pub(super) fn sweep_board(&mut self, now: Time, store: &mut Store) {
+        self.count_downtime(now, store);
         self.board.sweep(now, |kind, key, origin| {
             let key = floor_key(store, kind, key, origin);
             if store.load::<u64>(Section::UrgentFloors, &key).is_some() {

@@ -325,7 +325,7 @@ impl Urgent {
         }
         if own.is_latest {
             own.note_version(&record, first);
-            self.supersede_past(&record);
+            self.supersede_past(now, &record);
         }
     }
 }

@@ -231,7 +231,7 @@ impl Urgent {
         self.hold.hear(record.id.origin, Some(record.id.boot), record.version);
         self.hold.names.take_value(store, record.id.origin, self.feeds[feed].boot);
         self.feeds[feed].note_version(&record, first);
-        self.supersede_past(&record);
+        self.supersede_past(now, &record);
         // Before a crash the application may have seen a newer value, unless a floor would tell of that, this one was
         // written since, or its origin has just said that it is the newest.
         let may_be_vouched = word != Word::Superseded && !is_doubted;
@@ -254,19 +254,32 @@ impl Urgent {
 
     /// Ends the relaying of a key's values from earlier boots, if the current one has replaced them. On their origin any boot
     /// does: teammates for which that one is current would never acknowledge the others.
-    pub(super) fn supersede_past(&mut self, Record { id, key, .. }: &Record) {
+    ///
+    /// Of the feeds of copies, every node keeps the value in that of the highest boot.
+    pub(super) fn supersede_past(&mut self, now: Time, record: &Record) {
+        let is_own = record.id.origin == self.me;
+        self.supersede_among(now, record, |feed| feed.is_current || is_own, |feed| !feed.is_current);
+        self.supersede_among(now, record, Feed::is_copied, Feed::is_copied);
+    }
+
+    fn supersede_among(
+        &mut self,
+        now: Time,
+        Record { id, key, .. }: &Record,
+        may_inherit: impl Fn(&Feed) -> bool,
+        is_past: impl Fn(&Feed) -> bool,
+    ) {
         let of_stream = |feed: &Feed| (feed.kind, feed.origin) == (id.kind, id.origin);
-        let heirs =
-            self.feeds.iter().filter(|feed| of_stream(feed) && (feed.is_current || id.origin == self.me));
-        let values = heirs.filter_map(|feed| {
-            let (version, expires) = feed.newest_until(key)?;
-            let rank = (feed.is_current, !feed.is_copied(), feed.youngest);
-            Some((version, rank, feed.boot, expires + self.date_margin(id.kind)))
-        });
+        let values =
+            self.feeds.iter().filter(|feed| of_stream(feed) && may_inherit(feed)).filter_map(|feed| {
+                let (version, expires) = feed.newest_until(key)?;
+                let rank = (feed.is_current, (!feed.is_copied()).then_some(feed.youngest));
+                Some((version, rank, feed.boot, expires + self.date_margin(id.kind)))
+            });
         if let Some((version, .., heir, expires)) = values.max() {
             let past =
-                self.feeds.iter_mut().filter(|feed| of_stream(feed) && !feed.is_current && feed.boot != heir);
-            past.for_each(|feed| feed.supersede_until(key, (version, expires)));
+                self.feeds.iter_mut().filter(|feed| of_stream(feed) && is_past(feed) && feed.boot != heir);
+            past.for_each(|feed| feed.supersede_until(now, key, (version, expires)));
         }
     }
 

@@ -71,6 +71,7 @@ impl Urgent {
                 let is_new =
                     |node| links.heard.contains(node) && now < links.session(node).heard_since + MEETING_TIME;
                 if !session.kinds.shares(feed.kind)
+                    || self.yields(now, links, feed, node)
                     || !feed.is_latest
                         && (is_new(node) || is_new(feed.origin) || self.is_premature(feed, node))
                 {
@@ -101,6 +102,20 @@ impl Urgent {
                 }
             }
         }
+    }
+
+    /// Whether a feed of copies waits for one that is likely to have the same values. Every voter and member has one after a sleep.
+    ///
+    /// Its parts call those values dead that a later feed of copies has, so `node` must have that one first.
+    fn yields(&self, now: Time, links: &Links, feed: &Feed, node: NodeId) -> bool {
+        let is_ahead = |other: &Feed| {
+            (other.kind, other.origin) == (feed.kind, feed.origin)
+                && other.is_copied()
+                && other.boot > feed.boot
+                && other.is_for(links, node)
+                && other.owed(now, node, 0).next().is_some()
+        };
+        feed.is_copied() && (now < feed.yields_until || self.feeds.iter().any(is_ahead))
     }
 
     /// Whether the parts that `sender` sends can be expected to reach a neighbour of this node's. Without broadcast it

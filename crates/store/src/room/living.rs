@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::Time;
+use rille_wire::intervals::Class;
 
 use crate::runs::reader::{Reader, Step};
 use crate::{Staged, Store};
@@ -47,6 +48,15 @@ impl Store {
     pub(super) fn expired_until(&self, now: Time, no: RunNo) -> u64 {
         let mut slices = self.living.get(&no).into_iter().flat_map(|living| &living.slices);
         slices.find(|(_, expired)| *expired > now).map_or(self[no].durable(), |(start, _)| *start)
+    }
+
+    /// How many more bytes of living records would still leave the room for the largest key record, once all else has gone.
+    pub fn room_for_living(&self, now: Time) -> u64 {
+        let living = self.living.keys().map(|&no| self.held_bytes(no, self.expired_until(now, no)..u64::MAX));
+        let kept = self.room_kept_from(Class::Key) + self.largest_record();
+        let room = self.log.used().saturating_add(self.log.room()).saturating_sub(kept);
+        // The rest is for the table, and for the frames around them.
+        (room / 3 * 2).saturating_sub(living.sum())
     }
 
     /// Drops the values of a time-sensitive `latest` run that have been superseded before their expiry. Reads about

@@ -14,7 +14,7 @@ use rille_link::clock::SUSPEND_ERROR;
 use rille_log::{RunNo, work};
 use rille_store::record::take_placement;
 use rille_store::runs::reader::{Reader, Step};
-use rille_store::{Section, Store};
+use rille_store::{Section, Stage, Store};
 use rille_types::{NodeId, Time, TypeId};
 use rille_wire::schema::BRIEF;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::revival::RECORD_BYTES;
 
 /// The key of the notes, in the section of the running time.
 const KEY: &[u8] = &[3];
+/// The key of the disk's incarnation, with the running time at which its refill began.
+const REFILL_KEY: &[u8] = &[8];
 /// The copies that are logged within this share of a lifetime have one note.
 const SLICES: u32 = 4;
 
@@ -81,8 +83,11 @@ impl LoggedCopies {
         copies
     }
 
-    /// Has the store spare the copies that may still live.
+    /// Has the store spare the copies that may still live, and notes if the disk may lack some. Up to format 5 a refill logged none.
     pub fn spare(&self, now: Time, boots: &mut OwnBoots, store: &mut Store) {
+        if store.first_stage() == Some(Stage::Behind) || store.stored_format < 6 {
+            begin_refill(now, boots, store);
+        }
         for note in self.notes.iter().filter(|note| note.unread.is_some()) {
             let left = boots.time_left(now, note.expired_by).min(note.life);
             store.note_surviving(note.run, note.bytes.start, now + left);
@@ -133,6 +138,15 @@ impl LoggedCopies {
         self.list_clocks(store);
     }
 
+    /// The running time at which this disk was last found to have lost something.
+    pub(super) fn refilled_since(now: Time, boots: &mut OwnBoots, store: &mut Store) -> Option<Duration> {
+        match store.load::<(u64, Duration)>(Section::UrgentBoots, REFILL_KEY) {
+            Some((incarnation, since)) if incarnation == store.incarnation() => Some(since),
+            None if store.incarnation() == 0 => None,
+            _ => Some(begin_refill(now, boots, store)),
+        }
+    }
+
     /// Allows for a [suspend](crate::suspends).
     pub fn age(&mut self, store: &mut Store) {
         for note in self.notes.iter_mut().filter(|note| note.clock == self.clock) {
@@ -154,6 +168,12 @@ impl LoggedCopies {
         let clocks = self.notes.iter().filter(is_awaited).filter_map(|note| note.clock).collect();
         store.set_clocks_of_copies(clocks);
     }
+}
+
+fn begin_refill(now: Time, boots: &mut OwnBoots, store: &mut Store) -> Duration {
+    let since = boots.deadline(now, Duration::ZERO);
+    store.save(Section::UrgentBoots, REFILL_KEY, &(store.incarnation(), since));
+    since
 }
 
 impl Urgent {

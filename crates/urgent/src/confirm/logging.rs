@@ -5,6 +5,9 @@
 //!
 //! Any other record is logged only when its origin asks. That may take the room that is kept from unasked copies, and a node
 //! that lacks even this confirms nothing.
+//!
+//! An unasked copy can be a confirmed record's second disk only in a refill or a handover. Any other is *optional*, and leaves the
+//! room for this node's largest write.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,8 +18,8 @@ use rille_types::{BootId, Time};
 use rille_wire::intervals::Class;
 use rille_wire::{Record, RecordId, RunName};
 
-use super::ends;
 use super::placement::{OpenParts, Placement};
+use super::{LoggedCopies, ends};
 use crate::feed::Feed;
 use crate::lineage::predecessor;
 use crate::revival::RECORD_BYTES;
@@ -50,6 +53,9 @@ struct LoggedRecord {
 struct Allowance {
     records: usize,
     is_asked: bool,
+    /// The bytes that optional copies may take, and whether those of the present feed are.
+    optional_bytes: u64,
+    is_optional: bool,
 }
 
 impl LoggedRecords {
@@ -84,14 +90,20 @@ fn name(feed: &Feed, record: &Record) -> CopyName {
 
 impl Allowance {
     fn new(is_asked: bool) -> Self {
-        Self { records: STEP_RECORDS, is_asked }
+        Self { records: STEP_RECORDS, is_asked, optional_bytes: 0, is_optional: false }
     }
 
     /// Lasting copies cannot be pruned for long, so they leave the room that this node's own writes and the transit need.
-    fn has_room(&self, store: &Store, feed: &Feed, bytes: usize) -> bool {
+    fn take_room(&mut self, store: &Store, feed: &Feed, bytes: usize) -> bool {
         let kept =
             if feed.is_lasting { store.room_kept_from(Class::Key) } else { store.room_kept_from_urgent() };
-        kept + bytes as u64 <= store.disk_room() && (self.is_asked || store.has_room_to_spare())
+        let has_room = kept + bytes as u64 <= store.disk_room()
+            && (self.is_asked || store.has_room_to_spare())
+            && (!self.is_optional || bytes as u64 <= self.optional_bytes);
+        if has_room {
+            self.optional_bytes = self.optional_bytes.saturating_sub(bytes as u64);
+        }
+        has_room
     }
 }
 
@@ -100,11 +112,20 @@ impl Urgent {
     pub(crate) fn log_lasting(&mut self, now: Time, store: &mut Store) -> bool {
         if store.is_guest() {
             return false;
+        } else if !self.schema.ids().any(|kind| self.schema.is_lasting(kind)) {
+            return true;
         }
         let (mut allowance, mut left_out) = (Allowance::new(false), BTreeSet::new());
         let indices = self.feeds_to_log(|feed| feed.is_lasting);
+        let refilled_since = LoggedCopies::refilled_since(now, &mut self.boots, store);
+        let is_handing_over = !(store.demoted() - store.handed_over()).is_empty();
+        allowance.optional_bytes = store.room_for_living(now);
         for &index in &indices {
             let feed @ &Feed { kind, origin, .. } = &self.feeds[index];
+            let expiry = self.limits(kind).expiry;
+            let is_refilled =
+                refilled_since.is_some_and(|since| !self.boots.time_left(now, since + expiry).is_zero());
+            allowance.is_optional = !is_refilled && !is_handing_over && origin != self.me;
             // A hold would take a lost value for one of its own after a restart, and survivors are on the disk already.
             let is_early = feed.origin == self.me && (!self.hold.has_ended() || self.revivals.has(feed.kind));
             let has_all = match feed.is_latest {
@@ -253,7 +274,7 @@ impl Urgent {
             let Some(placement) = placement else { return false };
             let placement = Placement { may_be_late, ..placement };
             let (place, feed) = (placement.encode(), &mut self.feeds[index]);
-            if !allowance.has_room(
+            if !allowance.take_room(
                 store,
                 feed,
                 key.len() + place.len() + record.payload.len() + MOST_OVERHEAD_BYTES,

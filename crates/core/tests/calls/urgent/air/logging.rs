@@ -191,3 +191,81 @@ fn unasked_copies_leave_room_for_writes_and_confirmations() {
         (vec![Notice::Replicated(call)], records(["rockfall"]))
     );
 }
+
+/// Node 1 has a budget, and has had more alerts than fit in it.
+fn flooded() -> (Script, TypeId) {
+    let mut team = Script::new(2, None);
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(3600));
+    team.team.disk_budget = BUDGET;
+    team.restart(1);
+    team.run(3);
+    for seed in 0..1500 {
+        team.write(0, kind, "", &noise(seed, 2000));
+        (0..25).for_each(|_| team.step());
+    }
+    (team, kind)
+}
+
+#[test]
+fn optional_copies_leave_the_room_for_the_largest_write() {
+    let (mut team, kind) = flooded();
+    assert!(team.export(1, kind).len() > 100);
+    for _ in 0..3 {
+        team.write(1, ALL, "", &noise(0, 900_000));
+        team.run(5);
+    }
+}
+
+#[test]
+fn a_refills_copies_are_not_optional() {
+    let (mut team, kind) = flooded();
+    let optional = team.export(1, kind).len();
+    team.group(&[]);
+    team.replace_disk(1, SimDisk::new(9));
+    team.run(6);
+    team.restart(1);
+    team.group(&[0, 1]);
+    team.run(40);
+    let refilled = team.export(1, kind).len();
+    assert!(refilled > optional * 3 / 2, "{refilled} against {optional}");
+}
+
+/// The origin may stay away, and a node that has missed the values may come.
+#[test]
+fn a_team_that_wakes_sends_each_value_about_once() {
+    const VALUES: u64 = 300;
+    for case in 0..8 {
+        let [broadcast, has_origin, is_power_cut] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut team, kind) = team(8, broadcast, Policy::Latest, 3600);
+        team.group(&[0, 1, 2, 3, 4, 5, 6]);
+        for key in 0..VALUES {
+            team.write(0, kind, &key.to_string(), &noise(key, 400));
+            (0..75).for_each(|_| team.step());
+        }
+        team.run(3);
+        for node in 0..7 {
+            if is_power_cut && node != 6 { team.restart(node) } else { team.restart_process(node) }
+        }
+        let (first, mut bytes) = (usize::from(!has_origin), 0);
+        let has_all = |team: &mut Script, node| {
+            let values =
+                team.read(node, kind, rille_core::Keys::Prefix { prefix: String::new(), from: None });
+            values.in_step && values.records.len() == VALUES as usize
+        };
+        let mut seconds = 0;
+        loop {
+            let before = bytes;
+            play(&mut team, 2000, |from, to, frame| {
+                bytes += if to == 3 && from >= first && frame.len() > 400 { frame.len() } else { 0 };
+                from.min(to) >= first
+            });
+            seconds += 2;
+            assert!(seconds < 120, "case {case}");
+            if bytes - before < 2000 && (first..8).all(|node| has_all(&mut team, node)) {
+                break;
+            }
+        }
+        let times = bytes as f64 / (VALUES * 400) as f64;
+        assert!(times < 2.0, "case {case}: node 3 has been sent the values {times:.1} times");
+    }
+}

@@ -259,3 +259,37 @@ fn it_is_once_its_origin_has_not_sent_it() {
     team.run(3);
     assert_eq!(read_gate(&mut team, kind), (0, true));
 }
+
+/// An observer has no copy to date, and the origin is away. A second restart has no downtime of its own.
+#[test]
+fn the_time_that_an_observer_was_off_counts_against_a_missing_value() {
+    use rille_types::Role::{Observer, Voter};
+    for (is_power_cut, outage) in [(false, 70), (true, 70), (false, 40), (true, 40)] {
+        let mut team = crate::roles::team_of(&[Voter, Observer, Voter], None);
+        let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(60));
+        team.run(3);
+        team.group(&[0, 1]);
+        team.write(0, kind, "gate", b"shut");
+        team.run(1);
+        team.group(&[]);
+        team.now += Duration::from_secs(outage);
+        if is_power_cut {
+            team.restart(1)
+        } else {
+            team.restart_process(1)
+        }
+        team.group(&[1, 2]);
+        team.run(5);
+        if outage < 60 {
+            team.run(53 - outage);
+            assert_eq!(read_gate(&mut team, kind), (0, false), "it still lives, {is_power_cut}");
+            team.run(8);
+        } else {
+            assert_eq!(read_gate(&mut team, kind), (0, true), "{is_power_cut}");
+            team.run(5);
+            team.restart(1);
+            team.run(5);
+        }
+        assert_eq!(read_gate(&mut team, kind), (0, true), "{is_power_cut} {outage}");
+    }
+}

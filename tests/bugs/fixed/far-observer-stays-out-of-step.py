@@ -2,7 +2,7 @@
 """A node of a connected team is soon in step, though a value that it had shown has expired while it was off.
 
 A rover writes a value that lives for 30 s. An observer two hops away reads it, is stopped for longer than that, and starts again.
-Expected: its scans are in step within half a lifetime. They take a whole one, since only a neighbour can say that the value is gone.
+Expected: its scans are in step within half a lifetime.
 --control: the observer is the rover's neighbour.
 """
 
