@@ -1,6 +1,6 @@
 //! Saves the order of a stream's boots where their records do not [name](super::lineage) it, as around a disk fault.
 //!
-//! Subscriptions go by the records' ages there. An export knows no age, and so goes by these entries.
+//! Subscriptions go by the records' [places](Post::place) there. An export knows no age, and so goes by these entries.
 //!
 //! Invariant: two neighbouring boots whose records have lived here together have their entry by the commit that logs either.
 
@@ -11,7 +11,7 @@ use rille_types::{BootId, NodeId, Policy, Time, TypeId};
 use rille_wire::Ancestry;
 
 use super::lineage::{EarlierBoots, names};
-use super::{Post, Urgent};
+use super::{DiskPlace, Post, Urgent};
 
 /// Starts the key of a pair of boots, in the section of the running time.
 const PAIR: u8 = 6;
@@ -29,7 +29,7 @@ pub struct BootOrder {
 
 struct LivingBoot {
     /// Of its first post.
-    likely_expiry: Time,
+    place: DiskPlace,
     earlier: Option<EarlierBoots>,
     /// When its last record expires.
     ends: Time,
@@ -49,11 +49,11 @@ impl BootOrder {
         Self::default()
     }
 
-    pub fn note(&mut self, Post { record, likely_expiry, earlier, .. }: &Post) {
+    pub fn note(&mut self, post @ Post { record, earlier, .. }: &Post) {
         let (stream, ends) = ((record.id.kind, record.id.origin), record.expires.unwrap_or(Time::ZERO));
         let boot = self.living.entry(stream).or_default().entry(record.id.boot).or_insert_with(|| {
             self.changed.insert(stream);
-            LivingBoot { likely_expiry: *likely_expiry, earlier: earlier.clone(), ends }
+            LivingBoot { place: post.place(), earlier: earlier.clone(), ends }
         });
         boot.ends = ends.max(boot.ends);
     }
@@ -67,7 +67,8 @@ impl Urgent {
             let living = self.boot_order.living.entry(stream).or_default();
             living.retain(|_, boot| now < boot.ends);
             let mut boots = Vec::from_iter(living.iter());
-            boots.sort_by_key(|(_, boot)| boot.likely_expiry);
+            boots.retain(|(boot, _)| stream.1 != self.me || !has_written(store, stream.0, **boot));
+            boots.sort_by_key(|(_, boot)| boot.place);
             for [(first, older), (second, younger)] in boots.array_windows() {
                 let is_named =
                     names(younger.earlier.as_ref(), **first) || names(older.earlier.as_ref(), **second);
@@ -86,14 +87,14 @@ impl Urgent {
         let living = &self.boot_order.living[&(kind, self.me)];
         let fault: Option<Option<BootId>> = store.load(Section::UrgentBoots, &fault_key(store, kind));
         for (boot, lost) in living {
-            if own_boots(store, kind).any(|own| own == *boot) {
+            if *boot == self.boot || has_written(store, kind, *boot) {
                 continue;
             }
             let mut is_fresh = fault.is_some();
             let before = own_boots(store, kind).find(|own| {
                 is_fresh &= fault != Some(Some(*own));
                 match living.get(own) {
-                    Some(own) => own.likely_expiry < lost.likely_expiry,
+                    Some(own) => !is_fresh && own.place < lost.place,
                     None => *own != self.boot && !(is_fresh && self.undated_records.is_own(kind, *own)),
                 }
             });
@@ -124,6 +125,10 @@ fn pair_prefix(store: &Store, (kind, origin): Stream) -> [u8; 4] {
 fn fault_key(store: &Store, kind: TypeId) -> [u8; 3] {
     let [high, low] = store.type_prefix(kind);
     [high, low, LAST_BEFORE_FAULT]
+}
+
+fn has_written(store: &Store, kind: TypeId, boot: BootId) -> bool {
+    own_boots(store, kind).any(|own| own == boot)
 }
 
 /// The boots that have written a type on this disk, the last first.

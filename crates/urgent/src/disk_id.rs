@@ -6,8 +6,10 @@
 use std::cmp::Ordering;
 
 use rille_store::{Section, Stage, Store};
-use rille_types::BootId;
+use rille_types::{BootId, Time};
 use serde::{Deserialize, Serialize};
+
+use super::Post;
 
 /// The key of this disk's id, among those of its [boots](super::lineage).
 const KEY: &[u8] = &[12];
@@ -19,6 +21,17 @@ const MARK_HAS_DISK: u64 = 1 << 63;
 /// It is 0 for the first disk, and otherwise random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskId(pub(super) u16);
+
+/// Orders the records of boots that do not name each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DiskPlace((u16, bool), Time);
+
+impl Post {
+    /// Its disk's id goes before its age, since a loose date makes a record seem older than it is.
+    pub fn place(&self) -> DiskPlace {
+        DiskPlace(self.disk.stage(), self.likely_expiry)
+    }
+}
 
 impl DiskId {
     pub(super) const FIRST: Self = Self(0);
@@ -52,8 +65,11 @@ impl DiskId {
 
     /// Whether it came after another disk. `None` if their ids do not tell.
     pub fn follows(self, other: Self) -> Option<bool> {
-        let stage = |disk: Self| (disk.0 & FOLLOWS_FAULT, disk != Self::FIRST);
-        Some(stage(self).cmp(&stage(other))).filter(|order| order.is_ne()).map(Ordering::is_gt)
+        Some(self.stage().cmp(&other.stage())).filter(|order| order.is_ne()).map(Ordering::is_gt)
+    }
+
+    fn stage(self) -> (u16, bool) {
+        (self.0 & FOLLOWS_FAULT, self != Self::FIRST)
     }
 
     /// The version of the mark that a record of this disk leaves.

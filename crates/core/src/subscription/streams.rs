@@ -4,7 +4,7 @@
 //! lives and is beyond its boot's mark.
 //!
 //! Invariants:
-//! - No record is given while a due one precedes it. A lost disk's records go by their ages, and say so if they come after a later [disk's](DiskId).
+//! - No record is given while a due one precedes it. A lost disk's records go by their [places](Post::place), and say so if they come after a later [disk's](DiskId).
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
@@ -103,8 +103,8 @@ impl StreamCursor {
         let others = board.streams.boots(id.kind, id.origin).filter(|boot| *boot != id.boot);
         let firsts =
             others.filter_map(|boot| self.first_due(now, board, RecordId { boot, seq: u64::MAX, ..id }));
-        let oldest = firsts.filter(|other| !other.is_early).min_by_key(|other| other.likely_expiry)?;
-        Some(self.first_named(now, board, oldest)).filter(|other| other.likely_expiry < post.likely_expiry)
+        let oldest = firsts.filter(|other| !other.is_early).min_by_key(|other| other.place())?;
+        Some(self.first_named(now, board, oldest)).filter(|other| other.place() < post.place())
     }
 
     /// The next event for an early record that no gap keeps back any more.

@@ -90,6 +90,31 @@ fn what_a_backup_lacks_comes_between_its_records_and_later_ones() {
     }
 }
 
+/// The restored disk writes alone and loses power, so that record is dated by the end of the backup's clock.
+#[test]
+fn a_loose_date_puts_no_record_before_a_lost_one() {
+    let (mut team, kind) = team(2, true, Policy::All, 600);
+    confirm(&mut team, kind, "", b"saved");
+    team.run(10);
+    team.write(0, LATEST, "", b"");
+    let backup = team.disks[0].snapshot();
+    team.restart(0);
+    team.run(30);
+    confirm(&mut team, kind, "", b"lost");
+    team.group(&[]);
+    Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
+    team.replace_disk(0, backup);
+    team.write(0, kind, "", b"new");
+    team.run(1);
+    team.restart(0);
+    meet(&mut team, &[0, 1]);
+    for node in 0..2 {
+        let replay = Vec::from_iter(team.history(node, kind).into_iter().filter(Option::is_some));
+        assert_eq!(replay, records(["saved", "lost", "new"]), "{node}");
+        assert_eq!(team.export(node, kind), replay, "{node}");
+    }
+}
+
 /// Each lost disk's records reach only some teammates at first. The origin's clock goes back and forth.
 #[test]
 fn no_history_of_lost_disks_shuffles_an_export() {
