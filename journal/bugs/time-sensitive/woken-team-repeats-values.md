@@ -14,3 +14,6 @@ A part calls the superseded ones before it dead. So a node sends a listener a fe
 **Measured.** The script has 1.5 times the bytes. In the core's test, a holder is sent them 1.2 to 1.3 times, with or without the origin, broadcast and a power cut.
 
 **Tests.** `a_team_that_wakes_sends_each_value_about_once`, and the script of this name.
+
+**A side effect.** With fewer frames, the question whether a node is level had fewer to ride in. `a_node_that_has_restarted_is_in_step_only_with_all_living_values` took 8.2 s in one seed, at 20% loss.
+Giving each answer twice did not help, since the questions were lost. They are now repeated sooner in the first second, while a meeting has frames anyway.

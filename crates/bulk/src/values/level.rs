@@ -18,6 +18,8 @@ use super::{has_voids, latest_types};
 use crate::Context;
 use crate::wants::Wants;
 
+/// The pause between two questions is the age of the first, within these bounds. A meeting has frames to spare, and an idle pair few.
+const LEAST_ASK_GAP: Duration = Duration::from_millis(100);
 const ASK_GAP: Duration = Duration::from_secs(1);
 /// A node asks until it has every type, so it mostly has an answer that is given again. That waits for this many times its age.
 const REPEAT_AGES: u32 = 3;
@@ -258,7 +260,8 @@ impl Level {
     }
 
     pub(super) fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + ASK_GAP <= cx.now);
+        let gap = self.first_asked_at.map_or(ASK_GAP, |at| (cx.now - at).clamp(LEAST_ASK_GAP, ASK_GAP));
+        let overdue = listeners.iter().any(|node| self.asked_at[node.index()] + gap <= cx.now);
         let is_unanswered = self.open.iter().any(|kind| {
             let answers = &self.answers[kind.index()];
             !answers.suffice(answers.matched | answers.unmatched(cx, *kind), cx.store)
