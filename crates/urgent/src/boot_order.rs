@@ -18,13 +18,13 @@ const PAIR: u8 = 6;
 /// Follows a type number in the key of the last boot that wrote it before the disk's last noticed fault.
 const LAST_BEFORE_FAULT: u8 = 1;
 
-type Stream = (TypeId, NodeId);
+type StreamName = (TypeId, NodeId);
 
 #[derive(Default)]
 pub struct BootOrder {
-    living: BTreeMap<Stream, BTreeMap<BootId, LivingBoot>>,
+    living: BTreeMap<StreamName, BTreeMap<BootId, LivingBoot>>,
     /// The streams that have had a new boot since the last commit.
-    changed: BTreeSet<Stream>,
+    changed: BTreeSet<StreamName>,
 }
 
 struct LivingBoot {
@@ -62,7 +62,7 @@ impl BootOrder {
 impl Urgent {
     pub(super) fn save_boot_order(&mut self, now: Time, store: &mut Store) {
         // The own boots are not all here while they are being revived.
-        let is_ready = |(kind, origin): &Stream| *origin != self.me || !self.revivals.has(*kind);
+        let is_ready = |(kind, origin): &StreamName| *origin != self.me || !self.revivals.has(*kind);
         for stream in Vec::from_iter(self.boot_order.changed.extract_if(.., is_ready)) {
             let living = self.boot_order.living.entry(stream).or_default();
             living.retain(|_, boot| now < boot.ends);
@@ -104,20 +104,20 @@ impl Urgent {
 }
 
 /// The pairs of a stream's boots, each with the earlier first.
-pub fn ordered_boots(store: &Store, stream: Stream) -> Vec<[BootId; 2]> {
+pub fn ordered_boots(store: &Store, stream: StreamName) -> Vec<[BootId; 2]> {
     let prefix = pair_prefix(store, stream);
     let keys = store.section(Section::UrgentBoots).filter(|(key, _)| key.starts_with(&prefix));
     keys.filter_map(|(key, _)| store.load(Section::UrgentBoots, key)).collect()
 }
 
-fn save_pair(store: &mut Store, stream: Stream, pair @ [first, second]: [BootId; 2]) {
+fn save_pair(store: &mut Store, stream: StreamName, pair @ [first, second]: [BootId; 2]) {
     let key = [&pair_prefix(store, stream)[..], &first.min(second).0, &first.max(second).0].concat();
     if store.load(Section::UrgentBoots, &key) != Some(pair) {
         store.save(Section::UrgentBoots, &key, &pair);
     }
 }
 
-fn pair_prefix(store: &Store, (kind, origin): Stream) -> [u8; 4] {
+fn pair_prefix(store: &Store, (kind, origin): StreamName) -> [u8; 4] {
     let [high, low] = store.type_prefix(kind);
     [PAIR, high, low, origin.0]
 }
