@@ -837,3 +837,7 @@ A model that had not written them found these **as strict** or stricter. No test
 
 The checker allows no lead any more. `only_a_power_cut_that_has_ended_within_four_seconds_explains_a_lead` is now `no_restart_excuses_a_lead`, and demands a violation in all three cases.
 The scenario `version-falls-after-many-lost-disks` is back unchanged, but as an open case, with its row. It was never cured: of six seeds it fails one before this change, and two on 0.7.0 and after it. Its history is outside the three conditions, and the checker's rule has none.
+
+## A directory that is handed out twice
+
+`a_directory_that_is_handed_out_twice_…` demanded fencing number 2, and now 3. By reading, a claim that a reboot cut off may have had 2, and the operator's word no longer forgets that.

@@ -194,7 +194,11 @@ fn a_directory_that_is_handed_out_twice_gives_the_second_robot_no_task_without_t
     assert!(team.nodes[3].resume_claims(team.now));
     team.run(1);
     team.restart(3);
-    assert_eq!(answer(&mut team, 3, claim()), Some(Outcome::Granted { fence: 2 }));
+    assert_eq!(
+        answer(&mut team, 3, claim()),
+        Some(Outcome::Granted { fence: 3 }),
+        "a cut-off claim may have had 2"
+    );
 }
 
 #[test]
