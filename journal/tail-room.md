@@ -53,7 +53,7 @@ When `e2fsck` replayed `fast_commit`, about one cut in six raised one, before th
 ## The lease stays
 
 It tells `chown -R` from a backup that is put back with its times. A tail that has kept its room would tell most of those apart too, with no sync at all. But a tool that restores times and truncates only a longer file would then pass for `chown`,
-and its lost past would have no bound. Two things are open for a later look at cost:
+and its lost past would have no bound. It [lasts for seconds](version-limits.md#limits-that-rise) since. Two things are open for a later look at cost:
 
 - The stamp's sync once a second now guards only against tools that do not truncate.
 - The lease could be a step in the tail's room, which the commit's own sync records. That saves the new file and the directory's sync, but not the file system's journal commit.

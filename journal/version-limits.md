@@ -52,3 +52,21 @@ A node's clock is an hour ahead. It writes, crashes, gets `chown -R` and meets B
 
 The version must be above the hour in the first, and below the minute in the second. An epoch in place of the bound fails the second too. So this is the choice of the real faults again, and
 `a_clock_that_is_put_right_after_chown_leaves_no_lead` stayed open. It is [narrowed and reported](bugs/restores/bound-gives-lead-after-clock-is-put-right.md) since.
+
+## Limits that rise
+
+A limit a second ahead ended the lease every second, and each end makes a file and syncs the directory while a pose waits. That was a fifth of a node's wear.
+
+| option | why not |
+| --- | --- |
+| A limit 10 s ahead | A process that restarts after `chown -R` would wait up to 10 s, or give its poses that lead. |
+| A step in [the tail's room](tail-room.md) | It still costs a commit of the file system's journal, and a tool that does not truncate would pass for `chown`. |
+| End it on the thread of the lazy syncs | The pose no longer waits, and the file is still made every second. |
+| **Limits that rise with the kernel's clock, for 8 s** | Chosen. Only this was built. |
+
+The lost past ran before the present start. So on the same kernel clock the limits can only have risen until now, and the wait is 250 ms. The time-sensitive ceiling may rise up to the
+limit without ending the lease, since [its slope](../crates/store/src/values/ceiling/slope.rs) bounds what it lets be shown, and a new slope still ends it.
+
+**Cost.** After a power cut and `chown -R`, a host that is back within 8 s waits for the rest, where it waited up to 1 s. A wall clock that has gone back by up to 9 s is waited for, where 2 s started an epoch.
+
+**What is left.** A lease lasts 4 to 5 s where time-sensitive values come in, since their ceiling is 4 s ahead. Each bulk value from a clock that is ahead still ends one.

@@ -75,7 +75,7 @@ impl Store {
             values: ValueTable::new(schema.types.len()),
             early: Default::default(),
             hold: Hold::load(&log),
-            bounds: PastBounds::load(&log),
+            bounds: PastBounds::load(&log, clock),
             first_stage: None,
             is_only_suspected: false,
             stored_format: stored_format.unwrap_or(table::FORMAT),

@@ -55,7 +55,8 @@ impl Node {
         Ok(rille_log::mark_restored(&*disk)?)
     }
 
-    /// How long the driver should wait before it takes calls, so that no write counts as later than it is. That is up to a second, after a crash and `chown -R`.
+    /// How long the driver should wait before it takes calls, so that no write counts as later than it is. That is a quarter of a second after a crash and `chown -R`,
+    /// and after a power cut and `chown -R` what is left of eight seconds.
     pub fn start_delay(&self, wall_ms: u64) -> Duration {
         self.store.lead_of_bound(wall_ms)
     }

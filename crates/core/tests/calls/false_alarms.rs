@@ -47,8 +47,13 @@ pub fn chown(team: &mut Script, node: usize) {
     team.wall_ms += team.nodes[node].start_delay(team.wall_ms).as_millis() as u64;
 }
 
-/// As `cp -a` does, which keeps the birth times of the files that are there.
 pub fn copy_over(team: &mut Script, node: usize, backup: &SimDisk) {
+    put_back(team, node, backup);
+    chown(team, node);
+}
+
+/// As `cp -a` does, which keeps the birth times of the files that are there.
+fn put_back(team: &Script, node: usize, backup: &SimDisk) {
     for name in backup.list().unwrap() {
         let (from, disk) = (backup.open(&name).unwrap(), &team.disks[node]);
         let mut bytes = vec![0; from.size().unwrap() as usize];
@@ -57,7 +62,6 @@ pub fn copy_over(team: &mut Script, node: usize, backup: &SimDisk) {
         to.truncate(0).and_then(|()| to.write_at(0, &bytes)).and_then(|()| to.sync()).unwrap();
     }
     team.disks[node].sync_names().unwrap();
-    chown(team, node);
 }
 
 fn put(team: &mut Script, node: usize, kinds: [TypeId; 2], payload: &str) -> [Receipt; 2] {
@@ -335,4 +339,58 @@ fn a_newcomers_chown_moves_no_value_above_a_later_one() {
     put(&mut team, 0, kinds, "later");
     pass(&mut team, 2);
     assert_all_read(&mut team, kinds, "later");
+}
+
+/// Runs for a tenth of a second, on the wall clock too.
+fn pass_tenth(team: &mut Script) {
+    for _ in 0..50 {
+        team.step();
+        team.wall_ms += 2;
+    }
+}
+
+#[test]
+fn a_lease_lasts_for_seconds_while_values_come_and_go() {
+    let (mut team, kinds) = met(2);
+    let births = |team: &Script| ["lease-a", "lease-b"].map(|file| team.disks[0].times(file).unwrap().born);
+    let mut ended = 0;
+    for step in 0..300 {
+        let before = births(&team);
+        put(&mut team, step % 2, kinds, "value");
+        pass_tenth(&mut team);
+        ended += usize::from(births(&team) != before);
+    }
+    assert!((3..=9).contains(&ended), "{ended} leases in 30 s");
+}
+
+#[test]
+fn a_write_beats_what_was_written_or_shown_at_any_time_of_a_lease() {
+    for case in 0..48 {
+        let (writer, is_power_cut, is_ahead) = (case & 1, case & 2 > 0, case & 4 > 0);
+        let (mut team, kinds) = met(2);
+        put(&mut team, 0, kinds, "first");
+        let backup = team.disks[0].snapshot();
+        for _ in 0..1 + case / 8 * 17 {
+            let wall_ms = team.wall_ms + if is_ahead { 200 } else { 0 };
+            for kind in kinds {
+                let write = Write { kind, key: "key".into(), payload: "lost".into(), after: 0 };
+                team.nodes[writer].write(team.now, wall_ms, vec![write]).unwrap();
+            }
+            pass_tenth(&mut team);
+        }
+        team.group(&[]);
+        // Only the bound can put the write above those.
+        team.wall_ms -= 300;
+        put_back(&team, 0, &backup);
+        team.disks[0].touch();
+        if is_power_cut {
+            team.restart(0)
+        } else {
+            team.restart_process(0)
+        }
+        let delay = team.nodes[0].start_delay(team.wall_ms).as_millis();
+        assert!(is_power_cut || delay < 800, "case {case} waits {delay} ms");
+        put(&mut team, 0, kinds, &format!("case {case}"));
+        assert_all_read(&mut team, kinds, &format!("case {case}"));
+    }
 }

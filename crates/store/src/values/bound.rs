@@ -2,7 +2,8 @@
 //!
 //! An epoch makes the writes of those who have heard of it beat later ones. But `chown -R` after a crash leaves the same files as a backup of the
 //! last boot that is copied over them. So the disk notes *limits* a little ahead of its clocks, under a [`Lease`]. If that still holds, its node
-//! has gone no further, and need only start above them.
+//! has gone no further, and need only start above them. The limits rise with the kernel's clock for a *term*, so a lease lasts that long,
+//! and yet a process that restarts on that clock finds them only a little ahead.
 //!
 //! Invariants:
 //! - A commit that has an own version above the limits ends their lease. So does one before a teammate's such value is shown.
@@ -13,20 +14,39 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rille_log::{Lease, Log, RunNo};
-use rille_types::{VERSIONS_PER_MS, Version, epoch_of};
+use rille_types::{Time, VERSIONS_PER_MS, Version, epoch_of};
 use serde::{Deserialize, Serialize};
 
+use super::clock::versions_in;
 use crate::{Stage, Store, table};
 
-/// How far the limits are ahead. A node that keeps writing takes one more fsync this often.
-const LEASE_MS: u64 = 1000;
-const LEASE_VERSIONS: u64 = LEASE_MS * VERSIONS_PER_MS;
+/// How far the limits are ahead of the clocks.
+const HEADROOM: Duration = Duration::from_millis(250);
+/// How long they rise. A boot on another kernel clock must take them for having risen all the way, so this is less than a host takes to boot.
+const TERM: Duration = Duration::from_secs(8);
+/// A wall clock that is further below a bound has gone back.
+const LONGEST_LEAD: Duration = TERM.saturating_add(Duration::from_secs(1));
 
 /// A version for the bulk `latest` types, and one for the time-sensitive ones, which may follow a teammate's faster clock.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct VersionLimits {
     pub bulk: u64,
     pub urgent: u64,
+}
+
+/// The limits of one lease.
+#[derive(Clone, Copy)]
+struct RisingLimits {
+    /// What they rise to, and when they get there.
+    top: VersionLimits,
+    term_ends: Time,
+}
+
+impl RisingLimits {
+    fn at(self, now: Time) -> VersionLimits {
+        let (VersionLimits { bulk, urgent }, to_go) = (self.top, versions_in(self.term_ends - now));
+        VersionLimits { bulk: bulk.saturating_sub(to_go), urgent: urgent.saturating_sub(to_go) }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -38,8 +58,10 @@ struct PastBound {
 }
 
 pub struct PastBounds {
-    /// What this boot has noted last.
-    noted: Option<(Lease, VersionLimits)>,
+    /// This boot's kernel clock.
+    clock: Option<u64>,
+    /// What it has noted last.
+    noted: Option<(Lease, RisingLimits)>,
     /// The next commit ends that lease, whatever versions it has.
     is_lease_ending: bool,
     /// The highest versions given out that may be in no commit yet.
@@ -53,17 +75,17 @@ pub struct PastBounds {
 }
 
 /// The bulk values up to a limit, and those that each run had when a lease ended.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Showable {
-    limit: u64,
+    limits: RisingLimits,
     ends: BTreeMap<RunNo, u64>,
 }
 
 impl PastBounds {
-    pub(crate) fn load(log: &Log) -> Self {
+    pub(crate) fn load(log: &Log, clock: Option<u64>) -> Self {
         let (noted, given, waiting, showable, showable_next) = Default::default();
         let past = table::load(log, &table::BOUND);
-        Self { noted, is_lease_ending: false, given, past, waiting, showable, showable_next }
+        Self { clock, noted, is_lease_ending: false, given, past, waiting, showable, showable_next }
     }
 
     pub(crate) fn finish_commit(&mut self) {
@@ -76,22 +98,25 @@ impl Store {
     pub(crate) fn renew_limits(&mut self) {
         let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
         let is_ending = std::mem::take(&mut self.bounds.is_lease_ending) && self.log.has_stamp();
-        let is_passed = |limits: VersionLimits| {
-            given.bulk > limits.bulk
-                || given.urgent > limits.urgent
+        let is_passed = |limits: RisingLimits| {
+            given.bulk > limits.at(self.now).bulk
+                || given.urgent > limits.at(self.now).urgent
                 || self.log.has_stamp() && self.may_show_above(limits, now)
         };
         if is_ending || noted.is_none_or(|(_, limits)| is_passed(limits)) {
-            let limits = VersionLimits {
-                bulk: now.max(self.above_past()) + LEASE_VERSIONS,
-                urgent: now.max(self.clock.lowest_of(false)) + LEASE_VERSIONS,
+            let rise = versions_in(HEADROOM + TERM);
+            let top = VersionLimits {
+                bulk: now.max(self.above_past()) + rise,
+                urgent: now.max(self.clock.lowest_of(false)) + rise,
             };
-            let note = (self.log.next_lease(noted.map(|(lease, _)| lease)), limits);
-            table::save(&mut self.log, &table::LIMITS, &note);
-            self.bounds.noted = Some(note);
+            let limits = RisingLimits { top, term_ends: self.now + TERM };
+            let lease = self.log.next_lease(noted.map(|(lease, _)| lease));
+            let term = self.bounds.clock.map(|clock| (clock, limits.term_ends.0));
+            table::save(&mut self.log, &table::LIMITS, &((lease, top), term));
+            self.bounds.noted = Some((lease, limits));
             let waiting = std::mem::take(&mut self.bounds.waiting).into_iter();
             let ends = waiting.filter_map(|no| Some((no, self.get(no)?.durable()))).collect();
-            self.bounds.showable_next = self.log.has_stamp().then_some(Showable { limit: limits.bulk, ends });
+            self.bounds.showable_next = self.log.has_stamp().then_some(Showable { limits, ends });
         }
         let bulk = if self.versions.has_pending_below(u64::MAX) { given.bulk } else { 0 };
         self.bounds.given = VersionLimits { bulk, urgent: 0 };
@@ -107,24 +132,31 @@ impl Store {
         self.last_limits().is_some()
     }
 
+    /// The highest versions that the last boot can have given out or shown beyond what the log has, if its lease still holds.
     fn last_limits(&self) -> Option<VersionLimits> {
-        let (lease, limits) = table::load(&self.log, &table::LIMITS)?;
+        let ((lease, top), term): (_, Option<(u64, u64)>) = table::load_extended(&self.log, &table::LIMITS)?;
+        let term = term.filter(|(clock, _)| Some(*clock) == self.bounds.clock);
+        let term_ends = term.map_or(Time::ZERO, |(_, micros)| Time(micros));
+        let mut limits = RisingLimits { top, term_ends }.at(self.now);
+        limits.urgent = limits.urgent.max(self.ceiling.sloped_below(top.urgent, self.now));
         (self.is_of_last_boot() && self.log.has_lease(lease)).then_some(limits)
     }
 
     /// Whether the next commit may let teammates' values be shown that neither the `limits` nor a backup under their lease covers.
     /// With clocks that agree, that spares a value the wait for a further commit.
-    fn may_show_above(&self, limits: VersionLimits, now: u64) -> bool {
+    fn may_show_above(&self, limits: RisingLimits, now: u64) -> bool {
         let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
         let mut runs = kinds.flat_map(|kind| self.runs_of(kind));
         !self.bounds.waiting.is_empty()
-            || self.ceiling.is_rising()
-            || now + LEASE_VERSIONS / 4 > limits.bulk && runs.any(|(_, run)| run.applied < run.top())
+            || self.ceiling.is_rising_above(limits.top.urgent)
+            || now + versions_in(HEADROOM / 2) > limits.at(self.now).bulk
+                && runs.any(|(_, run)| run.applied < run.top())
     }
 
     /// Whether the value that ends at `end` must stay out of the table until a commit has ended the lease.
     pub(super) fn waits_for_lease(&mut self, no: RunNo, end: u64, version: Version) -> bool {
-        let is_beyond = |it: &Showable| version.refined() > it.limit && it.ends.get(&no) < Some(&end);
+        let is_beyond =
+            |it: &Showable| version.refined() > it.limits.at(self.now).bulk && it.ends.get(&no) < Some(&end);
         let must_wait = self.bounds.showable.as_ref().is_some_and(is_beyond)
             && self.schema.is_bulk(self[no].name.kind)
             && self[no].name.origin != self.me;
@@ -198,7 +230,7 @@ impl Store {
     }
 
     fn is_below_bound(&self, wall_ms: u64) -> bool {
-        self.bounds.past.is_some_and(|past| past.top > self.versions.at(wall_ms) + 2 * LEASE_VERSIONS)
+        self.bounds.past.is_some_and(|past| past.top > self.versions.at(wall_ms) + versions_in(LONGEST_LEAD))
     }
 
     /// The lowest version that a bulk write may get.
@@ -209,6 +241,6 @@ impl Store {
     /// How long it is until the wall clock passes the bound, unless it has gone back.
     pub fn lead_of_bound(&self, wall_ms: u64) -> Duration {
         let lead = self.above_past().saturating_sub(self.versions.at(wall_ms)).div_ceil(VERSIONS_PER_MS);
-        Duration::from_millis(if lead <= 2 * LEASE_MS { lead } else { 0 })
+        Some(Duration::from_millis(lead)).filter(|lead| *lead <= LONGEST_LEAD).unwrap_or_default()
     }
 }

@@ -88,9 +88,14 @@ impl Ceiling {
         self.least > self.committing || self.slopes.is_low() || !self.raised.is_empty()
     }
 
-    /// Whether the commit that has begun raises it, or that of a key.
-    pub(super) fn is_rising(&self) -> bool {
-        self.committing > self.durable || self.slopes.is_changing() || !self.raising.is_empty()
+    /// Whether the commit that has begun raises it above `limit`, or changes its slope, or raises that of a key.
+    pub(super) fn is_rising_above(&self, limit: u64) -> bool {
+        self.committing > self.durable.max(limit) || self.slopes.is_changing() || !self.raising.is_empty()
+    }
+
+    /// The highest that commits which have not [risen above](Self::is_rising_above) `limit` can have let be shown by now.
+    pub(super) fn sloped_below(&self, limit: u64, now: Time) -> u64 {
+        if self.is_needed { self.slopes.lowest(now).min(limit) } else { 0 }
     }
 
     /// `wall` is the wall clock as a version. Following that too spares a value the wait after a silence, if the node makes
