@@ -367,6 +367,11 @@ impl Node {
         self.subscriptions.get_mut(&subscription).map_or(0, Subscription::set_checkpoint)
     }
 
+    /// Whether key or mission-critical records have been read for a subscription since its last checkpoint.
+    pub fn needs_checkpoint(&self, subscription: SubscriptionId) -> bool {
+        self.subscriptions.get(&subscription).is_some_and(Subscription::needs_checkpoint)
+    }
+
     /// Notes that the application has had the events before a checkpoint.
     pub fn pass_checkpoint(&mut self, subscription: SubscriptionId, number: u64) {
         self.subscriptions.get_mut(&subscription).into_iter().for_each(|it| it.pass_checkpoint(number));

@@ -1,7 +1,7 @@
 //! Follows how far a subscriber's application has come, which may be far behind what has been read for it.
 //!
 //! The events in between lie in the connection, and a crash of the node takes them. So pruning goes by the last *checkpoint* that
-//! the client has passed.
+//! the client has passed. Time-sensitive records are in no run, so they need none.
 
 use std::collections::VecDeque;
 
@@ -41,7 +41,7 @@ pub(super) struct Checkpoints {
     /// That of the last one that was passed.
     pub progress: RunProgress,
     open: VecDeque<OpenCheckpoint>,
-    /// How many events have been read, and how many of them handed over. The first is a checkpoint's number.
+    /// How many events of runs have been read, and how many of them handed over. The first is a checkpoint's number.
     read: u64,
     passed: u64,
     has_caught_up: bool,
@@ -54,6 +54,11 @@ impl Checkpoints {
 
     pub fn note_event(&mut self) {
         self.read += 1;
+    }
+
+    /// Whether events have been read since the last.
+    pub fn lack_one(&self) -> bool {
+        self.open.back().map_or(self.passed, |last| last.number) < self.read
     }
 
     pub fn set(&mut self, progress: RunProgress, is_last: bool) -> u64 {

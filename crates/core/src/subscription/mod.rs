@@ -140,6 +140,10 @@ impl Subscription {
         self.checkpoints = Some(Checkpoints::new(self.runs.progress()));
     }
 
+    pub fn needs_checkpoint(&self) -> bool {
+        self.checkpoints.as_ref().is_some_and(Checkpoints::lack_one)
+    }
+
     pub fn set_checkpoint(&mut self) -> u64 {
         self.checkpoints.as_mut().map_or(0, |all| all.set(self.runs.progress(), self.dry))
     }
@@ -169,8 +173,11 @@ impl Subscription {
         deferred: &mut Deferred,
     ) -> Option<Event> {
         let post = self.posts.next(now, &store.schema, posts, &self.floors);
-        let event = post.or_else(|| self.runs.next(store, deferred, &mut self.floors));
-        self.checkpoints.iter_mut().filter(|_| event.is_some()).for_each(Checkpoints::note_event);
+        let event = post.or_else(|| {
+            let event = self.runs.next(store, deferred, &mut self.floors)?;
+            self.checkpoints.iter_mut().for_each(Checkpoints::note_event);
+            Some(event)
+        });
         self.dry = event.is_none();
         self.was_dry |= self.dry;
         event

@@ -531,3 +531,20 @@ fn pruning_waits_for_what_is_still_in_a_subscribers_connection() {
     team.restart(0);
     assert_eq!(team.events(0, ALL, Start::Token(token)), records(["sent"]));
 }
+
+#[test]
+fn only_records_of_runs_need_a_checkpoint() {
+    let mut team = Script::new(2, None);
+    let pose = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    team.run(3);
+    let request = Subscribe { kinds: vec![ALL, pose], start: Start::Now, floors: Vec::new() };
+    let (subscription, _) = team.nodes[0].subscribe(team.now, request).unwrap();
+    team.nodes[0].expect_checkpoints(subscription);
+    for kind in [pose, ALL, pose, ALL] {
+        team.write(1, kind, "key", b"record");
+        team.run(1);
+        assert_eq!(team.drain(0, subscription).len(), 1);
+        assert_eq!(team.nodes[0].needs_checkpoint(subscription), kind == ALL);
+        team.nodes[0].set_checkpoint(subscription);
+    }
+}

@@ -30,7 +30,7 @@ const URGENT_GAP: Duration = Duration::from_millis(20);
 /// How long a replay waits for records that the disk withholds. A read error has passed or become damage by then.
 const STALL_PATIENCE: Duration = Duration::from_secs(15);
 
-/// How soon a checkpoint follows events. Each costs the client a call.
+/// The least time between two checkpoints. Each costs the client a call.
 const CHECKPOINT_GAP: Duration = Duration::from_millis(100);
 
 /// How a client wants its subscription served.
@@ -124,6 +124,10 @@ impl Subscription {
     fn message(&self, suspended: Duration, events: Vec<Event>) -> Events {
         let events = events.into_iter().map(|event| replies::event(&self.shared, suspended, event));
         Events { events: events.collect(), ..self.blank() }
+    }
+
+    fn needs_checkpoint(&self) -> Result<bool> {
+        Ok(self.shared.with_same_boot(self.boot, |boot, _| boot.node.needs_checkpoint(self.id))?)
     }
 
     /// Asks the client to say when it has handed over all that has been read.
@@ -255,8 +259,7 @@ impl Subscriber {
             && request.kinds.iter().any(|kind| self.shared.team().types[kind.index()].limits.is_some());
         let cursor = if let Start::Cursor(name) = &request.start { Some(name.clone()) } else { None };
         let (subscription, start, mut readiness) = self.open(request)?;
-        let has_checkpoints = has_checkpoints && !is_urgent;
-        if has_checkpoints {
+        if has_checkpoints && !is_urgent {
             self.shared
                 .with_same_boot(subscription.boot, |boot, _| boot.node.expect_checkpoints(subscription.id))?;
         }
@@ -269,6 +272,7 @@ impl Subscriber {
             }
             outlet.send(Events { start: Some(start), ..subscription.blank() }, None).await?;
             let (mut moved_at, mut checkpoint_at) = (Instant::now(), None);
+            let mut rested_at = moved_at;
             loop {
                 outlet.ready().await;
                 let suspended = subscription.shared.clock.suspended();
@@ -283,10 +287,11 @@ impl Subscriber {
                 } else {
                     outlet.send(subscription.message(suspended, events), share).await?;
                     moved_at = Instant::now();
-                    checkpoint_at = checkpoint_at.or(has_checkpoints.then(|| moved_at + CHECKPOINT_GAP));
+                    checkpoint_at = subscription.needs_checkpoint()?.then_some(rested_at);
                 }
                 if checkpoint_at.take_if(|at| *at <= Instant::now()).is_some() {
                     outlet.send(subscription.checkpoint()?, None).await?;
+                    rested_at = Instant::now() + CHECKPOINT_GAP;
                 }
                 let woken = match supply {
                     Supply::More => continue,
