@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 // What one node costs the machine under Kestrel's load, with its share of the runner. Nodes share the
 // program's pages, so the memory is less than one node's resident size.
-const FILES_PER_NODE: u64 = 4;
+const FILES_PER_NODE: u64 = 5;
 const THREADS_PER_NODE: u64 = 4;
 const MEMORY_PER_NODE: u64 = 8 << 20;
 const NODES_PER_CORE: u64 = 40;

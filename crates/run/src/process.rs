@@ -9,13 +9,14 @@ use anyhow::{Context, Result, anyhow};
 use rille_client::Client;
 use rille_scenario::NodeSpec;
 use rille_types::{NodeDir, Time};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, kill_process, pidfd_open, waitid};
 use tokio::net::UnixStream;
+use tokio::net::unix::pipe;
 use tokio::time::sleep;
 
 /// The step in which starts and exits are timed.
 const QUICK_POLL: Duration = Duration::from_millis(2);
-/// How soon a node that has died by itself is noticed.
+/// How soon a node that has died by itself is noticed, where the kernel has no handles for processes.
 const HEALTH_POLL: Duration = Duration::from_millis(500);
 /// The lines of a dead node's output that its error quotes.
 const LAST_WORDS: usize = 5;
@@ -56,6 +57,7 @@ impl NodeProcess {
     pub async fn death(&mut self) -> anyhow::Error {
         let status = loop {
             match self.child.try_wait() {
+                Ok(None) if self.exit().await.is_ok() => {}
                 Ok(None) => sleep(HEALTH_POLL).await,
                 Ok(Some(status)) => break status,
                 Err(error) => return error.into(),
@@ -67,6 +69,12 @@ impl NodeProcess {
             "its process ended ({status}): {}",
             lines[lines.len().saturating_sub(LAST_WORDS)..].join("\n")
         )
+    }
+
+    /// Sleeps until the process has ended. To epoll its handle is like a pipe: it becomes readable.
+    async fn exit(&self) -> Result<()> {
+        let handle = pidfd_open(Pid::from_child(&self.child), PidfdFlags::NONBLOCK)?;
+        Ok(pipe::Receiver::from_owned_fd_unchecked(handle)?.readable().await?)
     }
 
     /// Returns once every thread has stopped, so that none is in the middle of a write.

@@ -19,8 +19,10 @@ use crate::recorder::Recorder;
 use crate::shim::{ANY_PORT, Shim};
 use crate::{disk, stock};
 
-/// How often the radio's frames are counted, and the checker is asked whether all has arrived.
-const TICK: Duration = Duration::from_millis(100);
+/// How often the radio's frames are counted.
+const TICK: Duration = Duration::from_millis(500);
+/// How often the checker is asked whether all has arrived, once the timeline has ended.
+const SETTLING_TICK: Duration = Duration::from_millis(100);
 
 /// A team's radio and nodes, running.
 pub(crate) struct Team<'a> {
@@ -124,8 +126,7 @@ async fn direct(
     recorder.observe(Observation::Links(reach.0.clone()));
     let mut now = Time::ZERO;
     loop {
-        let next_change = timeline.peek().map_or(Time::NEVER, |&(at, _)| at);
-        let at = next_change.min(now + TICK).min(deadline);
+        let at = timeline.peek().map_or(now + SETTLING_TICK, |&(at, _)| at.min(now + TICK)).min(deadline);
         recorder.reach(at).await;
         now = recorder.clock.now();
 

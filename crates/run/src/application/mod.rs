@@ -11,6 +11,8 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use rille_check::Phase;
 use rille_client::{Client, Start, Subscription, Token};
 use rille_scenario::{PlannedClaim, PlannedWrite, Scenario, TaskKeeper};
@@ -79,14 +81,16 @@ impl<'a> Application<'a> {
         if !session.scenario.readers().contains(session.node) {
             return std::future::pending().await;
         }
-        tokio::select! {
-            ended = session.subscribe(&mut self.subscription, &self.token) => ended,
-            ended = session.read_back() => ended,
-            ended = session.want() => ended,
-            ended = session.operate() => ended,
-            ended = session.write(&mut self.writes) => ended,
-            ended = session.claim(&mut self.tasks, &mut self.claims, awake) => ended,
-        }
+        // Each gets a waker of its own, so that a delivery polls only the subscription.
+        let activities = [
+            session.subscribe(&mut self.subscription, &self.token).boxed_local(),
+            session.read_back().boxed_local(),
+            session.want().boxed_local(),
+            session.operate().boxed_local(),
+            session.write(&mut self.writes).boxed_local(),
+            session.claim(&mut self.tasks, &mut self.claims, awake).boxed_local(),
+        ];
+        FuturesUnordered::from_iter(activities).select_next_some().await
     }
 
     /// Drops its connections, and keeps what a careful application would have stored.

@@ -1,5 +1,6 @@
 //! The radio's thread. It waits with `ppoll`, as a small frame is over within Tokio's 1 ms tick.
 
+use std::io::IoSlice;
 use std::iter::Peekable;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -11,8 +12,10 @@ use rille_check::{FrameBytes, Observation};
 use rille_radio::datagram::{self, Usage};
 use rille_radio::{Event, Frame, Transmission};
 use rille_scenario::{Change, Radios, Scenario, Timeline};
-use rille_types::{MAX_RADIOS, NodeId, NodeSet, Time};
+use rille_types::{MAX_RADIOS, NodeSet, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::addr::SocketAddrArg;
+use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
 use tokio::sync::broadcast;
 
 use super::Shared;
@@ -94,13 +97,13 @@ impl Air {
         while let Some((radio, event)) = self.model.poll(now) {
             match event {
                 Event::Sent(sent) => {
-                    sent.delivered.iter().for_each(|to| self.deliver(radio, to, &sent.frame));
+                    self.deliver(radio, sent.delivered, &sent.frame);
                     self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
                     self.observe(sent.end - sent.airtime, self.account(radio, &sent));
                     (0..sent.forwarders_drops)
                         .for_each(|_| self.observe(sent.end, Observation::QueueDrop(radio)));
                 }
-                Event::Straggler { to, frame } => self.deliver(radio, to, &frame),
+                Event::Straggler { to, frame } => self.deliver(radio, NodeSet::of(to), &frame),
             }
         }
     }
@@ -141,10 +144,16 @@ impl Air {
         }
     }
 
-    fn deliver(&self, radio: usize, to: NodeId, frame: &Frame<Usage>) {
-        if let Some(address) = self.addresses[to.index()][radio] {
+    fn deliver(&self, radio: usize, listeners: NodeSet, frame: &Frame<Usage>) {
+        let addresses = listeners.iter().filter_map(|to| self.addresses[to.index()][radio]);
+        let mut targets: Vec<_> = addresses.map(|to| (to.as_any(), SendAncillaryBuffer::default())).collect();
+        let parts = [IoSlice::new(&frame.payload)];
+        let mut messages: Vec<_> =
+            targets.iter_mut().map(|(to, control)| MMsgHdr::new_with_addr(to, &parts, control)).collect();
+        let mut next = 0;
+        while next < messages.len() {
             // A node that is gone, or has no room, misses the frame. That is all an error can mean here.
-            let _ = self.socket.send_to(&frame.payload, address);
+            next += sendmmsg(&self.socket, &mut messages[next..], SendFlags::empty()).unwrap_or(0).max(1);
         }
     }
 
