@@ -9,8 +9,10 @@ use rille_check::{Report, RunIdentity};
 use rille_program::interruption;
 use rille_program::terminal::{safe, safe_lines};
 use rille_scenario::Scenario;
+use rille_types::Time;
 use tokio::sync::{Barrier, watch};
 
+use crate::host::Host;
 use crate::progress::{self, Progress};
 use crate::workspace::Workspace;
 use crate::{limits, runtime, team, variations};
@@ -61,8 +63,9 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
     ));
 
     let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
-    let outcomes = std::thread::scope(|scope| {
-        let (mut threads, mut teams) = (Vec::new(), Vec::new());
+    let (mut host, mut teams) = (Host::new(), Vec::new());
+    let mut outcomes = std::thread::scope(|scope| {
+        let mut threads = Vec::new();
         for (place, (number, scenario)) in fleet.teams.clone().zip(&scenarios).enumerate() {
             let (progress, watcher) = watch::channel(Progress::default());
             let (root, start) = (workspace.path().join(format!("team-{number}")), &start);
@@ -80,6 +83,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
             tokio::select! {
                 () = progress::show(scenario, &teams) => {}
                 () = interruption => start.abandon(),
+                never = host.watch() => match never {},
             }
         });
         let join = |thread: std::thread::ScopedJoinHandle<_>| {
@@ -87,6 +91,13 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         };
         threads.into_iter().map(join).collect::<Result<Vec<_>>>()
     })?;
+    for (report, team) in outcomes.iter_mut().zip(&teams) {
+        let Some((report, zero)) = report.as_mut().zip(team.borrow().zero) else { continue };
+        report
+            .take_late()
+            .into_iter()
+            .for_each(|(due, count)| host.add_late(zero + (due - Time::ZERO), count));
+    }
     let report = Report::merge(outcomes.into_iter().flatten().collect());
     if *start.abandoned.borrow() {
         // Not on standard output, where it could be taken for the report of a whole run.
@@ -94,6 +105,7 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         bail!("the run was interrupted");
     }
     let mut report = report.context("there are no teams to run")?;
+    host.finish(&mut report);
     let settings = format!("{:?}", Scenario { seed: 0, ..scenario.clone() });
     report.run =
         Some(RunIdentity { seed: scenario.seed, scenario_checksum: crc32fast::hash(settings.as_bytes()) });

@@ -16,6 +16,7 @@ mod clock;
 mod controls;
 mod disk;
 mod fleet;
+mod host;
 mod interactive;
 mod limits;
 mod member;

@@ -1,7 +1,7 @@
 //! Shows on standard error how far the teams are.
 
 use std::io::{IsTerminal, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rille_scenario::Scenario;
 use rille_types::Time;
@@ -15,6 +15,8 @@ const HIGH_LAG: Duration = Duration::from_millis(100);
 pub(crate) struct Progress {
     /// `None` until time 0 is near.
     pub now: Option<Time>,
+    /// Its time 0.
+    pub zero: Option<Instant>,
     pub delivered_share: f64,
     pub violations: u64,
     pub lag: Duration,

@@ -141,6 +141,7 @@ async fn direct(
         }
         progress.send_replace(Progress {
             now: Some(now),
+            zero: recorder.clock.instant(Time::ZERO),
             delivered_share: checker.delivered_share(),
             violations: checker.violation_count(),
             lag: recorder.max_lag().max(shim.max_lag()),

@@ -13,10 +13,14 @@ use std::collections::BTreeMap;
 pub use air::{Air, AirTally, usable_s};
 pub use claims::{ClaimTally, count_claims};
 pub use delays::Delays;
+use rille_types::Time;
 use serde::{Deserialize, Serialize};
 pub use shares::{Shares, TypeTally};
 
 use crate::{LatestFigures, Process, TeamFigures, TypeBytes, WantFigures};
+
+/// The step in which the deadlines of late records are noted.
+const LATE_STEP_MICROS: u64 = 100_000;
 
 /// The sums over one team or many.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,9 +75,18 @@ pub struct UrgentTally {
     pub relayed: Delays,
     pub late: u64,
     pub received: u64,
+    /// Only for the driver of a single team.
+    #[serde(skip)]
+    pub late_by_deadline: BTreeMap<Time, u64>,
 }
 
 impl UrgentTally {
+    pub fn add_late(&mut self, deadline: Time) {
+        self.late += 1;
+        *self.late_by_deadline.entry(Time(deadline.0 / LATE_STEP_MICROS * LATE_STEP_MICROS)).or_default() +=
+            1;
+    }
+
     pub fn delays(&mut self, relayed: bool) -> &mut Delays {
         if relayed { &mut self.relayed } else { &mut self.direct }
     }

@@ -190,7 +190,7 @@ fn judge(
         }
         tally.received += u64::from(watch.received.contains(node));
         if arrival > watch.called + DEADLINE {
-            tally.late += 1;
+            tally.add_late(watch.called + DEADLINE);
             let (ends, due) = (NodeSet::of(origin) | NodeSet::of(node), watch.called + DEADLINE);
             let distant = nodes_in(&facts.setup.spells.distant, watch.called, due);
             if (ends & distant).is_empty() && is_promised(facts, kind, ends, watch.called, due) {

@@ -73,12 +73,13 @@ impl Report {
             for (name, figure) in report.driver {
                 all.driver.entry(name).and_modify(|most| *most = most.max(figure)).or_insert(figure);
             }
+            all.host.extend(report.host);
             all.tally.merge(report.tally);
             all.timeline = all.timeline.or(report.timeline);
             all
         })?;
         let merged =
             Self::new(all.scenario, all.violations, all.violations_by_promise, all.tally, all.timeline);
-        Some(Self { driver: all.driver, run: all.run, ..merged })
+        Some(Self { driver: all.driver, host: all.host, run: all.run, ..merged })
     }
 }

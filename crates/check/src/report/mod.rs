@@ -1,6 +1,7 @@
 //! The report, as data. `text` and `html` show it to people.
 
 mod figures;
+mod host;
 mod html;
 mod merge;
 mod text;
@@ -10,7 +11,9 @@ mod wants;
 use std::collections::BTreeMap;
 
 pub use figures::*;
+pub use host::HostSecond;
 pub use merge::{Mismatch, RunIdentity};
+use rille_types::Time;
 use serde::{Deserialize, Serialize};
 pub(crate) use timeline::Timeline;
 pub use wants::WantFigures;
@@ -78,6 +81,9 @@ pub struct Report {
     pub nodes: NodeFigures,
     /// Further figures of the driver's own, such as its lag. Merging keeps the largest of each.
     pub driver: BTreeMap<String, f64>,
+    /// For `rille run`, each second of the host's in which a record was late.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub host: Vec<HostSecond>,
     /// The sums behind the figures, which merging adds up.
     tally: Tally,
     /// The first team's links and sleeps. Only the page shows them.
@@ -143,6 +149,7 @@ impl Report {
             settle_s: of_teams(|team| team.settle_s).fold(0.0, f64::max),
             nodes: NodeFigures::of(&tally.usage),
             driver: BTreeMap::new(),
+            host: Vec::new(),
             tally,
             timeline,
         }
@@ -151,6 +158,11 @@ impl Report {
     /// Each team's own figures.
     pub fn each_team(&self) -> &[TeamFigures] {
         &self.tally.teams
+    }
+
+    /// Takes out how many deliveries were late, by their deadlines. Only the checker's own report of a team has those.
+    pub fn take_late(&mut self) -> BTreeMap<Time, u64> {
+        std::mem::take(&mut self.tally.urgent.late_by_deadline)
     }
 
     /// One line of JSON.

@@ -113,6 +113,9 @@ impl Report {
             rows.push(("urgent", format!("{} late of {}, {received} received", urgent.late, urgent.count)));
             rows.push(("  to neighbours", urgent.delay_ms.to_string()));
         }
+        if let Some(worst) = self.host.iter().max_by_key(|second| second.late) {
+            rows.push(("  at worst", worst.to_string()));
+        }
         if urgent.relayed_delay_ms.count > 0 {
             rows.push(("  through relays", urgent.relayed_delay_ms.to_string()));
         }
