@@ -66,6 +66,7 @@ commands! {
     Complete => complete,
     Claims => claims,
     Revoke => revoke,
+    Close => close,
     Retire => retire,
     Team => team,
     Resume => resume,

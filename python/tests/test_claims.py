@@ -182,3 +182,27 @@ def test_the_command_claims_any_task_and_gives_up(team: list[Node]) -> None:
     assert claim(team[1], "--any", "b", "--within", "100ms") == (3, {"outcome": "given-up"})
     team[0].resume()
     team[2].resume()
+
+
+def test_closed_tasks_are_forgotten_by_sleepers_and_watchers_too(team: list[Node]) -> None:
+    lander, rover = team[0].client, team[1].client
+    assert rover.claim("day-1/pit", timeout=LONG) and rover.claim("day-10/pit", timeout=LONG)
+    with pytest.raises(rille.Invalid, match='must end in "/"'):
+        lander.close_tasks("day-1")
+    assert lander.close_tasks("day-1/", timeout=LONG) == rille.StillHeld("day-1/pit", "rover-1", 1)
+    assert rover.complete("day-1/pit", timeout=LONG)
+    eventually(lambda: [task.state for task in team[2].client.claims()] == ["completed", "held"])
+    with team[2].client.watch_claims() as watch:
+        tasks = iter(watch)
+        assert [next(tasks).state, next(tasks).state] == ["completed", "held"]
+        team[2].kill()
+        command = [str(BINARY), "close", "day-1/", "--json", "--node", str(team[0].directory)]
+        answer = subprocess.run(command, capture_output=True, check=True, timeout=LONG).stdout
+        assert json.loads(answer) == {"prefix": "day-1/", "outcome": "closed"}
+        team[2].start()
+        assert team[2].client.claim("day-1/new", timeout=LONG) == rille.Closed()
+        assert next(tasks) == rille.Task("day-1/pit", "closed", None, 1)
+    assert lander.revoke("day-1/pit", fence=1, reopen=True) == rille.Closed() == rover.release("day-1/pit")
+    for node in team:
+        assert [task.name for task in node.client.claims()] == ["day-10/pit"]
+        assert node.client.status().roster.closed == ["day-1/"]

@@ -5,6 +5,7 @@ pub mod check;
 pub mod claim;
 pub mod claims;
 mod client;
+pub mod close;
 pub mod complete;
 pub mod completions;
 pub mod delete;

@@ -49,6 +49,7 @@ impl Printable for Answer<'_> {
                 "took {task} away from {from}. Until {from} is next in range, it still believes that the task is its \
                  own, and may go on with it. The next grant has a fencing number above {fence}"
             ),
+            RevokeOutcome::Closed => format!("refused: {task} has been closed"),
             RevokeOutcome::WasFree => format!("{task} was free already"),
             RevokeOutcome::Refused { holder } => format!("refused: {holder} holds {task} by another grant"),
             RevokeOutcome::AlreadyCompleted { by } => {
@@ -65,6 +66,7 @@ impl Printable for Answer<'_> {
             RevokeOutcome::Revoked { from, fence } => {
                 json!({"task": task, "outcome": "revoked", "from": from, "fence": fence})
             }
+            RevokeOutcome::Closed => json!({"task": task, "outcome": "closed"}),
             RevokeOutcome::WasFree => json!({"task": task, "outcome": "was-free"}),
             RevokeOutcome::Refused { holder } => {
                 json!({"task": task, "outcome": "refused", "holder": holder})

@@ -109,8 +109,10 @@ typedef enum {
   RILLE_SAVED = 7,
   // The claim's `within_ms` have passed, or the node is stopping. It ends any grant that the call has made or yet makes.
   RILLE_GIVEN_UP = 8,
-  // Each task of `rille_claim_any` was another node's, or completed, at some moment during the call.
+  // Each task of `rille_claim_any` was another node's, completed or closed at some moment during the call.
   RILLE_NONE_FREE = 9,
+  // The team has forgotten the task, and never grants it again.
+  RILLE_CLOSED = 10,
 } rille_outcome_kind;
 
 // Where a task stands.
@@ -123,6 +125,8 @@ typedef enum {
   RILLE_TASK_UNCONFIRMED = 3,
   // `node` has completed it.
   RILLE_TASK_COMPLETED = 4,
+  // The team has forgotten it. Only a watch gives this.
+  RILLE_TASK_CLOSED = 5,
 } rille_task_state;
 
 // Whether records can get to a node.
@@ -359,7 +363,7 @@ typedef struct {
   rille_outcome_kind kind;
   const char *node;
   uint64_t fence;
-  // The task that the call has named, or the one that `rille_claim_any` has been granted.
+  // The task that the call has named, the one that `rille_claim_any` has been granted, or one that `rille_close_tasks` has found held.
   const char *task;
 } rille_outcome;
 
@@ -686,6 +690,14 @@ rille_code rille_revoke(const rille_client *client,
                         bool reopen,
                         int32_t timeout_ms,
                         const rille_outcome **outcome);
+
+// Has every node forget the tasks whose names begin with `prefix`, which must end in `/`. Calls on those names then give
+// `RILLE_CLOSED`, for good. It gives `RILLE_DONE`, or `RILLE_REFUSED` with a task there that is held, its node and its fencing
+// number. `RILLE_TIMED_OUT` does not withdraw it. Free the outcome with `rille_free`. Any thread.
+rille_code rille_close_tasks(const rille_client *client,
+                             const char *prefix,
+                             int32_t timeout_ms,
+                             const rille_outcome **outcome);
 
 // Gives the tasks that this node holds, once a majority has confirmed them. Free them with `rille_free`. Any thread.
 rille_code rille_my_tasks(const rille_client *client, int32_t timeout_ms, const rille_tasks **tasks);

@@ -297,6 +297,9 @@ public:
     Owned<rille_outcome> revoke(Text task, std::optional<uint64_t> fence, bool reopen = false, Timeout timeout = {}) const {
         return take<Owned<rille_outcome>>(rille_revoke, task.c_str, fence ? &*fence : nullptr, reopen, timeout.ms);
     }
+    [[nodiscard]] Owned<rille_outcome> close_tasks(Text prefix, Timeout timeout = {}) const {
+        return take<Owned<rille_outcome>>(rille_close_tasks, prefix.c_str, timeout.ms);
+    }
     List<rille_tasks> my_tasks(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_my_tasks, timeout.ms); }
     List<rille_tasks> held(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_held, timeout.ms); }
     List<rille_tasks> claims(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_claims, timeout.ms); }

@@ -4,7 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::time::Duration;
 
 use rille_client::proto::task::State;
-use rille_client::{Choice, ClaimWatch, Client as RustClient, Ending, RevokeOutcome, Terms};
+use rille_client::{Choice, ClaimWatch, Client as RustClient, Closing, Ending, RevokeOutcome, Terms};
 
 use crate::arguments::{array, required, text, time_limit};
 use crate::client::Client;
@@ -34,8 +34,10 @@ pub enum OutcomeKind {
     RilleSaved = 7,
     /// The claim's `within_ms` have passed, or the node is stopping. It ends any grant that the call has made or yet makes.
     RilleGivenUp = 8,
-    /// Each task of `rille_claim_any` was another node's, or completed, at some moment during the call.
+    /// Each task of `rille_claim_any` was another node's, completed or closed at some moment during the call.
     RilleNoneFree = 9,
+    /// The team has forgotten the task, and never grants it again.
+    RilleClosed = 10,
 }
 
 /// A majority's answer. Fields that its kind does not name are empty or 0.
@@ -44,7 +46,7 @@ pub struct Outcome {
     pub kind: OutcomeKind,
     pub node: *const c_char,
     pub fence: u64,
-    /// The task that the call has named, or the one that `rille_claim_any` has been granted.
+    /// The task that the call has named, the one that `rille_claim_any` has been granted, or one that `rille_close_tasks` has found held.
     pub task: *const c_char,
 }
 
@@ -67,6 +69,7 @@ impl From<rille_client::Outcome> for Answer {
             AlreadyCompleted { by } => Self(OutcomeKind::RilleAlreadyCompleted, by, 0),
             Done => Self(OutcomeKind::RilleDone, String::new(), 0),
             NotHolder => Self(OutcomeKind::RilleNotHolder, String::new(), 0),
+            Closed => Self(OutcomeKind::RilleClosed, String::new(), 0),
             GivenUp => Self(OutcomeKind::RilleGivenUp, String::new(), 0),
         }
     }
@@ -85,6 +88,7 @@ impl From<RevokeOutcome> for Answer {
     fn from(outcome: RevokeOutcome) -> Self {
         match outcome {
             RevokeOutcome::Revoked { from, fence } => Self(OutcomeKind::RilleRevoked, from, fence),
+            RevokeOutcome::Closed => rille_client::Outcome::Closed.into(),
             RevokeOutcome::WasFree => rille_client::Outcome::Done.into(),
             RevokeOutcome::Refused { holder } => rille_client::Outcome::Refused { holder }.into(),
             RevokeOutcome::AlreadyCompleted { by } => rille_client::Outcome::AlreadyCompleted { by }.into(),
@@ -103,6 +107,8 @@ pub enum TaskState {
     RilleTaskUnconfirmed = 3,
     /// `node` has completed it.
     RilleTaskCompleted = 4,
+    /// The team has forgotten it. Only a watch gives this.
+    RilleTaskClosed = 5,
 }
 
 /// What a node knows of a task.
@@ -120,6 +126,7 @@ impl Task {
         let state = match task.state() {
             State::Free => TaskState::RilleTaskFree,
             State::Held => TaskState::RilleTaskHeld,
+            State::Closed => TaskState::RilleTaskClosed,
             State::Completed => TaskState::RilleTaskCompleted,
             State::Unconfirmed | State::Unspecified => TaskState::RilleTaskUnconfirmed,
         };
@@ -309,6 +316,29 @@ pub unsafe extern "C" fn rille_revoke(
     unsafe {
         ask(client, "revoke", task, timeout_ms, outcome, async |client, task| {
             client.revoke(task, terms).await
+        })
+    }
+}
+
+/// Has every node forget the tasks whose names begin with `prefix`, which must end in `/`. Calls on those names then give
+/// `RILLE_CLOSED`, for good. It gives `RILLE_DONE`, or `RILLE_REFUSED` with a task there that is held, its node and its fencing
+/// number. `RILLE_TIMED_OUT` does not withdraw it. Free the outcome with `rille_free`. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_close_tasks(
+    client: Option<&Client>,
+    prefix: *const c_char,
+    timeout_ms: i32,
+    outcome: *mut *const Outcome,
+) -> Code {
+    unsafe {
+        give("outcome", outcome, |storage| {
+            let (client, prefix) = (required("client", client)?, text("prefix", prefix)?);
+            Ok(match ask_majority(client, ("close", prefix), timeout_ms, client.inner.close_tasks(prefix))? {
+                Closing::Done => Answer::from(rille_client::Outcome::Done).about("", storage),
+                Closing::StillHeld { task, holder, fence } => {
+                    Answer(OutcomeKind::RilleRefused, holder, fence).about(&task, storage)
+                }
+            })
         })
     }
 }

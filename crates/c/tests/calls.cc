@@ -160,6 +160,13 @@ static void tasks() {
     const auto picked = lander.claim_any({"x", "y", "day/1", "day/2"});
     EXPECT(picked->kind == RILLE_GRANTED && picked->task == "day/1"s && picked->fence == 1);
     EXPECT(rover.claim_within("day/2", 60s)->kind == RILLE_GRANTED && lander.claim_any({"x", "day/2"})->kind == RILLE_NONE_FREE);
+
+    const auto early = lander.close_tasks("day/");
+    EXPECT(early->kind == RILLE_REFUSED && early->task == "day/1"s && early->node == "lander"s && early->fence == 1);
+    for (auto task = polled(watch); task->name != "day/2"s;) task = polled(watch);
+    EXPECT(lander.complete("day/1")->kind == RILLE_DONE && rover.release("day/2")->kind == RILLE_DONE);
+    EXPECT(lander.close_tasks("day/")->kind == RILLE_DONE && rover.claim("day/2")->kind == RILLE_CLOSED);
+    for (auto task = polled(watch); task->state != RILLE_TASK_CLOSED;) task = polled(watch);
 }
 
 static void files() {

@@ -28,7 +28,7 @@ pub use checker::Checker;
 pub use expiries::Expiries;
 pub use observation::*;
 pub use report::*;
-pub use rille_claims::{Outcome, Request};
+pub use rille_claims::{Change, Outcome, Request};
 pub use routes::Routes;
 pub use setup::Setup;
 pub use spells::Spells;

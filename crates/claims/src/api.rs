@@ -60,7 +60,7 @@ pub enum Request {
     Retire(NodeId),
     /// Take a task away from whoever has it. One call ends at most one grant.
     Revoke(String, Revocation),
-    /// Add nodes, change roles, or lower the disk faults to survive.
+    /// Add nodes, change roles, close names, or lower the disk faults to survive.
     Change(Change),
 }
 
@@ -120,7 +120,7 @@ pub enum Outcome {
         /// As for [`Granted`](Self::Granted).
         fence: u64,
     },
-    /// Each of them was another node's, or completed, at some moment during the call.
+    /// Each of them was another node's, completed or closed at some moment during the call.
     NoneFree,
     /// The claim has been given up. This node's disk has that, and the node ends any grant that the call has made or yet makes.
     GivenUp,
@@ -128,6 +128,17 @@ pub enum Outcome {
     Refused {
         /// That node.
         holder: NodeId,
+    },
+    /// The team has forgotten the task, and never grants it again.
+    Closed,
+    /// The prefix has not been closed, since a task there may be held.
+    StillHeld {
+        /// One such task.
+        task: String,
+        /// Its holder.
+        holder: NodeId,
+        /// The grant's fencing number.
+        fence: u64,
     },
     /// The task was completed earlier.
     AlreadyCompleted {
@@ -196,6 +207,8 @@ pub enum TaskState {
     Unconfirmed,
     /// A node has completed it.
     Completed(NodeId),
+    /// The name is a prefix, whose tasks the team has forgotten. Only watchers are told this.
+    Closed,
 }
 
 /// A request that has no answer yet.

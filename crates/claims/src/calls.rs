@@ -79,6 +79,9 @@ impl Calls {
 
 impl Claims {
     pub(crate) fn open_call(&mut self, call: u64, request: Request) {
+        if request.task().is_some_and(|task| self.is_closed(task)) {
+            return self.calls.answer(call, Outcome::Closed);
+        }
         request.task().inspect(|task| self.endings.stir(task));
         let calls = &mut self.calls;
         match request {
@@ -200,6 +203,7 @@ impl Claims {
         self.endings.stir(task);
         self.withdrawals.remove(task);
         self.woken |= self.shared_fences.forget(task);
+        self.woken |= self.calls.changes.iter().any(|call| call.change.close.is_some());
         let value = self.tasks.get(task).chosen_value();
         if value.owner == Owner::Holder(self.config.me) {
             self.calls.confirmed.insert(task.into(), value.fence);

@@ -54,6 +54,7 @@ impl Claims {
     fn try_next_task(&mut self, call: u64) {
         let leaving = self.retirements.leaving(&self.roster) | self.retired;
         let may_be_free = |task: &&String| match self.tasks.get(task).chosen_value().owner {
+            _ if self.is_closed(task) => false,
             Owner::Holder(holder) => holder == self.config.me || leaving.contains(holder),
             owner => owner == Owner::Nobody,
         };

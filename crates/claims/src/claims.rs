@@ -72,6 +72,8 @@ pub struct Claims {
     pub(crate) calls: Calls,
     pub(crate) endings: Endings,
     pub(crate) withdrawals: Withdrawals,
+    /// Removes the entries of closed names, once the roster that closes them has been saved.
+    pub(crate) forgotten: Vec<Output>,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
     /// The same as the disk had it.
@@ -101,6 +103,7 @@ impl Claims {
         claims.sent_before = claims.sent;
         claims.peers.enter(&claims.roster);
         claims.retired = claims.retirements.decide(&claims.roster);
+        claims.forget_closed(&claims.roster.closed.clone());
         claims.examine_disk();
         claims.watch_grants();
         claims.resume_endings();
@@ -138,6 +141,7 @@ impl Claims {
             calls: Calls::default(),
             endings: Endings::default(),
             withdrawals: Withdrawals::default(),
+            forgotten: Vec::new(),
             sent: None,
             sent_before: None,
             snapshot_wanted: false,

@@ -16,7 +16,7 @@ use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
-use crate::{Claims, Outcome, TaskView};
+use crate::{Claims, Closed, Outcome, TaskView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ending {
@@ -55,6 +55,11 @@ impl Endings {
 
     pub fn has(&self, task: &str) -> bool {
         self.saved.contains_key(task)
+    }
+
+    /// Returns the tasks whose endings it has dropped.
+    pub fn forget(&mut self, closed: &Closed) -> Vec<String> {
+        self.saved.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task).collect()
     }
 
     pub fn stir(&mut self, task: &str) {

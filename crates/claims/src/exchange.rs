@@ -48,6 +48,7 @@ impl Claims {
         for item in message.items {
             match item {
                 Item::Task(..) if !kept_tasks && !self.keeps_tasks() => {}
+                Item::Task(task, _) if self.is_closed(&task) => {}
                 Item::Task(task, fact) => {
                     self.check_for_foreign_grant(&task, &fact);
                     self.learn(&task, &fact);

@@ -9,11 +9,11 @@ use std::mem::take;
 
 use rille_types::{BootId, NodeId};
 
-use crate::Claims;
 use crate::peers::Votes;
 use crate::register::{Ballot, Proposal};
 use crate::value::Value;
 use crate::wire::Fact;
+use crate::{Claims, Closed};
 
 /// The promises for a task's highest ballot, which may be heard before the intent itself.
 #[derive(Clone, Debug, Hash)]
@@ -30,6 +30,11 @@ pub struct Intents {
 }
 
 impl Intents {
+    pub fn forget(&mut self, closed: &Closed) {
+        self.counts.retain(|task, _| !closed.covers(task));
+        self.stirred.retain(|task| !closed.covers(task));
+    }
+
     /// Takes a fact that a recovered voter, or a teammate of another role, said in an unbroken chain.
     pub fn hear_vote(&mut self, task: &str, from: NodeId, boot: BootId, fact: &Fact) {
         let fresh = Count { ballot: fact.ballot(), fence: None, promises: Votes::default() };

@@ -22,6 +22,7 @@ mod calls;
 mod capacity;
 mod choices;
 mod claims;
+mod closing;
 mod copies;
 mod endings;
 mod exchange;
@@ -54,6 +55,7 @@ pub use api::{
 };
 pub use capacity::Capacity;
 pub use claims::Claims;
+pub use closing::{Closed, MOST_CLOSED};
 pub use exchange::SNAPSHOT_SPACING;
 pub use fingerprint::Fingerprint;
 pub use recovery::Handover;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::job::{Goal, Job};
 use crate::saved::Key;
-use crate::{Claims, Output};
+use crate::{Claims, Closed, Output};
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub struct SharedFences {
@@ -40,6 +40,10 @@ impl SharedFences {
         let was_listed = self.fences.remove(task).is_some();
         self.is_unsaved |= was_listed;
         was_listed
+    }
+
+    pub fn forget_closed(&mut self, closed: &Closed) {
+        self.is_unsaved |= self.fences.extract_if(.., |task, _| closed.covers(task)).count() > 0;
     }
 
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {

@@ -10,8 +10,8 @@ use std::net::SocketAddrV4;
 use rille_types::{MAX_NODES, MAX_VOTERS, NodeId, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
 use crate::roster_format::RosterFormat;
+use crate::{Closed, Config, MOST_CLOSED};
 
 /// The team between two changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Roster {
     pub disk_faults: Option<usize>,
     /// The nodes that changes have added, in the order of their places.
     pub newcomers: Vec<Newcomer>,
+    /// The prefixes of the tasks that the team has forgotten.
+    pub closed: Closed,
 }
 
 /// A node that a change adds.
@@ -60,6 +62,8 @@ pub struct Change {
     pub roles: Vec<(NodeId, Role)>,
     /// The disk faults to survive, which must not be more than now.
     pub disk_faults: Option<usize>,
+    /// A prefix of tasks that are to be forgotten, and never granted again.
+    pub close: Option<String>,
 }
 
 impl Change {
@@ -71,7 +75,8 @@ impl Change {
     /// This and `other` in one, if that only gives roles to further nodes. Otherwise this alone.
     pub(crate) fn with_roles_of(&self, other: &Self) -> Self {
         let is_further = |(node, _): &(NodeId, Role)| self.roles.iter().all(|(named, _)| named != node);
-        let fits = other.add.is_empty() && other.disk_faults.is_none() && other.roles.iter().all(is_further);
+        let fits = *other == Self { roles: other.roles.clone(), ..Self::default() }
+            && other.roles.iter().all(is_further);
         let roles = self.roles.iter().chain(other.roles.iter().filter(|_| fits)).copied().collect();
         Self { roles, ..self.clone() }
     }
@@ -88,6 +93,7 @@ impl Roster {
             retired,
             disk_faults: None,
             newcomers: Vec::new(),
+            closed: Closed::default(),
         }
     }
 
@@ -134,6 +140,7 @@ impl Roster {
         self.size == config.founders + self.newcomers.len()
             && self.size <= NodeId::PLACES
             && self.number < u32::MAX
+            && self.closed.prefixes().len() <= MOST_CLOSED
             && !self.voters().is_empty()
             && self.everyone().covers(self.retired)
             && self.roles == self.roles.first(self.size)
@@ -148,6 +155,7 @@ impl Roster {
     pub(crate) fn changed(&self, config: &Config, retired: NodeSet, change: &Change) -> Result<Self, String> {
         let mut next = self.without(retired);
         change.roles.iter().try_for_each(|(node, role)| next.set_role(*node, *role))?;
+        change.close.iter().try_for_each(|prefix| next.closed.insert(prefix))?;
         change.add.iter().try_for_each(|newcomer| next.add(newcomer))?;
         let stayers = (next.voters() & self.voters()).len();
         if stayers == 0 {
@@ -232,8 +240,8 @@ impl Roster {
 
     /// Whether `next` differs by more than its number.
     pub(crate) fn differs_from(&self, next: &Self) -> bool {
-        (self.size, self.roles, self.retired, self.disk_faults)
-            != (next.size, next.roles, next.retired, next.disk_faults)
+        (self.size, self.roles, self.retired, self.disk_faults, &self.closed)
+            != (next.size, next.roles, next.retired, next.disk_faults, &next.closed)
     }
 
     /// The teammates that `next` makes voters, if the present ones are no majority without them.
@@ -248,7 +256,7 @@ impl Roster {
 
     /// How many of its voters must be running for the team to go on working under `next`.
     ///
-    /// Dropping the retired and lowering `disk_faults` make nothing harder. Any other change must leave a majority.
+    /// Dropping the retired, closing names and lowering `disk_faults` make nothing harder. Any other change must leave a majority.
     /// An addition must also leave, with the new voters, enough to recover if all restart, as they do when the team grows.
     pub(crate) fn needed_for(&self, next: &Self, config: &Config) -> usize {
         if (self.size, self.roles) == (next.size, next.roles) {

@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 use rille_types::{NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
-use crate::{Newcomer, Roster};
+use crate::{Closed, Newcomer, Roster};
 
 #[derive(Serialize, Deserialize)]
 pub struct RosterFormat {
@@ -23,14 +23,35 @@ pub struct RosterFormat {
 enum Settings {
     Plain,
     DiskFaults(usize),
-    WithRoles { disk_faults: Option<usize>, roles: Roles, first_roles: Vec<Role> },
-    WithDemoted { disk_faults: Option<usize>, roles: Roles, first_roles: Vec<Role>, demoted: NodeSet },
+    WithRoles {
+        disk_faults: Option<usize>,
+        roles: Roles,
+        first_roles: Vec<Role>,
+    },
+    WithDemoted {
+        disk_faults: Option<usize>,
+        roles: Roles,
+        first_roles: Vec<Role>,
+        demoted: NodeSet,
+    },
+    WithClosed {
+        disk_faults: Option<usize>,
+        roles: Roles,
+        first_roles: Vec<Role>,
+        demoted: NodeSet,
+        closed: Closed,
+    },
 }
 
 impl From<Roster> for RosterFormat {
-    fn from(Roster { number, size, roles, demoted, retired, disk_faults, newcomers }: Roster) -> Self {
+    fn from(
+        Roster { number, size, roles, demoted, retired, disk_faults, newcomers, closed }: Roster,
+    ) -> Self {
         let first_roles: Vec<_> = newcomers.iter().map(|newcomer| newcomer.role).collect();
         let settings = match roles == Roles::default() && first_roles.iter().all(Role::is_default) {
+            _ if closed != Closed::default() => {
+                Settings::WithClosed { disk_faults, roles, first_roles, demoted, closed }
+            }
             true => disk_faults.map_or(Settings::Plain, Settings::DiskFaults),
             false if demoted.is_empty() => Settings::WithRoles { disk_faults, roles, first_roles },
             false => Settings::WithDemoted { disk_faults, roles, first_roles, demoted },
@@ -42,19 +63,33 @@ impl From<Roster> for RosterFormat {
 
 impl From<RosterFormat> for Roster {
     fn from(RosterFormat { number, size, unretired, settings, newcomers }: RosterFormat) -> Self {
+        let closed = match &settings {
+            Settings::WithClosed { closed, .. } => closed.clone(),
+            _ => Closed::default(),
+        };
         let (disk_faults, roles, first_roles, demoted) = match settings {
             Settings::Plain => Default::default(),
             Settings::DiskFaults(faults) => (Some(faults), Roles::default(), Vec::new(), NodeSet::EMPTY),
             Settings::WithRoles { disk_faults, roles, first_roles } => {
                 (disk_faults, roles, first_roles, NodeSet::EMPTY)
             }
-            Settings::WithDemoted { disk_faults, roles, first_roles, demoted } => {
+            Settings::WithDemoted { disk_faults, roles, first_roles, demoted }
+            | Settings::WithClosed { disk_faults, roles, first_roles, demoted, .. } => {
                 (disk_faults, roles, first_roles, demoted)
             }
         };
         let first_roles = first_roles.into_iter().chain(std::iter::repeat(Role::default()));
         let newcomer = |((name, address), role)| Newcomer { name, address, role };
         let newcomers = newcomers.into_iter().zip(first_roles).map(newcomer).collect();
-        Self { number, size, roles, demoted, retired: NodeSet::all(size) - unretired, disk_faults, newcomers }
+        Self {
+            number,
+            size,
+            roles,
+            demoted,
+            retired: NodeSet::all(size) - unretired,
+            disk_faults,
+            newcomers,
+            closed,
+        }
     }
 }

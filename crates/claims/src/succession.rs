@@ -11,6 +11,7 @@
 
 use rille_types::{NodeId, NodeSet, Role, Time};
 
+use crate::closing::Hindrance;
 use crate::job::{Goal, Job};
 use crate::roster::{Change, Newcomer, Roster};
 use crate::saved::Key;
@@ -109,7 +110,25 @@ impl Claims {
                 Ok(next) if !self.roster.differs_from(&next) && is_final => {
                     self.calls.answer(call.call, Outcome::Done)
                 }
+                Ok(_) if call.change.close.is_some() && self.succession.proposal.is_some() => {
+                    self.calls.changes.push(call)
+                }
                 Ok(_) => {
+                    match call.change.close.as_ref().and_then(|prefix| self.hindrance(prefix)) {
+                        Some(Hindrance::Held(refusal)) if !is_unsettled => {
+                            self.calls.answer(call.call, refusal);
+                            continue;
+                        }
+                        Some(hindrance) => {
+                            // The open round may be that of an earlier try, and may yet close the prefix.
+                            if let Hindrance::Held(_) = hindrance {
+                                asked.get_or_insert_with(|| self.roster.without(self.retired));
+                            }
+                            self.calls.changes.push(call);
+                            continue;
+                        }
+                        None => {}
+                    }
                     call.is_due = true;
                     let change =
                         joint.as_ref().map_or(call.change.clone(), |first| first.with_roles_of(&call.change));
@@ -216,7 +235,10 @@ impl Claims {
         // Version 0.4.0 let a roster survive more disk faults than the one before.
         self.recovered_while_open &= roster.faults(&self.config) <= self.disk_faults();
         self.peers.enter(&roster);
-        self.roster = roster;
+        let before = std::mem::replace(&mut self.roster, roster);
+        if before.closed != self.roster.closed {
+            self.forget_closed(&before.closed);
+        }
         self.succession = Succession { just_entered: true, ..Succession::default() };
         self.woken = true;
 
@@ -248,5 +270,6 @@ impl Claims {
         if std::mem::take(&mut self.succession.just_entered) {
             self.outputs.push_back(Key::Roster.save(&self.roster));
         }
+        self.outputs.extend(self.forgotten.drain(..));
     }
 }

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::ops::Bound::{Included, Unbounded};
 
 use rille_types::NodeId;
 
-use crate::Output;
 use crate::register::{Ballot, Register};
 use crate::saved::Key;
 use crate::succession::ROSTER;
 use crate::wire::{Fact, Item};
+use crate::{Closed, Output};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Tasks {
@@ -37,6 +38,18 @@ impl Tasks {
     /// The tasks' registers, without the roster's.
     pub fn iter(&self) -> impl Iterator<Item = (&String, &Register)> {
         self.registers.iter().filter(|(task, _)| *task != ROSTER)
+    }
+
+    pub fn beginning_with(&self, prefix: &str) -> impl Iterator<Item = (&String, &Register)> {
+        let later = self.registers.range::<str, _>((Included(prefix), Unbounded));
+        later.take_while(move |(task, _)| task.starts_with(prefix))
+    }
+
+    /// Returns the tasks that it has dropped.
+    pub fn forget(&mut self, closed: &Closed) -> Vec<String> {
+        self.unsaved.retain(|task| !closed.covers(task));
+        self.announcements.retain(|(task, _)| !closed.covers(task));
+        self.registers.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task).collect()
     }
 
     pub fn merge(&mut self, me: NodeId, task: &str, fact: &Fact) {

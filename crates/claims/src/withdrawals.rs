@@ -19,7 +19,7 @@ use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
-use crate::{Claims, Outcome, Output};
+use crate::{Claims, Closed, Outcome, Output};
 
 /// The rounds in which one claim may have made a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,6 +70,10 @@ impl Withdrawals {
 
     pub fn remove(&mut self, task: &str) {
         self.unsaved.extend(self.open.remove_entry(task).map(|(task, _)| task));
+    }
+
+    pub fn forget(&mut self, closed: &Closed) {
+        self.unsaved.extend(self.open.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task));
     }
 
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {

@@ -1,6 +1,6 @@
 //! Claims on tasks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tonic::Streaming;
@@ -10,8 +10,8 @@ use crate::connection::{Connection, Repeat, check_size, receive, repeated};
 use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
-    self, ChangeTeamRequest, ClaimAnyRequest, Empty, Newcomer, PendingClaim, RetireRequest, RevokeRequest,
-    TaskRequest, Tasks,
+    self, ChangeTeamRequest, ClaimAnyRequest, CloseTasksRequest, Empty, Newcomer, PendingClaim,
+    RetireRequest, RevokeRequest, TaskRequest, Tasks,
 };
 use crate::{Client, Error, Result, Task, clock};
 
@@ -40,6 +40,8 @@ pub enum Outcome {
     NotHolder,
     /// The time of [`Client::claim_within`] is up, or the node is stopping. It ends any grant that the call has made or yet makes.
     GivenUp,
+    /// The team has [forgotten](Client::close_tasks) the task, and never grants it again.
+    Closed,
 }
 
 impl TryFrom<proto::Outcome> for Outcome {
@@ -53,6 +55,7 @@ impl TryFrom<proto::Outcome> for Outcome {
             Kind::Done => Ok(Self::Done),
             Kind::NotHolder => Ok(Self::NotHolder),
             Kind::GivenUp => Ok(Self::GivenUp),
+            Kind::Closed => Ok(Self::Closed),
             Kind::Unspecified | Kind::Revoked | Kind::Saved | Kind::NoneFree => {
                 Err(Error::BadAnswer("known outcome"))
             }
@@ -71,7 +74,7 @@ pub enum Choice {
         /// Higher than that of every earlier grant of the task.
         fence: u64,
     },
-    /// Each task was another node's, or completed, at some moment during the call.
+    /// Each task was another node's, completed or closed at some moment during the call.
     NoneFree,
     /// As [`Outcome::GivenUp`].
     GivenUp,
@@ -144,6 +147,25 @@ pub enum RevokeOutcome {
     AlreadyCompleted {
         /// The node that completed it.
         by: String,
+    },
+    /// As [`Outcome::Closed`].
+    Closed,
+}
+
+/// A majority's answer to [`Client::close_tasks`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "a task may still be held"]
+pub enum Closing {
+    /// The prefix is closed.
+    Done,
+    /// It stays open, since a task there is held.
+    StillHeld {
+        /// One such task.
+        task: String,
+        /// The node that holds it.
+        holder: String,
+        /// The grant's fencing number.
+        fence: u64,
     },
 }
 
@@ -247,8 +269,25 @@ impl Client {
         match outcome.kind() {
             Kind::Revoked => Ok(RevokeOutcome::Revoked { from: outcome.node, fence: outcome.fence }),
             Kind::Done => Ok(RevokeOutcome::WasFree),
+            Kind::Closed => Ok(RevokeOutcome::Closed),
             Kind::Refused => Ok(RevokeOutcome::Refused { holder: outcome.node }),
             Kind::AlreadyCompleted => Ok(RevokeOutcome::AlreadyCompleted { by: outcome.node }),
+            _ => Err(Error::BadAnswer("known outcome")),
+        }
+    }
+
+    /// Has every node forget the tasks whose names begin with `prefix`, which must end in `/`. Calls on those names are then
+    /// [`Outcome::Closed`], for good. Cancelling the call does not withdraw it.
+    pub async fn close_tasks(&self, prefix: &str) -> Result<Closing> {
+        let close = |mut node: Node| async move {
+            node.close_tasks(CloseTasksRequest { prefix: prefix.into() }).await
+        };
+        let outcome = repeated(|repeat| self.connection.call(repeat, close), |_| false).await?;
+        match outcome.kind() {
+            Kind::Done => Ok(Closing::Done),
+            Kind::Refused => {
+                Ok(Closing::StillHeld { task: outcome.task, holder: outcome.node, fence: outcome.fence })
+            }
             _ => Err(Error::BadAnswer("known outcome")),
         }
     }
@@ -305,7 +344,13 @@ impl Client {
         let mut connection = self.connection.separate();
         let stream = Some(open_watch(&connection).await?);
         connection.patience = Duration::MAX;
-        Ok(ClaimWatch { connection, stream, received: VecDeque::new(), told: BTreeMap::new() })
+        Ok(ClaimWatch {
+            connection,
+            stream,
+            received: VecDeque::new(),
+            told: BTreeMap::new(),
+            closed: BTreeSet::new(),
+        })
     }
 
     async fn ask_to_release(&self, task: &str, no_wait: bool) -> Result<proto::Outcome> {
@@ -362,6 +407,8 @@ pub struct ClaimWatch {
     received: VecDeque<Task>,
     /// Each reconnection starts with the whole list, of which only the changes are news.
     told: BTreeMap<String, Task>,
+    /// The prefixes that the node has called closed. After a disk fault it may list their tasks again.
+    closed: BTreeSet<String>,
 }
 
 /// How far a task has come. After a disk fault, a node knows less than it has told.
@@ -370,10 +417,24 @@ fn stage(task: &Task) -> (u64, bool) {
 }
 
 impl ClaimWatch {
+    fn take(&mut self, Tasks { tasks, closed }: Tasks) {
+        for prefix in closed.into_iter().filter(|prefix| self.closed.insert(prefix.clone())) {
+            let forgotten = self.told.extract_if(prefix.clone().., |name, _| name.starts_with(&prefix));
+            let state = proto::task::State::Closed.into();
+            self.received.extend(forgotten.map(|(_, task)| Task { state, node: String::new(), ..task }));
+        }
+        let is_closed =
+            |name: &str| name.match_indices('/').any(|(end, _)| self.closed.contains(&name[..=end]));
+        self.received.extend(tasks.into_iter().filter(|task| !is_closed(&task.name)));
+    }
+
     /// The next task that is new or has changed. Cancelling this call loses nothing.
     pub async fn next(&mut self) -> Result<Task> {
         loop {
             while let Some(task) = self.received.pop_front() {
+                if task.state() == proto::task::State::Closed {
+                    return Ok(task);
+                }
                 if self.told.get(&task.name).is_none_or(|told| *told != task && stage(told) <= stage(&task)) {
                     self.told.insert(task.name.clone(), task.clone());
                     return Ok(task);
@@ -383,7 +444,7 @@ impl ClaimWatch {
                 self.stream = Some(open_watch(&self.connection).await?);
             }
             match receive(&mut self.stream).await? {
-                Some(message) => self.received = message.tasks.into(),
+                Some(message) => self.take(message),
                 None => self.stream = None,
             }
         }

@@ -48,7 +48,7 @@ pub mod proto {
     tonic::include_proto!("rille.v1");
 }
 
-pub use claims::{Choice, ClaimWatch, Ending, Outcome, RevokeOutcome, Terms};
+pub use claims::{Choice, ClaimWatch, Closing, Ending, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
 pub use commands::{Request, Requests};
 pub use error::{Error, Result};

@@ -307,6 +307,7 @@ pub struct ClaimsTable {
     pub within: Option<DurationText>,
     #[serde(default)]
     pub fallbacks: usize,
+    pub shift: Option<DurationText>,
 }
 
 #[derive(Deserialize)]

@@ -287,6 +287,8 @@ pub struct ClaimLoad {
     pub within: Option<Duration>,
     /// How many further tasks a claim names, of which any will do.
     pub fallbacks: usize,
+    /// The tasks have new names after so long, and the old ones are closed.
+    pub shift: Option<Duration>,
 }
 
 /// A `[[fault]]` entry.

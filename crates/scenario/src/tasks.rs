@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_claims::{Outcome, Request};
+use rille_claims::{Change, Outcome, Request};
 use rille_types::{NodeId, Time};
 
 use crate::{PlannedClaim, Scenario};
@@ -23,6 +23,8 @@ pub struct TaskKeeper {
     choice: Option<(PlannedClaim, Call)>,
     /// What this node's operator has asked for.
     orders: Vec<(Request, Call)>,
+    /// The last prefix that it has closed.
+    closed: Option<String>,
     /// How long to keep the tasks that the answer names.
     inherited_hold: Duration,
 }
@@ -79,6 +81,7 @@ impl TaskKeeper {
             asking: None,
             audit: None,
             choice: None,
+            closed: None,
             orders: Vec::new(),
             inherited_hold: holds.max().unwrap_or_default(),
         }
@@ -86,6 +89,9 @@ impl TaskKeeper {
 
     /// Takes up a planned claim, unless the task is already held or asked for.
     pub fn claim(&mut self, mut claim: PlannedClaim) {
+        if claim.closes.is_some() && claim.closes != self.closed {
+            self.order(Request::Change(Change { close: claim.closes.take(), ..Change::default() }));
+        }
         claim.fallbacks.retain(|task| !self.has(task));
         if self.has(&claim.task) {
             return;
@@ -172,6 +178,9 @@ impl TaskKeeper {
     pub fn answered(&mut self, now: Time, request: &Request, outcome: &Outcome) {
         if *outcome == Outcome::GivenUp {
             self.audit.get_or_insert(Call::Due);
+        }
+        if let (Request::Change(Change { close: close @ Some(_), .. }), Outcome::Done) = (request, outcome) {
+            self.closed.clone_from(close);
         }
         match (request, outcome) {
             (Request::Claim(name) | Request::ClaimWithin(name, _), Outcome::Granted { .. }) => {

@@ -51,6 +51,9 @@ impl PlannedWrite {
     }
 }
 
+/// The share of claims that are for a task of the shift before.
+const STRAGGLERS: f64 = 0.25;
+
 /// One claim to make. Give it to [`TaskKeeper::claim`](crate::TaskKeeper::claim).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlannedClaim {
@@ -66,6 +69,8 @@ pub struct PlannedClaim {
     pub within: Option<Duration>,
     /// Further tasks, of which any will do.
     pub fallbacks: Vec<String>,
+    /// A prefix to close at the same time.
+    pub closes: Option<String>,
 }
 
 impl Scenario {
@@ -104,14 +109,25 @@ impl Scenario {
             let times =
                 arrivals(self.rng("claim arrivals", number), load.every, false, Time::ZERO..self.end());
             let (tasks, mut rng) = (Zipf::new(load.tasks, load.zipf), self.rng("claims", number));
-            let ClaimLoad { hold, complete, within, fallbacks, .. } = *load;
-            while_awake(times, awake.clone()).map(move |at| PlannedClaim {
-                at,
-                task: format!("task-{}", tasks.draw(&mut rng)),
-                hold,
-                complete: rng.random_bool(complete),
-                within,
-                fallbacks: (0..fallbacks).map(|_| format!("task-{}", tasks.draw(&mut rng))).collect(),
+            let ClaimLoad { hold, complete, within, fallbacks, shift, .. } = *load;
+            while_awake(times, awake.clone()).map(move |at| {
+                let present = shift.map(|shift| (at - Time::ZERO).as_micros() / shift.as_micros());
+                let last = present.and_then(|shift| shift.checked_sub(1));
+                let prefix = |shift| format!("shift-{shift}/");
+                let mut task = || {
+                    let shift = last.filter(|_| rng.random_bool(STRAGGLERS)).or(present);
+                    format!("{}task-{}", shift.map(prefix).unwrap_or_default(), tasks.draw(&mut rng))
+                };
+                let (task, fallbacks) = (task(), (0..fallbacks).map(|_| task()).collect());
+                PlannedClaim {
+                    at,
+                    task,
+                    hold,
+                    complete: rng.random_bool(complete),
+                    within,
+                    fallbacks,
+                    closes: last.map(prefix),
+                }
             })
         });
         merge(streams, |claim| claim.at)

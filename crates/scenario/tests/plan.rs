@@ -108,6 +108,7 @@ fn the_application_repeats_cut_off_calls_and_asks_after_a_wipe() {
         complete: false,
         within: None,
         fallbacks: Vec::new(),
+        closes: None,
     };
     let (claim, release) = (Request::Claim("t".into()), Request::Release("t".into()));
     let mut keeper = TaskKeeper::new(&scenario, A);

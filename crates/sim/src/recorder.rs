@@ -76,6 +76,8 @@ pub enum Path {
     ClaimRefused,
     ClaimGivenUp,
     FallbackGranted,
+    TasksClosed,
+    CallOnClosedTask,
     ClaimOfCompletedTask,
     TaskRegainedAfterWipe,
     NodeRetired,

@@ -30,6 +30,7 @@ from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import (
     AlreadyCompleted,
     Choice,
+    Closed,
     Done,
     GivenUp,
     Granted,
@@ -41,6 +42,7 @@ from ._tasks import (
     Revoked,
     RevokeOutcome,
     Saved,
+    StillHeld,
     Task,
 )
 from ._wants import AsyncWant
@@ -58,6 +60,7 @@ __all__ = [
     "Choice",
     "ClaimWatch",
     "Client",
+    "Closed",
     "Confirmation",
     "Deletion",
     "DiskFull",
@@ -89,6 +92,7 @@ __all__ = [
     "Saved",
     "Scan",
     "Status",
+    "StillHeld",
     "Subscription",
     "Task",
     "TooLarge",

@@ -183,6 +183,7 @@ class Client:
     change_team = _block(AsyncClient.change_team)
     resume = _block(AsyncClient.resume)
     retire = _block(AsyncClient.retire)
+    close_tasks = _block(AsyncClient.close_tasks)
     claims = _block(AsyncClient.claims)
     status = _block(AsyncClient.status)
     team_status = _block(AsyncClient.team_status)

@@ -28,10 +28,13 @@ from ._scan import AsyncScan
 from ._streams import AsyncClaimWatch, AsyncSubscription
 from ._tasks import (
     Choice,
+    Done,
     Outcome,
     RevokeOutcome,
+    StillHeld,
     Task,
     choice_from,
+    closing_from,
     explained,
     outcome_from,
     revoke_outcome_from,
@@ -320,6 +323,15 @@ class AsyncClient:
         request = proto.RevokeRequest(task=task, fence=fence, reopen=reopen)
         answer = repeated(partial(self._ask, "Revoke", request), timeout)
         return revoke_outcome_from(await explained(self._connection, "revoke", task, answer))
+
+    async def close_tasks(self, prefix: str, *, timeout: float | None = None) -> Done | StillHeld:
+        """Has every node forget the tasks whose names begin with `prefix`, which must end in "/".
+
+        Calls on those names then answer `Closed`, for good. A timeout does not withdraw the request.
+        """
+        request = proto.CloseTasksRequest(prefix=prefix)
+        answer = repeated(partial(self._connection.call, "CloseTasks", request, proto.Outcome), timeout)
+        return closing_from(await explained(self._connection, "close", prefix, answer))
 
     async def change_team(
         self,

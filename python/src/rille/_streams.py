@@ -274,6 +274,8 @@ class AsyncClaimWatch(ResumingStream[Task]):
         self._received: deque[Task] = deque()
         # Each reconnection starts with the whole list, of which only the changes are news.
         self._told: dict[str, Task] = {}
+        # After a disk fault, the node may list their tasks again.
+        self._closed: tuple[str, ...] = ()
 
     def next_received(self) -> Task | None:
         """The next change if it has already arrived."""
@@ -283,7 +285,14 @@ class AsyncClaimWatch(ResumingStream[Task]):
         return proto.Empty()
 
     def _take(self, message: bytes) -> None:
-        for task in tasks_from(proto.Tasks.FromString(message)):
+        tasks = proto.Tasks.FromString(message)
+        if closed := tuple(set(tasks.closed).difference(self._closed)):
+            self._closed += closed
+            for name in [name for name in self._told if name.startswith(closed)]:
+                self._received.append(Task(name, "closed", None, self._told.pop(name).fence))
+        for task in tasks_from(tasks):
+            if task.name.startswith(self._closed):
+                continue
             told = self._told.get(task.name)
             if told is None or (told != task and _stage(told) <= _stage(task)):
                 self._told[task.name] = task

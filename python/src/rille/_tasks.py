@@ -16,7 +16,7 @@ _UNKNOWN = "the node's answer has no known outcome; is it of another version?"
 
 T = TypeVar("T")
 
-State = Literal["free", "held", "unconfirmed", "completed"]
+State = Literal["free", "held", "unconfirmed", "completed", "closed"]
 
 _STATES: dict[int, State] = {
     proto.Task.STATE_FREE: "free",
@@ -32,6 +32,7 @@ class Task:
 
     name: str
     state: State
+    """Only a watch gives "closed"."""
     node: str | None
     """The node that holds it, or has completed it."""
     fence: int
@@ -97,7 +98,7 @@ class NotHolder(_No):
 
 @dataclass(frozen=True)
 class NoneFree(_No):
-    """Each task of `claim_any` was another node's, or completed, at some moment during the call."""
+    """Each task of `claim_any` was another node's, completed or closed at some moment during the call."""
 
 
 @dataclass(frozen=True)
@@ -105,7 +106,21 @@ class GivenUp(_No):
     """The claim's time is up, or the node is stopping. The node ends any grant that the call makes."""
 
 
-Outcome = Granted | Done | Saved | Refused | AlreadyCompleted | NotHolder | GivenUp
+@dataclass(frozen=True)
+class Closed(_No):
+    """The team has forgotten the task, and never grants it again."""
+
+
+@dataclass(frozen=True)
+class StillHeld(_No):
+    """The prefix stays open, since `holder` holds `task`."""
+
+    task: str
+    holder: str
+    fence: int
+
+
+Outcome = Granted | Done | Saved | Refused | AlreadyCompleted | NotHolder | GivenUp | Closed
 Choice = Picked | NoneFree | GivenUp
 RevokeOutcome = Revoked | Outcome
 
@@ -128,6 +143,8 @@ def outcome_from(message: proto.Outcome) -> Outcome:
             return Saved()
         case proto.Outcome.KIND_NOT_HOLDER:
             return NotHolder()
+        case proto.Outcome.KIND_CLOSED:
+            return Closed()
         case proto.Outcome.KIND_GIVEN_UP:
             return GivenUp()
     raise Error(_UNKNOWN)
@@ -141,6 +158,15 @@ def choice_from(message: proto.Outcome) -> Choice:
             return NoneFree()
         case proto.Outcome.KIND_GIVEN_UP:
             return GivenUp()
+    raise Error(_UNKNOWN)
+
+
+def closing_from(message: proto.Outcome) -> Done | StillHeld:
+    match message.kind:
+        case proto.Outcome.KIND_DONE:
+            return Done()
+        case proto.Outcome.KIND_REFUSED:
+            return StillHeld(message.task, message.node, message.fence)
     raise Error(_UNKNOWN)
 
 

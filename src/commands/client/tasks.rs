@@ -169,6 +169,7 @@ impl Printable for Answer<'_> {
             Outcome::AlreadyCompleted { by } => format!("refused: {by} has completed {task}"),
             Outcome::Done => format!("{done} {task}"),
             Outcome::NotHolder => format!("refused: this node does not hold {task}"),
+            Outcome::Closed => format!("refused: {task} has been closed"),
             Outcome::GivenUp => format!("given up: no majority has granted {task} in time"),
         })
     }
@@ -184,6 +185,7 @@ impl Printable for Answer<'_> {
             }
             Outcome::Done => json!({"task": task, "outcome": done}),
             Outcome::NotHolder => json!({"task": task, "outcome": "not-holder"}),
+            Outcome::Closed => json!({"task": task, "outcome": "closed"}),
             Outcome::GivenUp => json!({"task": task, "outcome": "given-up"}),
         }
     }
@@ -202,6 +204,7 @@ fn state(task: &Task) -> &'static str {
         State::Free => "free",
         State::Held => "held",
         State::Unconfirmed => "unconfirmed",
+        State::Closed => "closed",
         State::Completed => "completed",
         State::Unspecified => "unknown",
     }

@@ -86,7 +86,7 @@ fn draw_claims(frame: &mut Frame, area: Rect, model: &Model) {
             State::Held if task.node == model.status.node => Color::Green,
             State::Held => Color::Reset,
             State::Unconfirmed => Color::Yellow,
-            State::Free | State::Completed | State::Unspecified => Color::DarkGray,
+            State::Free | State::Completed | State::Closed | State::Unspecified => Color::DarkGray,
         };
         (tasks::row(task), colour)
     });

@@ -6,11 +6,12 @@
 //! A grant that an operator's call may take away is never certain, and is over once that call says so.
 //! A claim that is given up may have held its task, but its node never lists that.
 //! A claim of any of several tasks counts as a claim of each, of which at most one is won.
+//! A name that has been closed is granted no more, and no name is closed that has been held since before anybody asked for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rille_claims::{Outcome, Request, Revocation};
+use rille_claims::{Change, Outcome, Request, Revocation};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::facts::Facts;
@@ -39,7 +40,10 @@ impl Call {
     /// Whether it is a claim that may have made a grant. One that was given up does not keep that.
     fn may_have_won(&self) -> bool {
         matches!(self.request, Request::Claim(_))
-            && matches!(self.outcome, None | Some(Outcome::Granted { .. } | Outcome::GivenUp))
+            && matches!(
+                self.outcome,
+                None | Some(Outcome::Granted { .. } | Outcome::GivenUp | Outcome::Closed)
+            )
     }
 
     fn gives_up(&self) -> bool {
@@ -120,6 +124,8 @@ pub struct Claims {
     tasks: BTreeMap<String, Task>,
     /// The nodes that somebody has asked to retire, and that so hold nothing for certain.
     retiring: NodeSet,
+    /// The calls to close a prefix, as places in `calls`.
+    closings: Vec<usize>,
 }
 
 impl Claims {
@@ -165,7 +171,8 @@ impl Claims {
                 task.holder.take_if(|grant| terms.fence.is_none_or(|named| grant.fence == named));
                 task.standing.completed &= !terms.reopen;
             }
-            Request::Change(_) | Request::ClaimWithin(..) => {}
+            Request::Change(change) => self.closings.extend(change.close.as_ref().map(|_| self.calls.len())),
+            Request::ClaimWithin(..) => {}
             Request::ClaimAny(titles, _) => {
                 held.extend(titles.iter().filter(|title| self.tasks.get(*title).is_some_and(holds)).cloned())
             }
@@ -213,7 +220,7 @@ impl Claims {
     }
 
     /// The change of the team that a call asks for, if any.
-    pub fn change_of(&self, name: u64) -> Option<&rille_claims::Change> {
+    pub fn change_of(&self, name: u64) -> Option<&Change> {
         match &self.calls[*self.names.get(&name)?].request {
             Request::Change(change) => Some(change),
             _ => None,
@@ -238,6 +245,20 @@ impl Claims {
         let mut objections = self.answer_parts(facts, index);
         match (request, outcome) {
             (_, Outcome::GivenUp) if is_limited => {}
+            (request, Outcome::Closed) if request.task().is_some_and(|title| self.is_closing(title)) => {}
+            (Request::Change(Change { close: Some(prefix), .. }), Outcome::Done) => {
+                let tasks = self.tasks.iter().filter(|(title, _)| title.starts_with(&prefix));
+                let held = tasks.filter_map(|(title, task)| Some((title, task.holder?)));
+                let held =
+                    held.filter(|(title, grant)| self.closings_of(title).all(|call| grant.at < call.called));
+                objections.extend(held.map(|(title, grant)| {
+                    format!("closed {title:?}, which {} holds", facts.name(grant.node))
+                }));
+            }
+            (
+                Request::Change(Change { close: Some(prefix), .. }),
+                Outcome::StillHeld { task, holder, .. },
+            ) if task.starts_with(&prefix) && self.calls_of(&task).any(|call| call.node == holder) => {}
             (Request::ClaimAny(..), Outcome::NoneFree) => {}
             (Request::ClaimAny(titles, _), Outcome::Picked { task, .. }) if titles.contains(&task) => {}
             (Request::Claim(title), Outcome::Granted { fence }) => {
@@ -334,6 +355,7 @@ impl Claims {
             };
             self.tasks[*title].holder.is_some_and(|grant| grant.node == node)
                 && !self.calls_of(title).any(has_ended)
+                && !self.is_closing(title)
         })
     }
 
@@ -422,6 +444,17 @@ impl Claims {
         set.fold(facts.setup.team.disk_faults, usize::min)
     }
 
+    /// The calls that ask for a task's name to be closed.
+    fn closings_of(&self, title: &str) -> impl Iterator<Item = &Call> {
+        self.closings.iter().map(|&index| &self.calls[index]).filter(move |call| {
+            matches!(&call.request, Request::Change(Change { close: Some(prefix), .. }) if title.starts_with(prefix))
+        })
+    }
+
+    fn is_closing(&self, title: &str) -> bool {
+        self.closings_of(title).next().is_some()
+    }
+
     fn calls_of(&self, title: &str) -> impl Iterator<Item = &Call> + Clone {
         self.tasks.get(title).into_iter().flat_map(|task| &task.calls).map(|&index| &self.calls[index])
     }
@@ -461,6 +494,9 @@ impl Claims {
             return Some(format!(
                 "was told that it holds {title:?} with fencing number {fence}, which had been taken away"
             ));
+        }
+        if self.closings_of(title).any(|call| call.outcome == Some(Outcome::Done) && call.ended < called) {
+            return Some(format!("was told that it holds {title:?}, which had been closed"));
         }
         let holds = self.possible_holds(facts, title, node).filter(|&(_, until)| until >= called);
         let since = holds.map(|(claim, _)| claim.called).min().unwrap_or(called);
@@ -508,7 +544,9 @@ impl Claims {
     fn may_have_held(&self, facts: &Facts, title: &str, node: NodeId, call: &Call) -> bool {
         let undone = self.calls_of(title).filter(|claim| {
             let is_claim = claim.node == node && matches!(claim.request, Request::Claim(_));
-            is_claim && self.calls_of(title).any(|call| call.may_have_undone(claim))
+            // A claim of any task goes on to the next if one is closed, whatever it has won.
+            let is_passed = claim.is_part && self.closings_of(title).any(|call| call.called <= claim.ended);
+            is_claim && (is_passed || self.calls_of(title).any(|call| call.may_have_undone(claim)))
         });
         let mut holds =
             self.possible_holds(facts, title, node).chain(undone.map(|claim| (claim, claim.ended)));
@@ -526,7 +564,9 @@ impl Claims {
                     Request::Complete(_) => other.called <= call.ended,
                     _ => other.node != call.node && self.may_have_held(facts, title, other.node, call),
                 };
-                if !self.calls_of(title).any(takes) {
+                if !self.calls_of(title).any(takes)
+                    && self.closings_of(title).all(|it| it.called > call.ended)
+                {
                     violations.add(Promise::P7, call.ended, call.node, || {
                         format!("passed over {title:?}, which was free")
                     });

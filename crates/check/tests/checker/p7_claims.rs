@@ -375,3 +375,28 @@ fn a_claim_of_any_task_gets_the_first_that_is_free_and_no_other() {
     );
     story.breaks(Promise::P7, "is left with \"pit\"");
 }
+
+#[test]
+fn a_name_is_closed_only_when_asked_and_not_held_and_is_then_never_granted() {
+    let close = || Request::Change(Change { close: Some("cra".to_owned()), ..Change::default() });
+    let mut story = held();
+    story.exchange(B, close(), Outcome::StillHeld { task: "crater".to_owned(), holder: A, fence: 5 });
+    story.at(3.0).exchange(A, release(), Outcome::Done);
+    story.at(4.0).exchange(B, close(), Outcome::Done);
+    story.at(5.0).exchange(C, claim(), Outcome::Closed);
+    story.at(6.0).exchange(C, choice(), picked("pit"));
+    story.keeps_all();
+
+    let mut story = held();
+    story.exchange(B, close(), Outcome::Done);
+    story.breaks(Promise::P7, "closed \"crater\", which a holds");
+
+    let mut story = Story::new();
+    story.at(1.0).exchange(B, close(), Outcome::Done);
+    story.at(2.0).exchange(A, claim(), Outcome::Granted { fence: 1 });
+    story.breaks(Promise::P7, "which had been closed");
+
+    let mut story = Story::new();
+    story.at(1.0).exchange(A, claim(), Outcome::Closed);
+    story.breaks(Promise::P7, "was answered Closed");
+}

@@ -1,4 +1,4 @@
-//! Saved endings, withdrawals, choices and renewals, under every order of calls, restarts, reboots, backups and restores of one rover.
+//! Saved endings, withdrawals, choices, closings and renewals, under every order of calls, restarts, reboots, backups and restores of one rover.
 //!
 //! From each state the team is healed, a rival claims the task, and the rover lists its own.
 
@@ -46,6 +46,10 @@ enum Move {
     Revoke,
     /// A teammate gives the rover this role.
     Becomes(Role),
+    /// A teammate closes the task's name.
+    Close,
+    /// That teammate loses its disk.
+    WipeCloser,
     Restart,
     /// A new boot of the kernel, on hardware that a copy would have too.
     Reboot,
@@ -74,6 +78,7 @@ struct State {
     /// The request that the rover has called saved, unless a later move may have undone it.
     saved: Option<Request>,
     has_lost_disk: bool,
+    /// Or its name may have been closed.
     is_revoked: bool,
     calls: u8,
     boots: u32,
@@ -102,6 +107,15 @@ impl State {
             Becomes(role) => {
                 ask(B, Request::Change(Change { roles: vec![(ROVER, role)], ..Change::default() }))?
             }
+            Close => ask(B, Request::Change(Change { close: Some("task-17".into()), ..Change::default() }))?,
+            WipeCloser if *boots == 3 || !world.may_lose_disk(B) => return None,
+            WipeCloser => {
+                *boots += 1;
+                world.swap_disk(B, Disk::default().showing(DiskState::Behind));
+                world.boot(B);
+                world.lose_past(B, world.team());
+            }
+            Wipe | Restore if !world.may_lose_disk(ROVER) => return None,
             Backup => *backup = world.machine(ROVER).disk.clone(),
             Trip(group) => world.trip(NodeSet::from_bits(group.into())).then_some(())?,
             Settle(group) => world.settle(NodeSet::from_bits(group.into())),
@@ -121,7 +135,7 @@ impl State {
                 world.lose_past(ROVER, world.team());
             }
         }
-        *is_revoked |= step == Revoke;
+        *is_revoked |= matches!(step, Revoke | Close);
         let pending = world.claims(ROVER).pending();
         let is_claiming = pending.iter().any(|it| it.request.is_claim());
         // A withdrawal comes first, and stands for no request.
@@ -155,6 +169,7 @@ impl State {
         let listed = world.claims(ROVER).held();
         world.ask(ROVER, Request::Mine);
         world.settle_all(false);
+        world.demand_forgetting();
         world.verdict.clone()?;
         // A relay keeps its ending for later.
         let Some(Outcome::Mine(held)) = &world.answers[ROVER.index()] else { return Ok(()) };
@@ -253,6 +268,22 @@ fn attempts(depth: usize) -> [Model; 5] {
     ]
 }
 
+fn closing(opening: &[Move], depth: usize) -> Model {
+    let moves = [Close, Claim, Choose, GiveUp, Complete, RivalClaims, Restart, Wipe, WipeCloser, Restore];
+    Model { opening: opening.into(), ..model(&[], &moves, depth) }
+}
+
+const COMPLETED: [Move; 5] = [Claim, Settle(0b111), Backup, Complete, Settle(0b011)];
+
+/// Of a task that is held, one that is completed, and one that is being claimed.
+fn closings(depth: usize) -> [Model; 3] {
+    [
+        closing(&[Claim, Settle(0b011), Backup], depth),
+        closing(&[&COMPLETED[..], &[Close, Trip(0b011), Trip(0b011)]].concat(), depth),
+        closing(&[Close, Trip(0b110), Trip(0b110), Attempt], depth),
+    ]
+}
+
 fn assert_safe(models: impl IntoIterator<Item = Model>) {
     for model in models {
         let states = model.search().unwrap_or_else(|found| panic!("after {:?}: {found:?}", model.opening));
@@ -286,6 +317,25 @@ fn claims_that_are_given_up_are_not_left_held_and_choices_make_one_grant() {
 #[ignore = "takes minutes"]
 fn deep_withdrawals_and_choices() {
     assert_safe(attempts(5 + super::model::further_moves()));
+}
+
+#[test]
+fn closed_names_are_forgotten_and_never_granted() {
+    assert_safe(closings(3));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_closings() {
+    assert_safe(closings(5 + super::model::further_moves()));
+}
+
+#[test]
+fn the_search_finds_each_mistake_in_closings() {
+    assert_caught([
+        (Mistake::ReuseClosedNames, closing(&COMPLETED, 2), "double grant"),
+        (Mistake::CloseHeldTasks, closing(&[Claim, Settle(0b011)], 2), "a held task was closed"),
+    ]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The real state machine on a model host, under scripts, random faults and exhaustive search.
 
+mod closing;
 mod copies;
 mod disk_faults;
 mod endings;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{NodeId, NodeSet};
 
-use crate::{Outcome, Request, Revocation};
+use crate::{Change, Outcome, Request, Revocation};
 
 /// The evidence of a broken promise.
 pub type Verdict = Result<(), String>;
@@ -55,6 +55,7 @@ struct Call {
     /// Those of its tasks that another node may have had at some moment of the call, and those that its own may have had before.
     contested: BTreeSet<String>,
     inherited: BTreeSet<String>,
+    closed_at_start: BTreeSet<String>,
     /// For each task, when the call began: the highest fencing numbers that had been granted, and taken away.
     fences_at_start: BTreeMap<String, (u64, u64)>,
 }
@@ -71,6 +72,9 @@ pub struct Oracle {
     pub relays: NodeSet,
     /// The nodes that have had a disk fault, which may cost them their withdrawals.
     faulted: NodeSet,
+    /// The prefixes that somebody has asked to close, each with the fencing numbers at the first such call. And those that are closed.
+    closing: BTreeMap<String, BTreeMap<String, (u64, u64)>>,
+    closed: BTreeSet<String>,
 }
 
 fn require(holds: bool, complaint: &str) -> Verdict {
@@ -134,7 +138,11 @@ impl Oracle {
         let task = request.task().map(|name| &self.tasks[name]);
         let (holders, retired_at_start) = (task.map_or(NodeSet::EMPTY, |task| task.possible), self.retired);
         let is_first = request.task().is_none() || self.queue(node, &request).next().is_none();
-        let fences_at_start = self.tasks.iter().map(|(name, task)| (name.clone(), task.fences())).collect();
+        let fences_at_start: BTreeMap<_, _> =
+            self.tasks.iter().map(|(name, task)| (name.clone(), task.fences())).collect();
+        if let Request::Change(Change { close: Some(prefix), .. }) = &request {
+            self.closing.entry(prefix.clone()).or_insert_with(|| BTreeMap::clone(&fences_at_start));
+        }
         let (has_turn, held_at_turn) = (false, false);
         let call = Call {
             node,
@@ -145,6 +153,7 @@ impl Oracle {
             retired_at_start,
             contested,
             inherited,
+            closed_at_start: self.closed.clone(),
             fences_at_start,
         };
         self.calls.insert(number, call);
@@ -238,6 +247,11 @@ impl Oracle {
         let call = self.end(number).ok_or("an answer to no open call")?;
         if *outcome == Outcome::GivenUp && call.request.can_be_given_up() && !call.has_turn {
             return Ok(());
+        } else if *outcome == Outcome::Closed {
+            return require(
+                call.request.task().is_some_and(|name| self.is_closing(name)),
+                "closed by nobody",
+            );
         }
         let verdict = require(call.has_turn, "an answer out of turn").and(self.judge(&call, outcome));
         let next = self.queue(call.node, &call.request).next().filter(|_| call.request.task().is_some());
@@ -251,6 +265,21 @@ impl Oracle {
             (Request::Retire(dead), Outcome::Done) => {
                 self.retired.insert(*dead);
                 Ok(())
+            }
+            (Request::Change(Change { close: Some(prefix), .. }), Outcome::Done) => {
+                self.closed.insert(prefix.clone());
+                let was_held = |(name, fences): (&String, &(u64, u64))| {
+                    let task = &self.tasks[name];
+                    let is_held = task.certain.is_some_and(|holder| !self.leaving.contains(holder));
+                    name.starts_with(prefix) && is_held && task.fences().0 == fences.0
+                };
+                require(!self.closing[prefix].iter().any(was_held), "a held task was closed")
+            }
+            (Request::Change(Change { close: Some(prefix), .. }), Outcome::StillHeld { task, .. }) => {
+                require(
+                    task.starts_with(prefix) && !call.closed_at_start.contains(prefix),
+                    "a closed task is held",
+                )
             }
             (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
             // Like a call that a crash cuts off, it may still take effect.
@@ -272,6 +301,7 @@ impl Oracle {
                             return Err("left held".into());
                         }
                         Some(&(_, fence)) => task.grant(call, name, fence, self.leaving)?,
+                        None if self.closing.keys().any(|prefix| name.starts_with(prefix)) => {}
                         None => task.deny(node)?,
                     }
                 }
@@ -297,12 +327,19 @@ impl Oracle {
         }
     }
 
+    fn is_closing(&self, name: &str) -> bool {
+        self.closing.keys().any(|prefix| name.starts_with(prefix))
+    }
+
     /// What a choice says about the tasks that it has not picked.
     fn judge_choice(&mut self, call: &Call, names: &[String], picked: Option<&String>) -> Verdict {
         let is_new = picked.is_none_or(|name| !call.inherited.contains(name));
         let mut is_before = true;
         for name in names {
             is_before &= Some(name) != picked;
+            if self.is_closing(name) {
+                continue;
+            }
             require(!(is_new && is_before) || call.contested.contains(name), "a free task was passed over")?;
             if Some(name) != picked && (is_new || is_before || !call.inherited.contains(name)) {
                 self.tasks.get_mut(name).expect("it has been asked for").deny(call.node)?;
@@ -392,6 +429,10 @@ impl Task {
         let is_new = !self.grants.contains_key(&fence);
         let is_shared = *self.grants.entry(fence).or_insert(node) != node;
         require((is_free || is_late) && !is_shared, "double grant")?;
+        require(
+            !call.closed_at_start.iter().any(|prefix| name.starts_with(prefix)),
+            "double grant of a closed name",
+        )?;
         require(self.possible.contains(node), "a grant that nobody waited for")?;
         require(!self.completed || is_late, "a grant of a completed task")?;
         let (granted, revoked) = call.fences_at_start.get(name).copied().unwrap_or_default();

@@ -17,6 +17,8 @@ const WITH_ROLES: u64 = 1 << 32;
 const WITH_HANDOVERS: u64 = 1 << 31;
 /// Seeds with this bit give claims up, and claim any of several tasks.
 const WITH_ATTEMPTS: u64 = 1 << 30;
+/// Seeds with this bit close names.
+const WITH_CLOSING: u64 = 1 << 29;
 const ROLES: [Role; 5] = [Role::Voter, Role::Member, Role::Member, Role::Observer, Role::Relay];
 
 #[derive(Debug, Default)]
@@ -35,6 +37,7 @@ struct Counts {
     revocations: u64,
     given_up: u64,
     choices: u64,
+    closed_names: u64,
     /// Runs that ended on a later roster, and on one with newcomers.
     changed_teams: u64,
     grown_teams: u64,
@@ -58,6 +61,7 @@ struct Run<'a> {
     has_roles: bool,
     has_handovers: bool,
     has_attempts: bool,
+    has_closing: bool,
     /// The nodes for which somebody has asked for a role without a vote.
     demoted: NodeSet,
     counts: &'a mut Counts,
@@ -114,6 +118,7 @@ impl<'a> Run<'a> {
             has_roles,
             has_handovers: seed & WITH_HANDOVERS != 0,
             has_attempts: seed & WITH_ATTEMPTS != 0,
+            has_closing: seed & WITH_CLOSING != 0,
             demoted: NodeSet::EMPTY,
             counts,
         }
@@ -130,6 +135,11 @@ impl<'a> Run<'a> {
         {
             self.counts.given_up += 1;
             self.world.give_up(node, call);
+        }
+        if self.has_closing && self.random.random_bool(0.03) {
+            let close = self.tasks.choose(&mut self.random).cloned();
+            self.has_changed = true;
+            self.try_ask(node, Request::Change(Change { close, ..Change::default() }));
         }
         let actions: [usize; 15] = std::array::from_fn(|action| action);
         match actions.choose_weighted(&mut self.random, |&action| self.weights[action]).unwrap() {
@@ -472,6 +482,8 @@ impl<'a> Run<'a> {
         self.heal();
         self.world.verdict.clone()?;
         self.hand_everything_back();
+        self.world.demand_forgetting();
+        self.counts.closed_names += self.world.roster.closed.prefixes().len() as u64;
         self.counts.runs += 1;
         self.counts.changed_teams += u64::from(self.world.roster.number > 0);
         self.counts.grown_teams += u64::from(!self.world.roster.newcomers.is_empty());
@@ -534,6 +546,14 @@ fn random_faults_break_no_promise_with_claims_that_are_given_up() {
     for first in [WITH_ATTEMPTS, WITH_ATTEMPTS | WITH_ROLES | WITH_HANDOVERS] {
         let counts = check_seeds(first..first + 300);
         assert!(counts.given_up > 500 && counts.choices > 500, "a kind of call is too rare: {counts:?}");
+    }
+}
+
+#[test]
+fn random_faults_break_no_promise_with_closed_names() {
+    for first in [WITH_CLOSING, WITH_CLOSING | WITH_ATTEMPTS | WITH_ROLES | WITH_HANDOVERS] {
+        let counts = check_seeds(first..first + 300);
+        assert!(counts.closed_names > 200, "too few names are closed: {counts:?}");
     }
 }
 

@@ -236,7 +236,7 @@ fn an_addition_with_a_number_of_disk_faults_can_be_repeated_before_the_newcomer_
     let (world, founders) = (&mut World::settled(2, 1, None), group([A, B]));
     let add = vec![Newcomer::named("new")];
     for _ in 0..2 {
-        let change = Request::Change(Change { roles: Vec::new(), add: add.clone(), disk_faults: Some(1) });
+        let change = Request::Change(Change { add: add.clone(), disk_faults: Some(1), ..Change::default() });
         assert_eq!(call_within(world, founders, A, change), Some(Outcome::Done));
         founders.iter().for_each(|node| world.boot(node));
     }

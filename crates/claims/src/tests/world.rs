@@ -43,6 +43,9 @@ pub enum Mistake {
     /// A grant counts as held while it may be withdrawn.
     ListUnansweredGrants,
     ChooseWithoutInventory,
+    /// Forgotten names can be claimed again.
+    ReuseClosedNames,
+    CloseHeldTasks,
 }
 
 pub const MISTAKES: [Mistake; 6] = [
@@ -484,6 +487,20 @@ impl World {
             }
         }
         self.fail("the team never falls silent".into());
+    }
+
+    /// No running node may have an entry for a name that its roster closes.
+    pub fn demand_forgetting(&mut self) {
+        let keeps = |machine: &Rc<Machine>| {
+            let is_closed =
+                |task: &str| machine.claims.as_ref().is_some_and(|it| it.roster.closed.covers(task));
+            machine.disk.saved.keys().any(|key| {
+                matches!(decode(key), Some(Key::Task(task) | Key::Ending(task) | Key::Withdrawal(task)) if is_closed(&task))
+            })
+        };
+        if self.machines.iter().any(keeps) {
+            self.fail("a closed name is kept".into());
+        }
     }
 
     pub fn fail(&mut self, complaint: String) {

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_claims::{
-    Claims, Config, DiskState, Fingerprint, Handover, Newcomer, Outcome, Output, Pending, Request, Roster,
-    Sighting, TaskState, TaskView,
+    Change, Claims, Config, DiskState, Fingerprint, Handover, Newcomer, Outcome, Output, Pending, Request,
+    Roster, Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
@@ -168,8 +168,18 @@ impl Node {
             }
             check_name("a task's name", task)?;
         }
-        if request.is_claim() && request.tasks().iter().any(|task| !self.claims.machine.has_task(task)) {
+        let is_new =
+            |task: &String| !self.claims.machine.has_task(task) && !self.claims.machine.is_closed(task);
+        if request.is_claim() && request.tasks().iter().any(is_new) {
             self.check_room_for_task()?;
+        }
+        if let Request::Change(Change { close: Some(prefix), .. }) = request {
+            check_name("a prefix", prefix)?;
+            if !prefix.ends_with('/') {
+                return Err(Refusal::Invalid(format!(
+                    "closing cannot be undone, so a prefix must end in \"/\", as \"day-07/\" does and {prefix:?} does not"
+                )));
+            }
         }
         if let &Request::Retire(node) = request
             && !self.knows(Some(node))
@@ -191,7 +201,7 @@ impl Node {
         }
     }
 
-    /// Every node keeps a task's name for good, so each voter and member must have room for it.
+    /// Every node keeps a task's name until it is closed, so each voter and member must have room for it.
     fn check_room_for_task(&self) -> Result<(), Refusal> {
         let is_spent = |(_, capacity): &(_, _)| self.store.room_of_tasks() > most_room_of_tasks(*capacity);
         let spent: NodeSet =
@@ -205,7 +215,9 @@ impl Node {
                 self.schema.names(spent)
             ),
         };
-        Err(Refusal::DiskFull(format!("there is no room for one more task name. {why}")))
+        Err(Refusal::DiskFull(format!(
+            "there is no room for one more task name. {why} `rille close` frees the room of finished tasks."
+        )))
     }
 
     /// The largest payload that this node, and each voter and member, can still take when it is full.
@@ -330,6 +342,9 @@ impl Node {
     }
 
     fn show_task(&mut self, now: Time, task: TaskView) {
+        if task.state == TaskState::Closed {
+            self.claims.held.retain(|name, _| !name.starts_with(&task.task));
+        }
         if let Some(task) = self.shown(task) {
             match task.state == TaskState::Held(self.store.me) {
                 true => self.claims.held.insert(task.task.clone(), task.clone()),
@@ -497,6 +512,7 @@ fn named_by(outcome: &Outcome) -> Option<NodeId> {
     match *outcome {
         Outcome::Refused { holder: node }
         | Outcome::AlreadyCompleted { by: node }
+        | Outcome::StillHeld { holder: node, .. }
         | Outcome::Spared { witness: node, .. }
         | Outcome::Revoked { from: node, .. } => Some(node),
         _ => None,
@@ -506,6 +522,6 @@ fn named_by(outcome: &Outcome) -> Option<NodeId> {
 fn named_in(task: &TaskView) -> Option<NodeId> {
     match task.state {
         TaskState::Held(node) | TaskState::Completed(node) => Some(node),
-        TaskState::Free | TaskState::Unconfirmed => None,
+        TaskState::Free | TaskState::Unconfirmed | TaskState::Closed => None,
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use rille_claims::{Outcome, Request};
+use rille_claims::{Change, Newcomer, Outcome, Request};
 use rille_core::{Notice, Refusal};
 use rille_log::SimDisk;
-use rille_types::{NodeId, Policy};
+use rille_types::{NodeId, Policy, Role};
 
 use crate::team::*;
 
@@ -205,4 +205,59 @@ fn new_tasks_are_refused_before_they_fill_a_teammates_smaller_disk() {
     team.in_range[2] = true;
     team.run(15);
     assert!(claim(&mut team, 50_000).is_ok());
+}
+
+/// The bytes of claim messages on the air for a change of a team of eight, and for adding a node up to its first grant.
+fn costs_after(tasks: usize, closes: bool) -> [u64; 2] {
+    let mut team = Script::new(8, None);
+    team.run(3);
+    for first in (0..tasks).step_by(1000) {
+        for request in [Request::Claim, Request::Complete] {
+            ask(
+                &mut team,
+                (first..tasks.min(first + 1000)).map(|it| request(format!("day-01/frontier-{it}"))),
+            )
+            .unwrap();
+        }
+    }
+    let close = Change { close: Some("day-01/".into()), ..Change::default() };
+    assert!(ask(&mut team, closes.then_some(Request::Change(close))).is_some());
+    team.run(10);
+    let air =
+        |team: &Script| team.nodes.iter().map(|node| node.status(team.now).counters.sent.bulk).sum::<u64>();
+    let change = |team: &mut Script, change| {
+        let before = air(team);
+        assert_eq!(ask(team, [Request::Change(change)]), Some(vec![Outcome::Done]));
+        team.run(10);
+        air(team) - before
+    };
+    let role = change(&mut team, Change { roles: vec![(NodeId(7), Role::Member)], ..Change::default() });
+    let addition = change(&mut team, Change { add: vec![Newcomer::named("n8")], ..Change::default() });
+    team.add_node(SimDisk::new(9));
+    (0..8).for_each(|node| team.restart(node));
+    let (start, call) =
+        (team.now, team.nodes[8].claim(team.now, Request::Claim("day-02/pit".into())).unwrap());
+    while !team.notices[8].contains(&Notice::Claim(call, Outcome::Granted { fence: 1 })) {
+        assert!(team.now < start + Duration::from_secs(120), "the newcomer has had no grant");
+        team.step();
+    }
+    let (time, until_grant) = (team.now - start, air(&team));
+    team.run(20);
+    println!(
+        "{tasks} tasks, closed: {closes}: a role {role} B, an addition {addition} B, a first grant {until_grant} B and {time:?}, {} B 20 s later",
+        air(&team)
+    );
+    [role, addition + air(&team)]
+}
+
+#[test]
+fn closed_tasks_cost_a_change_of_the_team_and_a_newcomer_nothing() {
+    let (none, closed) = (costs_after(0, false), costs_after(10_000, true));
+    assert!(closed[0] < 2 * none[0] && closed[1] < 2 * none[1], "{closed:?} bytes against {none:?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn the_cost_of_tasks_that_are_not_closed() {
+    costs_after(10_000, false);
 }

@@ -377,6 +377,11 @@ impl node_server::Node for Calls {
         .await
     }
 
+    async fn close_tasks(&self, request: Request<proto::CloseTasksRequest>) -> Reply<proto::Outcome> {
+        let change = claims::Change { close: Some(request.into_inner().prefix), ..Default::default() };
+        self.ask_about_task(claims::Request::Change(change), None, false).await
+    }
+
     async fn change_team(&self, request: Request<proto::ChangeTeamRequest>) -> Reply<Empty> {
         let sent_us = request.get_ref().sent_us;
         let change = requests::change(&self.shared.identity, request.into_inner())?;

@@ -172,9 +172,14 @@ pub fn token(team: &Team, Token(marks): Token) -> proto::Token {
 }
 
 pub fn outcome(team: &Team, outcome: Outcome) -> tonic::Result<proto::Outcome> {
-    let task = if let Outcome::Picked { task, .. } = &outcome { task.clone() } else { String::new() };
+    let task = match &outcome {
+        Outcome::Picked { task, .. } | Outcome::StillHeld { task, .. } => task.clone(),
+        _ => String::new(),
+    };
     let (kind, fence, node) = match outcome {
         Outcome::Granted { fence } | Outcome::Picked { fence, .. } => (outcome::Kind::Granted, fence, None),
+        Outcome::StillHeld { holder, fence, .. } => (outcome::Kind::Refused, fence, Some(holder)),
+        Outcome::Closed => (outcome::Kind::Closed, 0, None),
         Outcome::GivenUp => (outcome::Kind::GivenUp, 0, None),
         Outcome::NoneFree => (outcome::Kind::NoneFree, 0, None),
         Outcome::Refused { holder } => (outcome::Kind::Refused, 0, Some(holder)),
@@ -193,6 +198,7 @@ pub fn tasks(shared: &Shared, views: impl IntoIterator<Item = TaskView>) -> prot
     let task = |TaskView { task: name, state, fence }| {
         let (state, node) = match state {
             TaskState::Free => (task::State::Free, None),
+            TaskState::Closed => (task::State::Closed, None),
             TaskState::Held(holder) => (task::State::Held, Some(holder)),
             TaskState::Unconfirmed => (task::State::Unconfirmed, Some(shared.identity.me)),
             TaskState::Completed(by) => (task::State::Completed, Some(by)),
@@ -200,5 +206,5 @@ pub fn tasks(shared: &Shared, views: impl IntoIterator<Item = TaskView>) -> prot
         let node = node.map(|node| node_name(shared.team(), node)).unwrap_or_default();
         proto::Task { name, state: state.into(), node, fence }
     };
-    proto::Tasks { tasks: views.into_iter().map(task).collect() }
+    proto::Tasks { tasks: views.into_iter().map(task).collect(), closed: Vec::new() }
 }

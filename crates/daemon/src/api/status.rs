@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_claims::{Pending, Request};
+use rille_claims::{Change, Pending, Request};
 use rille_client::proto::{self, peer};
 use rille_core::{Counters, Link, Node, PeerStatus, RadioLink, Status, Waiting, Wanted};
 use rille_types::{FILE_NOTES, MAX_RECORD_BYTES, NodeId, Policy, Roles, Team, TypeId, Urgency};
@@ -59,6 +59,7 @@ pub fn roster(team: &Team, node: &Node) -> proto::Roster {
     proto::Roster {
         unstarted: nodes.filter(is_unstarted).map(|(_, name)| name.clone()).collect(),
         number: roster.number,
+        closed: roster.closed.prefixes().cloned().collect(),
         voters: voters.map(|(_, name)| name.clone()).collect(),
         majority: roster.majority() as u32,
         disk_faults: node.disk_faults() as u32,
@@ -143,6 +144,7 @@ fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
         Request::Release(task) => ("release", task),
         Request::Complete(task) => ("complete", task),
         Request::Revoke(task, _) => ("revoke", task),
+        Request::Change(Change { close: Some(prefix), .. }) => ("close", prefix),
         Request::Change(change) => {
             ("change", change.add.into_iter().map(|node| node.name).collect::<Vec<_>>().join(", "))
         }

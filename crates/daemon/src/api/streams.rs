@@ -326,14 +326,19 @@ impl Subscriber {
             loop {
                 outlet.ready().await;
                 let share = outbox.reserve().await;
-                let (tasks, mut changes) = shared.with_boot(|boot, _| {
+                let (tasks, closed, mut changes) = shared.with_boot(|boot, _| {
                     // Changes still in the node are older than the list, and must not follow it.
                     boot.hand_out_notices();
-                    (boot.node.tasks(), boot.task_changes())
+                    (
+                        boot.node.tasks(),
+                        boot.node.roster().closed.prefixes().cloned().collect(),
+                        boot.task_changes(),
+                    )
                 })?;
-                outlet.send(replies::tasks(&shared, tasks), Some(share)).await?;
+                outlet.send(proto::Tasks { closed, ..replies::tasks(&shared, tasks) }, Some(share)).await?;
                 loop {
                     match changes.recv().await {
+                        Ok(view) if view.state == rille_claims::TaskState::Closed => break,
                         Ok(view) => outlet.send(replies::tasks(&shared, [view]), None).await?,
                         Err(RecvError::Lagged(_)) => break,
                         Err(RecvError::Closed) => return Err(shared.why_ended().into()),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use rille_check::{Observation, Outcome, Request};
-use rille_client::{Choice, Error, Newcomer, RevokeOutcome, Terms};
+use rille_check::{Change, Observation, Outcome, Request};
+use rille_client::{Choice, Closing, Error, Newcomer, RevokeOutcome, Terms};
 use rille_scenario::{FaultKind, PlannedClaim, TaskKeeper};
 use rille_types::Time;
 use tokio::sync::watch;
@@ -103,11 +103,22 @@ impl Session<'_> {
                     RevokeOutcome::Revoked { from, fence } => {
                         return Ok(Outcome::Revoked { from: self.recorder.node_id(&from)?, fence });
                     }
+                    RevokeOutcome::Closed => Answer::Closed,
                     RevokeOutcome::WasFree => Answer::Done,
                     RevokeOutcome::Refused { holder } => Answer::Refused { holder },
                     RevokeOutcome::AlreadyCompleted { by } => Answer::AlreadyCompleted { by },
                 }
             }
+            Request::Change(Change { close: Some(prefix), .. }) => match self
+                .client
+                .close_tasks(prefix)
+                .await?
+            {
+                Closing::Done => Answer::Done,
+                Closing::StillHeld { task, holder, fence } => {
+                    return Ok(Outcome::StillHeld { task, holder: self.recorder.node_id(&holder)?, fence });
+                }
+            },
             Request::Change(change) => {
                 let add: Vec<_> = change
                     .add
@@ -129,6 +140,7 @@ impl Session<'_> {
             Answer::AlreadyCompleted { by } => Outcome::AlreadyCompleted { by: self.recorder.node_id(&by)? },
             Answer::Done => Outcome::Done,
             Answer::NotHolder => Outcome::NotHolder,
+            Answer::Closed => Outcome::Closed,
             Answer::GivenUp => Outcome::GivenUp,
         })
     }

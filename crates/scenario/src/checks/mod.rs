@@ -227,6 +227,7 @@ impl ClaimsTable {
             complete: within("complete", self.complete, SHARE)?,
             within: self.within.map(|within| length("within", within)).transpose()?,
             fallbacks: within("fallbacks", self.fallbacks, 0..=1000)?,
+            shift: self.shift.map(|shift| period("shift", shift)).transpose()?,
         })
     }
 }

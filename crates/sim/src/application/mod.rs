@@ -544,6 +544,10 @@ impl Application {
                 cx.recorder.add(Path::TaskRegainedAfterWipe, tasks.len() as u64)
             }
             (Request::Retire(_), Outcome::Done) => cx.recorder.count(Path::NodeRetired),
+            (_, Outcome::Closed) => cx.recorder.count(Path::CallOnClosedTask),
+            (Request::Change(change), Outcome::Done) if change.close.is_some() => {
+                cx.recorder.count(Path::TasksClosed)
+            }
             (Request::Change(_), Outcome::Done) => cx.recorder.count(Path::TeamChanged),
             (_, Outcome::Revoked { .. }) => cx.recorder.count(Path::TaskTakenAway),
             _ => {}

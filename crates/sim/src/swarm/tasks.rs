@@ -8,6 +8,7 @@ use super::draw::{Draw, list, time};
 
 impl Draw {
     /// In two cases of five, the claimants also make claims that they give up, or that name several of their tasks.
+    /// Half of those go by shifts, which the claimants close.
     pub fn attempts(&mut self, case: &Scenario) {
         self.rng = Pcg64Mcg::from_rng(&mut case.rng("attempts", 0));
         let Some(load) = case.claim_loads.first().filter(|_| self.chance(0.4)) else { return };
@@ -22,6 +23,10 @@ impl Draw {
         if fallbacks == 0 || self.chance(0.7) {
             let within = self.any_scale(0.005..=10.0);
             self.set("within", time(within));
+        }
+        if self.chance(0.5) {
+            let shift = case.duration.as_secs_f64() * self.uniform(0.15..=0.6);
+            self.set("shift", time(shift));
         }
     }
 }
