@@ -4,7 +4,7 @@ import math
 import secrets
 import threading
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -54,7 +54,7 @@ class Line:
         self._commands: dict[object, tuple[proto.NewCommand, object]] = {}
 
     async def send(
-        self, connection: Connection, command: proto.NewCommand, deadline: Deadline
+        self, connection: Connection, command: proto.NewCommand, deadline: Deadline, owner: ExitStack
     ) -> tuple[bytes, Stream]:
         place = object()
         # A signal handler must not wait for the call that it has interrupted.
@@ -75,7 +75,7 @@ class Line:
             while True:
                 with suppress(Overtaken):
                     return await in_order(
-                        partial(connection.open_once, "CallCommand"), stamped, deadline.left()
+                        partial(connection.open_once, "CallCommand", owner), stamped, deadline.left()
                     )
         finally:
             self._commands.pop(place, None)
@@ -94,11 +94,10 @@ async def call(
         command.given_up_us = command.called_us + int(saving * 1e6)
     silence = OutcomeUnknown(f"{to} has not replied in time, and may or may not have got the command")
     try:
-        first, progress = await line.send(connection, command, Deadline(saving))
-        try:
+        # Wherever a signal interrupts this, the call ends, which withdraws the command.
+        with ExitStack() as owner:
+            first, progress = await line.send(connection, command, Deadline(saving), owner)
             reply = await _await_reply(connection, proto.CommandProgress.FromString(first).sent, progress)
-        finally:
-            progress.close()
     except TimeoutError:
         raise silence from None
     if reply.HasField("payload"):

@@ -143,22 +143,16 @@ class Connection:
         return reply.FromString(answer)
 
     async def open_once(
-        self, method: str, request: Message, *, timeout: float | None
+        self, method: str, owner: contextlib.ExitStack, request: Message, *, timeout: float | None
     ) -> tuple[bytes, Stream]:
-        """Starts a streaming call that is not safe to repeat, and waits for its first message."""
+        """Starts a streaming call that is not safe to repeat, and waits for its first message. `owner` ends it."""
         deadline = Deadline(timeout)
         _check_size(request.ByteSize())
 
         async def attempt() -> tuple[bytes, Stream]:
-            stream = self.transport.stream(method, request)
-            try:
-                if (first := await stream.read(deadline.left())) is None:
-                    raise OutcomeUnknown(
-                        "the client was closed, so the call may or may not have taken effect"
-                    )
-            except BaseException:
-                stream.close()
-                raise
+            stream = self.transport.stream(method, request, owner)
+            if (first := await stream.read(deadline.left())) is None:
+                raise OutcomeUnknown("the client was closed, so the call may or may not have taken effect")
             return first, stream
 
         return await self.retry(attempt, deadline, once=True)
@@ -186,6 +180,10 @@ class Connection:
                     return await attempt()
                 except grpc.RpcError as error:
                     cause = _raise_if_answered(error)
+                except ValueError:  # So gRPC refuses to start a call on a closed channel.
+                    if self.closed:
+                        break
+                    raise
                 self.transport.note_failure()
             has_moved = not self.closed and self._route.place != _Route.place_of(self._node)
             if has_moved:

@@ -14,7 +14,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -100,7 +100,8 @@ class Transport(Protocol):
     def tell(self, method: str, request: bytes) -> None:
         """Starts a call whose outcome does not matter."""
 
-    def stream(self, method: str, request: Message) -> Stream: ...
+    def stream(self, method: str, request: Message, owner: ExitStack | None = None) -> Stream:
+        """Starts a streaming call. `owner` closes it, even if a signal interrupts the start."""
 
     def note_failure(self) -> None:
         """Makes sure that a call made soon will try to connect again."""
@@ -166,9 +167,12 @@ class AsyncioTransport:
     def tell(self, method: str, request: bytes) -> None:
         self._telling = _start(self._method(_SERVICE + method)(request))
 
-    def stream(self, method: str, request: Message) -> Stream:
+    def stream(self, method: str, request: Message, owner: ExitStack | None = None) -> Stream:
         call: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_SERVICE + method)
-        return _AsyncioStream(call(request.SerializeToString()))
+        stream = _AsyncioStream(call(request.SerializeToString()))
+        if owner:
+            owner.callback(stream.close)
+        return stream
 
     def note_failure(self) -> None:
         pass  # gRPC's own thread reconnects, at the pace of `_OPTIONS`.
@@ -231,6 +235,7 @@ class BlockingTransport:
         self._target = target
         self._callers: list[int] = []
         self._opened: tuple[grpc.Channel, _Methods] | None = None
+        self._is_closed = False
 
     def _open(self) -> "tuple[grpc.Channel, _Methods]":
         # Made at first use, so that a program may fork until then.
@@ -239,6 +244,9 @@ class BlockingTransport:
             channel = grpc.insecure_channel(self._target, _OPTIONS)
             methods = cache(channel.unary_unary)
             opened = self._opened = self._opened or (_keep_in_forks(methods, channel), methods)
+            # Another thread may have found nothing to close.
+            if self._is_closed:
+                opened[0].close()
         return opened
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
@@ -259,10 +267,10 @@ class BlockingTransport:
         # A future's destructor could hang the program's exit: see `_BlockingStream._pump`.
         threading.Thread(target=call, name="rille-tell", daemon=True).start()
 
-    def stream(self, method: str, request: Message) -> Stream:
+    def stream(self, method: str, request: Message, owner: ExitStack | None = None) -> Stream:
         channel, _ = self._open()
         call: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(_SERVICE + method)
-        return _BlockingStream(partial(call, request.SerializeToString()))
+        return _BlockingStream(partial(call, request.SerializeToString()), owner)
 
     def note_failure(self) -> None:
         # With no call in progress, grpcio 1.66 takes seconds to reconnect a failed channel. A new one
@@ -274,6 +282,7 @@ class BlockingTransport:
         time.sleep(seconds)
 
     async def close(self) -> None:
+        self._is_closed = True
         if not (opened := self._opened):
             return
         # Closing waits for the channel's calls, and a signal handler may have interrupted one.
@@ -289,12 +298,14 @@ class _BlockingStream:
     That also starts the call: if a signal interrupts the start, closing the channel waits for ever.
     """
 
-    def __init__(self, start: "Callable[[], grpc._CallIterator[bytes]]") -> None:
+    def __init__(self, start: "Callable[[], grpc._CallIterator[bytes]]", owner: ExitStack | None) -> None:
         self._call: grpc._CallIterator[bytes] | None = None
         self._is_closed = False
         self._messages: queue.SimpleQueue[bytes | Exception | None] = queue.SimpleQueue()
         # The sizes of those that have been read. Unlike a semaphore, a signal handler may use this queue.
         self._room: queue.SimpleQueue[float] = queue.SimpleQueue()
+        if owner:
+            owner.callback(self.close)
         threading.Thread(target=self._pump, args=[start], name="rille-stream", daemon=True).start()
 
     def _pump(self, start: "Callable[[], grpc._CallIterator[bytes]]") -> None:
