@@ -57,7 +57,10 @@ Between equal ranks, a boot that is met running follows every branch that was kn
 | Hold a record until its rank comes | The origin may have left. |
 | A third field | Both flags already say what a careful program needs: look at this one, and expect no order. |
 
-An image that is put back unannounced has its disk's id. A mark between the record and those that it names shows that, and so do versions that fall. Otherwise [only the gap does](impossible.md#a-late-record-after-an-unannounced-image).
+An image that is put back unannounced has its disk's id. A mark between the record and those that it names shows that, and so do versions that fall. Otherwise [only the gap does](impossible.md#a-late-record-after-an-unannounced-image), which is a known issue.
+
+A model that had not written the two bytes has read them. They are warranted, since no older field survives a lagging clock. The flag cannot meet a key's length, and a first disk pays nothing.
+Two disks of one origin share an id once in 32,767 pairs, and then pass for an image.
 
 ## What is left
 

@@ -87,7 +87,7 @@ A model that wrote none of the fixes has since read all three against the promis
 
 ## A late record after an unannounced image
 
-This was argued by the model that built the marks, and awaits an independent check.
+This was argued by the model that built the marks. An independent check by a model has rejected it, below.
 
 | one history | the other |
 | --- | --- |
@@ -96,6 +96,41 @@ This was argued by the model that built the marks, and awaits an independent che
 In both, `b` has only `p`, and the token only a mark of another boot of the same disk, with a lower version. No clock that `b` can read spans `m`. To tell them apart, `p` would have to name every boot that its disk has ever had.
 Marking `p` would report a fault in each stream whose reader has moved or slept. The answer in both is a gap before `p`, which says that the stream is not whole there.
 `no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed` demands that gap, and both flags where the token still has a mark from before the image.
+
+**It does not stand.** The two are equal only in what our records say. In the first, the boots of `p` and `m` have the same parent. In the second, that of `m` is the parent of `p`'s. Bulk marks carry just that link.
+Longer histories need more of the chain, but a node can learn it once for each boot, as it does for runs. A token that is on no known chain could then get "unknown".
+A gap does not say that either: it is the answer to any expired record. So this is a cost of the design, and a known issue.
+
+The same check read "after three faults a mark can be missing". A rank counts the disks that its boot has heard of, and does not name them. Names would tell, so that is a known issue too: `third-fault-hides-late-mark`.
+"Unknown" for every record of a third disk would be true, but would never end on a node that does not meet its origin.
+
+## A version that falls after several lost disks
+
+A model that had written neither the code nor the scenario ruled on `version-falls-after-many-lost-disks`.
+
+| one history | the other |
+| --- | --- |
+| `a` has an empty disk, meets only `b`, and writes `x`. It loses that disk, meets only `c`, and writes `y`. | The same two disks, clocks and meetings, in the other order. |
+
+Each disk sees the same in both, so `x` and `y` have the same versions in both. In one of them the later value has the lower version. To wait for the absent teammate breaks P6.
+The subscriber's node can then give that value, or nothing. The origin could write it again above the other, but may have left by then.
+So a design can keep versions from falling only by hiding the one living value, which is no better. **It stands,** for a truly later value, after an expired one, outside the three conditions.
+
+The honest answer is built: the older value never follows the newer, reads and new subscriptions give the newer, and the first write after the team has met reaches an open subscription.
+`a_value_follows_an_expired_one_though_its_node_has_lost_two_disks_before_the_team_met` demands those. The checker allows just this case, and the scenario is a regression again.
+
+## A filter that has closed its input
+
+The same model ruled on `serve-misjudges-pipes --closed`.
+
+| one history | the other |
+| --- | --- |
+| A subshell reads the program's output from a named pipe, closes that, works, and prints the reply. | A job reads its settings from that pipe, closes it, works, and prints a line for the log. |
+
+They can be the same script, so even a trace of all calls cannot tell them apart. To wait in both breaks programs that start a job, since 0.7.0 "replies when that exits". **The histories stand.**
+
+**The honest answer is not built,** so the row stays. The caller gets an empty reply as a success. The warning comes later, on the other robot.
+`serve` knows when it replies that some process can still print. A reply that says so, as `may_have_run` does for a command, would be true in both.
 
 ## A bridge without its notes
 

@@ -52,3 +52,5 @@ A read gives one conflict, so several must be ordered. At first that went by the
 - Where a version is off the wall clock and an age is inexact, an earlier write can be reported. After a restart that is one within about a 64th of the `expiry`.
 - Nodes can differ on a conflict whose writes are closer than their bounds.
 - A survivor from a wall clock that is itself fast, by less than those bounds, passes for right. The later write by the wall clocks then wins, as for bulk types.
+
+A model that had not written this judged those limits. None breaks "with right clocks, the last write wins, or reads report it": each needs a wrong clock, or reports too much. The manual has them, and they need no row.

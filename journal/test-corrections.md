@@ -792,8 +792,9 @@ A model that had not written it found that **eased**: nobody asked for the first
 
 **A model that wrote neither has read them.** The first is as strict as it was before it was eased. The second was eased, since the messages were still lost. It demands them again, and is open, with its row.
 
-**Needs a second reader.** `bridge-saves-broken-history-twice` demanded that a deep history which breaks off is set aside. A sampled mark now proves it old, so the script demands that nothing is, of 26,000 scans.
+`bridge-saves-broken-history-twice` demanded that a deep history which breaks off is set aside. A sampled mark now proves it old, so the script demands that nothing is, of 26,000 scans.
 Its new `--lost` has the former demand, without marks.
+A model that had not written it found that **stricter**. The scans are still more than the marks, which have grown from 16,384 to 24,576.
 
 ## Three checks restored, and a far teammate's first seconds
 
@@ -803,8 +804,9 @@ Its new `--lost` has the former demand, without marks.
 | The audit's fences | A higher fence only after a reboot with `is_anonymous`, and then always, and once. A revocation counts only if it names a number between the grant's and the next holder's. A grant that may have been revoked at once still counts as a second one. | To 13 spoiled records that it had passed. |
 | The audit's `level_with` | In a mixed team too, all that the teammate had handed over. | As before. |
 
-**Needs a second reader.** `one_large_record_on_its_way_along_a_line_has_not_stalled` demanded a time to drain from the first second, before any word from four hops away. That was [the guess which was wrong](bugs/status/time-to-drain-behind-distant-obstacle.md) behind an obstacle.
+`one_large_record_on_its_way_along_a_line_has_not_stalled` demanded a time to drain from the first second, before any word from four hops away. That was [the guess which was wrong](bugs/status/time-to-drain-behind-distant-obstacle.md) behind an obstacle.
 It now allows "unknown", and nothing else, in its first 4 s.
+A model that had not written it found that **eased, and rightly**: no node can give that time before word has come back. The test still forbids "stalled" throughout, and demands a time from then on.
 
 ## Eased on the way to 0.8.0, and not yet restored
 
@@ -841,3 +843,5 @@ The scenario `version-falls-after-many-lost-disks` is back unchanged, but as an 
 ## A directory that is handed out twice
 
 `a_directory_that_is_handed_out_twice_…` demanded fencing number 2, and now 3. By reading, a claim that a reboot cut off may have had 2, and the operator's word no longer forgets that.
+A model that had written none of this found the rule on leads **stricter**. It [confirmed that case as an assumption](impossible.md#a-version-that-falls-after-several-lost-disks), and taught it to the checker.
+**That needs a second reader.** A subscriber's version may fall only for a later disk's truly later value, after an expired one, outside the conditions. `a_version_may_fall_only_for_…` objects to its neighbours.

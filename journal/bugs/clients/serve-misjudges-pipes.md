@@ -8,6 +8,7 @@
 
 **Tried and dropped.** Taking a named pipe that is open both ways for a job's cured `--job`, but cut the reply of a filter that has it so. Waiting is the safe side.
 
-**Left.** A subshell that has read its pipe, closed it and sleeps looks like any job.
+**Left.** A subshell that has read its pipe, closed it and sleeps [looks like any job](../../impossible.md#a-filter-that-has-closed-its-input).
+A job that keeps an ended pipe on another descriptor now holds up the reply, which it did not before: `--configured`, and Python after `multiprocessing`. An independent test by a model found that.
 
 **Test.** `serve-misjudges-pipes`.

@@ -145,7 +145,7 @@ class Connection:
     async def open_once(
         self, method: str, owner: contextlib.ExitStack, request: Message, *, timeout: float | None
     ) -> tuple[bytes, Stream]:
-        """Starts a streaming call that is not safe to repeat, and waits for its first message. `owner` ends it."""
+        """Waits for the first message of a streaming call that is not safe to repeat. `owner` ends it."""
         deadline = Deadline(timeout)
         _check_size(request.ByteSize())
 

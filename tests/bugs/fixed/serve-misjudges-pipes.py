@@ -2,8 +2,9 @@
 
 By default, a filter reads `<(cat PIPE)`. --closed: it reads a named pipe to its end, closes it, and prints later.
 --job: the program has a named pipe open, which a job inherits and never reads. No reply comes in time. --control: the job closes it.
+--configured: the job has read its settings from `<(…)`, to their end. No reply comes in time either.
 """
-# Open variants: --closed, --job
+# Open variants: --closed, --job, --configured
 
 import json
 import subprocess
@@ -16,6 +17,7 @@ SCRIPT = {
     "--closed": '(lines=$(cat $1); sleep 1.5; echo "$lines") &\nexec >$1',
     "": "awk '{system(\"sleep 0.4\"); print}' <(cat $1) &\nexec >$1",
     "--job": "exec 9<>$1\nsleep 7 &",
+    "--configured": "bash -c 'cat $0 >/dev/null; exec sleep 7' <(echo settings) &",
     "--control": "exec 9<>$1\nsleep 7 9<&- &",
 }["".join(sys.argv[1:])]
 a, b = [node.start() for node in team(2)]

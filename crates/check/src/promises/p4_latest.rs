@@ -5,7 +5,8 @@
 //!
 //! **While the [`Conditions`](crate::history::Conditions) are met,** a node's later write beats its earlier ones, a
 //! write beats what its writer had seen, and no reader goes back. That is judged by the true order of the calls, since
-//! versions come from the code under test. Outside the conditions, a team that ends on an older value is only counted.
+//! versions come from the code under test. Outside the conditions, a team that ends on an older value is only counted,
+//! and a subscriber may get a truly later value below the version of one that has expired.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -229,8 +230,15 @@ impl Latest {
         let is_due = facts.history.is_deletion(entry) && self.count_deletion(facts, node, slot, version);
         // A subscription may lag behind reads and receipts, but not put an older write above them.
         let floor = self.floor(facts, at, node, slot).filter(|floor| floor.version <= version);
-        let seen =
-            delivered.filter(|before| self.binds(facts, at, (node, slot), before)).into_iter().chain(floor);
+        let is_outlived = |before: &Sight| {
+            facts.expiry(entry.kind).is_some_and(|life| before.called + life < at)
+                && !is_order_promised(facts, entry.origin)
+                && before.precedes(facts, slot, &sight)
+                && before.entry(facts, slot).rank.life < entry.rank.life
+        };
+        let delivered_before =
+            delivered.filter(|before| self.binds(facts, at, (node, slot), before) && !is_outlived(before));
+        let seen = delivered_before.into_iter().chain(floor);
         // A deletion removes other origins' values too, so it is owed even after a value that has undone it.
         let is_undone = |before: &Sight| {
             is_due

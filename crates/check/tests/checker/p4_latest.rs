@@ -125,6 +125,34 @@ fn the_newer_value_must_win_within_the_conditions_and_is_only_counted_outside() 
 }
 
 #[test]
+fn a_version_may_fall_only_for_a_later_disks_value_after_an_expired_one_outside_the_conditions() {
+    // When A loses its disk, when it writes, and whether that may come with the lower version.
+    let cases: [(&[f64], f64, bool); 5] = [
+        (&[20.0, 23.0], 90.0, true),
+        (&[10.1, 10.2], 10.3, false),
+        (&[20.0], 90.0, false),
+        (&[5.0, 6.0], 90.0, false),
+        (&[], 90.0, false),
+    ];
+    for (faults, at, is_allowed) in cases {
+        let mut story = Story::new();
+        let write = |story: &mut Story, at, version| {
+            let record = Record { version, ..story.at(at).call(A, POSE) };
+            story.save(&record);
+            story.deliver(&record, &[B]);
+        };
+        faults.iter().filter(|at| **at < 10.0).for_each(|at| story.at(*at).wipe(A));
+        write(&mut story, 10.0, 900);
+        faults.iter().filter(|at| **at > 10.0).for_each(|at| story.at(*at).wipe(A));
+        story.observe(Observation::FloorsLost(A));
+        write(&mut story, at, 5);
+        let has_objected =
+            story.finish().violations.iter().any(|it| it.evidence.contains("seen a newer value"));
+        assert_eq!(has_objected, !is_allowed, "{faults:?}");
+    }
+}
+
+#[test]
 fn a_copy_with_a_higher_version_puts_the_newer_value_on_top() {
     for receivers in [&[A, B, C][..], &[A, C]] {
         let (mut story, [_, new]) = newer_value_with_a_lower_version(setup(), &[(20.0, NodeChange::Wipe)]);

@@ -220,26 +220,38 @@ fn after_a_second_fault_new_records_are_never_called_late() {
     }
 }
 
+/// What node 1 gives a token that has read on after an image with a lagging clock was put back unannounced.
+/// `unread`: how long the image's own record has waited for the reader.
+fn read_after_lagging_image(unread: u64) -> Vec<String> {
+    let (mut team, mut token) = (Script::new(3, None), Token::default());
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+    team.run(3);
+    team.write(0, kind, "", b"shared");
+    team.run(unread);
+    read_on(&mut team, 0, kind, &mut token, false);
+    let image = team.disks[0].snapshot();
+    team.wall_ms += 3_600_000;
+    team.restart(0);
+    team.write(0, kind, "", b"old");
+    team.run(3);
+    team.group(&[1, 2]);
+    team.wall_ms -= 3_000_000;
+    team.replace_disk(0, image);
+    team.write(0, kind, "", b"new");
+    assert_eq!(read_on(&mut team, 0, kind, &mut token, false).last().unwrap(), "new");
+    read(&mut team, kind, &mut token, false)
+}
+
 #[test]
 fn no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed() {
-    // How long the image's record waits for its reader.
-    for (unread, expected) in [(3, "old Unknown"), (700, "old")] {
-        let (mut team, mut token) = (Script::new(3, None), Token::default());
-        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
-        team.run(3);
-        team.write(0, kind, "", b"shared");
-        team.run(unread);
-        read_on(&mut team, 0, kind, &mut token, false);
-        let image = team.disks[0].snapshot();
-        team.wall_ms += 3_600_000;
-        team.restart(0);
-        team.write(0, kind, "", b"old");
-        team.run(3);
-        team.group(&[1, 2]);
-        team.wall_ms -= 3_000_000;
-        team.replace_disk(0, image);
-        team.write(0, kind, "", b"new");
-        assert_eq!(read_on(&mut team, 0, kind, &mut token, false).last().unwrap(), "new");
-        assert_eq!(read(&mut team, kind, &mut token, false), ["gap", expected]);
-    }
+    assert_eq!(read_after_lagging_image(3), ["gap", "old Unknown"]);
+    let lines = read_after_lagging_image(700);
+    assert!(matches!(&lines[..], [gap, old] if gap == "gap" && old.starts_with("old")), "{lines:?}");
+}
+
+#[test]
+#[should_panic(expected = "it has no mark")]
+fn a_lost_record_is_late_after_a_lagging_image_whose_own_records_have_expired() {
+    let lines = read_after_lagging_image(700);
+    assert!(["old Late", "old Unknown"].contains(&&*lines[1]), "it has no mark");
 }

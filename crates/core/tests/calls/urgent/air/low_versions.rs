@@ -498,4 +498,8 @@ fn a_value_follows_an_expired_one_though_its_node_has_lost_two_disks_before_the_
     assert!(given == records(["old", "new"]) || given == records(["old"]), "{given:?}");
     assert_eq!(team.history(1, kind), records(["new"]));
     (0..3).for_each(|node| assert_eq!(team.get(node, kind, "mode"), Some(b"new".into()), "{node}"));
+    team.write(0, kind, "mode", b"next");
+    team.run(1);
+    let next = team.drain(1, subscription).pop().and_then(|event| event.record).expect("the next write");
+    assert_eq!(next.payload, b"next"[..]);
 }
