@@ -784,6 +784,7 @@ In `test_a_damaged_copy_never_appears` a second asker had to be told `lost` afte
 unpruned, and so the right file. It asks for a second damaged file instead, which nobody has fetched.
 
 A model that had not written it found that **eased**: nobody asked for the first file any more. That is restored, and either the right bytes or `lost` will do.
+Another model found the restored test **as strict**: it compares the bytes, and allows no file beside the error.
 
 ## The bridge's histories, and its deafness
 
