@@ -23,7 +23,8 @@ signal.signal(signal.SIGALRM, signal.default_int_handler)
 
 
 def interrupt(delay: float) -> None:
-    with contextlib.suppress(KeyboardInterrupt):
+    # Python raises the second if the signal comes inside `Thread.start`.
+    with contextlib.suppress(KeyboardInterrupt, RuntimeError):
         # Python misses a signal that comes just before a wait, so it is repeated.
         signal.setitimer(signal.ITIMER_REAL, delay, 2)
         client.call("command", "n1", b"drive", timeout=50)
