@@ -59,12 +59,15 @@ impl Doubts {
         let (directory, messages) = (self.unsure.clone(), outbox.borrow().lives.unsure.clone());
         let (Route { topic, kind, .. }, count, path) = (route, messages.len(), self.unsure.display());
         let outcome = spawn_blocking(move || write_each(&directory, &messages)).await?;
-        outcome.with_context(|| format!("cannot write to {path}"))?;
-        outbox.borrow_mut().lives.unsure.drain(..count);
+        let directory = outcome.with_context(|| format!("cannot write to {path}"))?;
         tracing::warn!(
             "{count} messages of {topic} are set aside in {path}, as their history has broken off and looks like one that is \
              saved; if one is new, save it with `rille put {kind} {topic} --file FILE`"
         );
+        // This waits for other programs' writes too, so the log has come first.
+        let outcome = spawn_blocking(move || rustix::fs::syncfs(directory)).await?;
+        outcome.with_context(|| format!("cannot sync {path}"))?;
+        outbox.borrow_mut().lives.unsure.drain(..count);
         Ok(())
     }
 
@@ -77,11 +80,11 @@ impl Doubts {
     }
 }
 
-/// Names each file after its message's stamp and number. It blocks until all are synced.
-fn write_each(directory: &Path, messages: &[Message]) -> Result<()> {
+/// Names each file after its message's stamp and number, and opens their directory. It blocks.
+fn write_each(directory: &Path, messages: &[Message]) -> Result<File> {
     make_directory(directory)?;
     for Message { position, payload, .. } in messages {
         fs::write(directory.join(format!("{}-{}", position.life.last.stamp, position.number)), payload)?;
     }
-    Ok(rustix::fs::syncfs(File::open(directory)?)?)
+    Ok(File::open(directory)?)
 }
