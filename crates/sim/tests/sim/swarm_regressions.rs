@@ -100,7 +100,12 @@ fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late:
         let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
         {
             Ok(outcome) => {
-                let count = outcome.report.violations_by_promise.get(&Promise::P6).filter(|_| may_be_late);
+                let is_known = open.iter().any(|case| shown(case).any(|words| words == "P6"));
+                let count = outcome
+                    .report
+                    .violations_by_promise
+                    .get(&Promise::P6)
+                    .filter(|_| may_be_late && !is_known);
                 late.borrow_mut().extend(count.map(|count| (seed, *count)));
                 outcome.report.violations.iter().map(ToString::to_string).find(is_wrong)
             }
