@@ -282,6 +282,7 @@ impl Node {
         let gathered_at = (last_bulk + GATHER_TIME).min(writes_end);
         let due = match size {
             _ if self.prompts.is_due(listeners) => now,
+            0 if self.bulk.is_at_rest() => now + self.links[radio].intervals.idle_beacon * 2,
             0 => now + self.links[radio].intervals.fast_beacon,
             _ if is_plenty || wanted_bid.is_some() => now,
             _ if grant.reason == Reason::Bulk => gathered_at.max(last_bulk + SCRAP_GAP),
