@@ -5,24 +5,22 @@
 //! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
-//! Until the first finding, a broadcast radio is on *trial*: its bulk starts as on the slowest radio, and speeds up with each frame.
+//! Until the first finding, a broadcast radio is on [`Trial`].
 //!
 //! Invariant: the rate is no higher than the nominal one.
 
 use std::time::Duration;
 
-use rille_types::Time;
+use rille_types::{PerNode, Time};
 use rille_wire::intervals::Intervals;
 use rille_wire::rate::Rate;
 use rille_wire::{Draft, Item, Schedule};
 
 use super::Heard;
 use super::byte_time::{ByteTime, TimedFrame};
+use super::trial::Trial;
 use crate::Links;
 
-/// A trial starts at this share of the nominal rate, which each frame of bulk multiplies by this.
-const FIRST_TRIAL_SHARE: f64 = 0.05;
-const TRIAL_GROWTH: f64 = 1.03;
 /// Frames of one length show no rate. So one in this many is cut by half: on trial, and at a lowered rate.
 const CUT_EVERY: [u8; 2] = [2, 12];
 /// A finding is told in this many frames when it is new, or a neighbour may lack it. Otherwise one frame in this many has it.
@@ -40,11 +38,14 @@ const FAST_GAUGE: f64 = 10.0;
 pub struct AutoRate {
     nominal: Rate,
     broadcast: bool,
+    is_dedicated: bool,
     byte_time: ByteTime,
     /// The frames that wait to be compared: each node's last, and the last that had queued behind another.
     last: Vec<Option<TimedFrame>>,
     queued: Option<TimedFrame>,
+    /// When the last frame came, and each node's.
     heard_at: Time,
+    arrivals: PerNode<Time>,
     /// Until when a link is known to be over twice as fast as the finding.
     fast_until: Time,
     /// For each node, by how many its samples that outrun the finding lead the others.
@@ -53,10 +54,7 @@ pub struct AutoRate {
     rate: Rate,
     number: u32,
     tellings: u8,
-    /// The share of the nominal rate at which bulk is sent on trial.
-    trial_share: f64,
-    /// The share of it that the two closest frames have shown the radio to have.
-    least_share: f64,
+    pub trial: Trial,
 }
 
 impl AutoRate {
@@ -64,17 +62,18 @@ impl AutoRate {
         Self {
             nominal: intervals.base_rate,
             broadcast: intervals.broadcast,
+            is_dedicated: intervals.is_dedicated,
             byte_time: ByteTime::default(),
             last: vec![None; size],
             heard_at: Time::ZERO,
+            arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
             queued: None,
             leads: vec![0; size],
             rate: intervals.base_rate,
             number: 0,
             tellings: 0,
-            least_share: 0.0,
-            trial_share: if intervals.broadcast { FIRST_TRIAL_SHARE } else { 1.0 },
+            trial: Trial::new(intervals.base_rate, intervals.broadcast),
         }
     }
 
@@ -93,7 +92,7 @@ impl AutoRate {
         let slowed = (links.intervals.top_rate == self.rate && slowdown > 1.0)
             .then(|| self.rate.times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
-            self.trial_share = 1.0;
+            self.trial.end();
             if rate.min(self.nominal) != self.rate {
                 let step = rate.step() - u8::from(rate < self.nominal.times(NOMINAL_SHARE)).min(rate.step());
                 self.take_finding(self.number.saturating_add(1), step);
@@ -102,7 +101,7 @@ impl AutoRate {
         for item in heard.items {
             match *item {
                 Item::Schedule(Schedule::Rate { number, step }) => self.take_finding(number, step),
-                Item::Mix(_) => self.note_bulk(),
+                Item::Mix(_) => self.trial.note_bulk(),
                 _ => {}
             }
         }
@@ -149,7 +148,8 @@ impl AutoRate {
             self.tellings = TELLINGS;
         }
         if (number, self.rate) > (self.number, rate) {
-            (self.number, self.rate, self.trial_share) = (number, rate, 1.0);
+            (self.number, self.rate) = (number, rate);
+            self.trial.end();
         }
     }
 
@@ -159,16 +159,12 @@ impl AutoRate {
         self.note_arrival(heard);
     }
 
-    /// Returns the time since the last frame.
+    /// Returns the time since the last frame that has shared its air.
     fn note_arrival(&mut self, heard: &Heard) -> Duration {
-        let gap = heard.arrived - std::mem::replace(&mut self.heard_at, heard.arrived);
-        self.least_share = self.least_share.max(self.nominal.airtime(heard.bytes).div_duration_f64(gap));
-        gap
-    }
-
-    /// What a greeting may take, if it takes `air` at the present rate. A team's first greetings would jam a slow radio.
-    pub fn greeting_air(&self, air: Duration) -> Duration {
-        air.div_f64(self.trial_share.max(self.least_share).min(1.0))
+        let since_any = heard.arrived - std::mem::replace(&mut self.heard_at, heard.arrived);
+        let since_own = heard.arrived - std::mem::replace(&mut self.arrivals[heard.from], heard.arrived);
+        self.trial.hear(heard.bytes, since_any);
+        if self.is_dedicated { since_own } else { since_any }
     }
 
     /// Adds the finding to the frame of this `count`, if that is due.
@@ -185,23 +181,11 @@ impl AutoRate {
 
     /// The size up to which bulk fills the frame of this `count`.
     pub fn most_bytes(&self, intervals: &Intervals, count: u8) -> usize {
-        let (bytes, every) = match () {
-            () if self.trial_share < 1.0 => {
-                (intervals.frame_bytes_at(self.nominal.times(self.trial_share)), CUT_EVERY[0])
-            }
-            () if self.rate < self.nominal => (intervals.frame_bytes, CUT_EVERY[1]),
-            () => return usize::MAX,
+        let (bytes, every) = match self.trial.bulk_rate() {
+            Some(rate) => (intervals.frame_bytes_at(rate), CUT_EVERY[0]),
+            None if self.rate < self.nominal => (intervals.frame_bytes, CUT_EVERY[1]),
+            None => return usize::MAX,
         };
         if count.is_multiple_of(every) { bytes / 2 } else { bytes }
-    }
-
-    /// Notes that a frame of bulk has left. Returns what it costs the pacer, if it takes `air` at the present rate.
-    pub fn charge_bulk(&mut self, air: Duration) -> Duration {
-        self.note_bulk();
-        air.div_f64(self.trial_share)
-    }
-
-    fn note_bulk(&mut self) {
-        self.trial_share = (self.trial_share * TRIAL_GROWTH).min(1.0);
     }
 }

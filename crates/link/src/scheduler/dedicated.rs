@@ -2,14 +2,16 @@
 //!
 //! Nobody takes turns, and a frame for a teammate that has left holds up no other. So each outlet is only paced at its
 //! link's rate. It waits for no answer, and so fills a link of any delay. Where the listener reports a queue,
-//! bulk pauses for as long.
+//! bulk pauses for as long, and for what a fall of the rate has added to that since.
 
 use std::time::Duration;
 
-use rille_types::{NodeId, PerNode, Time};
+use rille_types::{DEADLINE, NodeId, PerNode, Time};
 use rille_wire::intervals::ms;
+use rille_wire::rate::Rate;
 use rille_wire::{Item, Schedule};
 
+use super::gauge::NEWS_FACTOR;
 use super::{Asked, Grant, Heard, Medium, Reason, Timer, soonest};
 
 /// Frames are handed over this far ahead, which covers a late wake-up.
@@ -28,11 +30,17 @@ pub struct Dedicated {
     free_at: PerNode<Time>,
     /// For each, until when bulk waits for a queue to drain.
     paused_until: PerNode<Time>,
+    /// For each, the rate that it last told.
+    told: PerNode<Option<Rate>>,
 }
 
 impl Dedicated {
     pub fn new(now: Time) -> Self {
-        Self { free_at: PerNode::filled(now), paused_until: PerNode::filled(Time::ZERO) }
+        Self {
+            free_at: PerNode::filled(now),
+            paused_until: PerNode::filled(Time::ZERO),
+            told: PerNode::filled(None),
+        }
     }
 
     pub(super) fn next_frame(&self, asked: Asked) -> Option<Timer> {
@@ -86,12 +94,17 @@ impl Dedicated {
     /// Takes the queue that a fresh frame reports, unless the last pause cannot have shown in that yet.
     pub fn hear(&mut self, now: Time, medium: &Medium, &Heard { from, items, .. }: &Heard) {
         for item in items {
-            if let &Item::Schedule(Schedule::Speed { wait_millis, .. }) = item
-                && let wait = ms(wait_millis.into())
-                && wait > USUAL_WAIT
-                && now > self.paused_until[from] + wait + medium.latency()
-            {
-                self.paused_until[from] = self.free_at[from].max(now) + wait - USUAL_WAIT;
+            let &Item::Schedule(Schedule::Speed { step, wait_millis, .. }) = item else { continue };
+            let (rate, wait) = (Rate::of_step(step), ms(wait_millis.into()));
+            let fall = self.told[from].replace(rate).unwrap_or(medium.intervals.first_rate).over(rate);
+            let has_fallen = fall > NEWS_FACTOR;
+            if wait > USUAL_WAIT && (has_fallen || now > self.paused_until[from] + wait + medium.latency()) {
+                // The frames that have left since the reported one went by the old rate, and have added to the queue.
+                let unseen = wait + medium.flight_time() * 2;
+                let growth =
+                    if has_fallen { unseen.mul_f64(fall - 1.0).min(DEADLINE) } else { Duration::ZERO };
+                let drained_at = self.free_at[from].max(now) + wait + growth - USUAL_WAIT;
+                self.paused_until[from] = self.paused_until[from].max(drained_at);
             }
         }
     }

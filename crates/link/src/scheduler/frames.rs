@@ -85,12 +85,13 @@ impl Scheduler {
         outlet.sent(now, sent.frame, pace);
         let is_greeting = || sent.record_bytes[0] == 0 && !sent.is_bulk && links.is_greeting(now);
         outlet.own_air =
-            auto_rate.as_ref().filter(|_| is_greeting()).map_or(own_air, |it| it.greeting_air(own_air));
+            auto_rate.as_ref().filter(|_| is_greeting()).map_or(own_air, |it| it.trial.greeting_air(own_air));
         if sent.is_bulk {
             outlet.last_bulk = now;
         }
         let records = sent.record_bytes.map(|bytes| medium.airtime(rate, bytes) - medium.airtime(rate, 0));
-        let air = auto_rate.as_mut().filter(|_| sent.is_bulk).map_or(air, |it| it.charge_bulk(air));
+        let air =
+            auto_rate.as_mut().map_or(air, |it| it.trial.charge(now, sent.frame.len(), sent.is_bulk, air));
         medium.pacer.spend(air, records, sent.is_bulk);
     }
 

@@ -35,7 +35,7 @@ const WARY_TIME: Duration = Duration::from_secs(5);
 /// One frame counts for no more of that second.
 const GROWTH_STEP: Duration = ms(100);
 /// A rate that is off by this factor from the one last told is worth a frame.
-const NEWS_FACTOR: f64 = 1.3;
+pub const NEWS_FACTOR: f64 = 1.3;
 
 #[derive(Clone, Copy)]
 pub struct Gauge {
@@ -102,6 +102,9 @@ impl Gauge {
             gap * if is_interleaved { QUEUED_FRAMES } else { 1 } < transit && transit > LEAST_QUEUE;
         let is_slow = shown < self.rate.times(SLOW_SHARE) && (time > SLOW_TIME || !is_interleaved)
             || has_queued && overhead.is_none();
+        // A link's steady delay includes the time of its quickest frame, so one that is little longer seems to take none.
+        // On a broadcast radio its own time therefore counts only if it is large.
+        let is_telling = is_large || time < transit || overhead.is_none() || is_interleaved;
         if !has_queued {
             self.slow.row = Default::default();
         }
@@ -122,7 +125,7 @@ impl Gauge {
             } else if *count >= SINGLE_FRAMES && *prompt >= PROMPT_FRAMES {
                 (self.rate, self.slow) = (best, SlowFrames::default());
             }
-        } else if !is_slow && bytes >= LEAST_BYTES {
+        } else if !is_slow && bytes >= LEAST_BYTES && is_telling {
             let is_wary = self.lowered_at.is_some_and(|at| arrived < at + WARY_TIME);
             let growth = gap.min(GROWTH_STEP).as_secs_f64() * if is_wary { WARY_GROWTH } else { GROWTH };
             (self.rate, self.slow) =

@@ -10,6 +10,7 @@
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
 //! | `auto_rate` | Is a radio whose rate is not declared slower than the nominal one? | The `byte_time` of its frames |
+//! | `trial` | What may be sent until that is known? | The closest frames |
 //! | `trains` | Is unicast to one neighbour far faster than broadcast? | Its answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
@@ -43,6 +44,7 @@ mod spacing;
 #[cfg(test)]
 mod tests;
 mod trains;
+mod trial;
 mod tuning;
 mod unicast;
 
@@ -154,6 +156,13 @@ impl Scheduler {
             Access::Unicast(unicast) => unicast.next_frame(asked),
             Access::Dedicated(dedicated) => dedicated.next_frame(asked),
         });
+        if let (Some(timer), Some(auto_rate)) = (&mut self.timer, &self.auto_rate)
+            && !matches!(timer.reason, Reason::Overflow | Reason::Record | Reason::Bulk)
+            && let clear_at = auto_rate.trial.clear_at(now, links)
+            && clear_at > timer.at.max(now)
+        {
+            *timer = Timer { at: clear_at, is_home: false, ..*timer };
+        }
         let timer = self.timer.filter(|timer| timer.at <= now)?;
         // The timer stays due, since only another poll shows whether more frames are.
         self.timer = Some(Timer { is_home: false, ..timer });

@@ -96,6 +96,11 @@ fn a_sudden_fall_of_the_rate_is_still_late() {
     expect_break(Promise::P6, "sudden-fall-of-rate");
 }
 
+#[test]
+fn a_start_on_slow_unicast_is_still_late() {
+    expect_break(Promise::P6, "slow-unicast-starts-on-auto");
+}
+
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {

@@ -83,3 +83,18 @@ fn repeated_answers_about_being_level_leave_a_crowd_air_for_its_bulk() {
         assert!(report.delivered_share > 0.93, "{report}");
     }
 }
+
+#[test]
+fn a_measured_rate_is_in_time_from_the_start() {
+    for name in ["modem-starts-on-auto", "slow-links-start-on-auto"] {
+        assert_late_at_most_once_in(1000, 150, &play_seeds(name));
+    }
+}
+
+/// A queue that stands costs more than the few poses that meet its peak.
+#[test]
+fn the_queue_of_a_link_whose_rate_has_fallen_drains_at_once() {
+    let reports = play_seeds("uplink-falls-to-a-quarter");
+    assert_late_at_most_once_in(10_000, 900, &reports);
+    assert!(reports.iter().all(|report| report.urgent.delay_ms.p95 < Some(150.0)), "{reports:?}");
+}
