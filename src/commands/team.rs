@@ -34,7 +34,7 @@ enum Action {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("named").args(["add", "set"]).multiple(true))]
 struct Change {
-    /// A node to add. A team on the unicast transport needs its address too, as in rover-7=10.0.0.9
+    /// A node to add. On the unicast transport it may have an address, as in rover-7=10.0.0.9
     #[arg(long, value_name = "NAME[=ADDRESS]", value_parser = newcomer)]
     add: Vec<Newcomer>,
     /// A node of the team that is to have another role

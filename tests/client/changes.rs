@@ -165,8 +165,8 @@ fn a_growth_stops_no_node_that_cannot_take_it_up_and_reads_no_edited_file() {
 fn a_change_that_cannot_work_is_refused_with_its_cause() {
     let (team, [lander, _rover, _spare]) = team::running();
     let changes: [(&[&str], &str); 5] = [
-        (&["--add", "new"], "unicast needs an `address`"),
-        (&["--add", "new=nowhere"], "not the IPv4 address"),
+        (&["--add", "new=127.0.0.1:0"], "has no port from 1 to 65535"),
+        (&["--add", "new=192.0.2"], "neither an IP address nor a host name"),
         (&["--add", "a/b=127.0.0.1:9"], "cannot be the name of a directory"),
         (&["--add", "rover-1=127.0.0.1:9"], "from the start"),
         (&["--disk-faults", "2"], "give 0 to 1"),

@@ -79,7 +79,12 @@ impl Hosts {
 
     /// Runs a node on a host.
     pub async fn start_on(&self, host: &str, team: &Team, node: &str) -> Node {
-        team.start_with(node, &["ip", "netns", "exec", &self.namespace(host)], &[]).await
+        self.start_under(host, team, node, &[]).await
+    }
+
+    /// The same under `wrapper`, whose mounts are its own.
+    pub async fn start_under(&self, host: &str, team: &Team, node: &str, wrapper: &[&str]) -> Node {
+        team.start_with(node, &[&["ip", "netns", "exec", &self.namespace(host)], wrapper].concat(), &[]).await
     }
 
     /// Runs a node on the host of the same name.

@@ -103,7 +103,7 @@ async fn a_port_in_use_is_named_and_taken_once_it_is_free() {
     else {
         panic!("a pair uses unicast")
     };
-    let squatter = std::net::UdpSocket::bind(addresses[&rille_types::NodeId(0)]).unwrap();
+    let squatter = std::net::UdpSocket::bind(addresses[&rille_types::NodeId(0)].to_string()).unwrap();
     let (a, b) = (team.start("a").await, team.start("b").await);
     a.problem("Cannot listen").await;
     drop(squatter);

@@ -1,5 +1,6 @@
 //! Real `rille node` processes, on real disks and sockets.
 
+mod addresses;
 mod api;
 mod crowds;
 mod disk;

@@ -5,9 +5,7 @@
 //! No change raises the disk faults that the team survives. A lost disk takes the changes with it, and its node then
 //! recovers by the rule of an earlier roster.
 
-use std::net::SocketAddrV4;
-
-use rille_types::{MAX_NODES, MAX_VOTERS, NodeId, NodeSet, Role, Roles};
+use rille_types::{Address, MAX_NODES, MAX_VOTERS, NodeId, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
 use crate::roster_format::RosterFormat;
@@ -41,7 +39,7 @@ pub struct Newcomer {
     /// Its name.
     pub name: String,
     /// Where a team without broadcast finds it.
-    pub address: Option<SocketAddrV4>,
+    pub address: Option<Address>,
     /// The role with which it begins.
     pub role: Role,
 }
@@ -212,7 +210,10 @@ impl Roster {
                     ));
                 }
                 (true, true) => {
-                    return match known.address.filter(|_| newcomer.address.is_some() && !same_address(known))
+                    return match known
+                        .address
+                        .as_ref()
+                        .filter(|_| newcomer.address.is_some() && !same_address(known))
                     {
                         Some(address) => Err(format!(
                             "{name:?} has been added at {address}: to move it, give it a [[node]] table in the team files"

@@ -1,11 +1,11 @@
 //! How a roster is written in messages and in the saved state.
 //!
 //! Rosters from before roles remain in logs, in the middle of other values. So roles are further cases of what was an
-//! optional number, and a team of voters is written as it always was.
+//! optional number, and a team of voters is written as it always was. The same goes for addresses other than those of IPv4.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
-use rille_types::{NodeSet, Role, Roles};
+use rille_types::{Address, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
 use crate::{Closed, Newcomer, Roster};
@@ -16,7 +16,7 @@ pub struct RosterFormat {
     size: usize,
     unretired: NodeSet,
     settings: Settings,
-    newcomers: Vec<(String, Option<SocketAddrV4>)>,
+    newcomers: Vec<(String, AddressFormat)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +43,32 @@ enum Settings {
     },
 }
 
+#[derive(Serialize, Deserialize)]
+enum AddressFormat {
+    None,
+    Ipv4(SocketAddrV4),
+    Text(Address),
+}
+
+impl From<Option<Address>> for AddressFormat {
+    fn from(address: Option<Address>) -> Self {
+        match address.as_ref().and_then(Address::literal) {
+            Some(SocketAddr::V4(address)) => Self::Ipv4(address),
+            _ => address.map_or(Self::None, Self::Text),
+        }
+    }
+}
+
+impl From<AddressFormat> for Option<Address> {
+    fn from(address: AddressFormat) -> Self {
+        match address {
+            AddressFormat::None => None,
+            AddressFormat::Ipv4(address) => Some(SocketAddr::V4(address).into()),
+            AddressFormat::Text(address) => Some(address),
+        }
+    }
+}
+
 impl From<Roster> for RosterFormat {
     fn from(
         Roster { number, size, roles, demoted, retired, disk_faults, newcomers, closed }: Roster,
@@ -56,7 +82,8 @@ impl From<Roster> for RosterFormat {
             false if demoted.is_empty() => Settings::WithRoles { disk_faults, roles, first_roles },
             false => Settings::WithDemoted { disk_faults, roles, first_roles, demoted },
         };
-        let newcomers = newcomers.into_iter().map(|newcomer| (newcomer.name, newcomer.address)).collect();
+        let newcomers =
+            newcomers.into_iter().map(|newcomer| (newcomer.name, newcomer.address.into())).collect();
         Self { number, size, unretired: NodeSet::all(size) - retired, settings, newcomers }
     }
 }
@@ -79,7 +106,8 @@ impl From<RosterFormat> for Roster {
             }
         };
         let first_roles = first_roles.into_iter().chain(std::iter::repeat(Role::default()));
-        let newcomer = |((name, address), role)| Newcomer { name, address, role };
+        let newcomer =
+            |((name, address), role)| Newcomer { name, address: AddressFormat::into(address), role };
         let newcomers = newcomers.into_iter().zip(first_roles).map(newcomer).collect();
         Self {
             number,

@@ -6,7 +6,6 @@
 //! Frames name a node by its place. Invariant: a newcomer runs only in the place that its log has, or that a list with a
 //! checksum gives it.
 
-use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rille_claims::{Newcomer, Roster};
 use rille_core::Node;
 use rille_log::FsDisk;
-use rille_types::{FileError, NewcomerFile, NodeDir, NodeId, NodeTable, Time, Transport};
+use rille_types::{Address, FileError, NewcomerFile, NodeDir, NodeId, NodeTable, Time, Transport};
 
 use crate::directory::{Identity, read_newcomers, write_newcomers};
 use crate::keys::read_key;
@@ -39,7 +38,7 @@ pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>
     // The team refuses another address for a node that it has. One that this node's team file gives is not the team's.
     let newcomer = |NodeTable { name, role, .. }| {
         let address =
-            address_of(&grown, &name).filter(|address| Some(*address) != address_of(identity, &name));
+            address_of(&grown, &name).filter(|address| Some(address) != address_of(identity, &name).as_ref());
         Newcomer { name, address, role }
     };
     Ok(nodes.into_iter().map(newcomer).collect())
@@ -58,10 +57,10 @@ pub fn check_key(shared: &Shared) -> Result<()> {
 }
 
 /// The address of a node on the first unicast radio that has it. The other radios take its host from that.
-fn address_of(Identity { team, transports, .. }: &Identity, name: &str) -> Option<SocketAddrV4> {
+fn address_of(Identity { team, transports, .. }: &Identity, name: &str) -> Option<Address> {
     transports.iter().find_map(|transport| {
         let Some(Transport::Unicast { addresses, .. }) = transport else { return None };
-        addresses.get(&team.node_id(name)?).copied()
+        addresses.get(&team.node_id(name)?).cloned()
     })
 }
 
@@ -114,7 +113,7 @@ pub fn is_place_known(Identity { team, files, .. }: &Identity, roster: &Roster, 
 }
 
 fn table(Newcomer { name, address, role }: &Newcomer) -> NodeTable {
-    NodeTable { address: address.map(|address| address.to_string()), role: *role, ..NodeTable::named(name) }
+    NodeTable { address: address.as_ref().map(Address::to_string), role: *role, ..NodeTable::named(name) }
 }
 
 fn checksum(nodes: &[NodeTable]) -> u32 {

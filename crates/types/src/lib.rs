@@ -1,5 +1,6 @@
 //! The vocabulary that every part of Rille shares: identities, time, the team and its files.
 
+mod address;
 mod file_lanes;
 mod ids;
 mod newcomers;
@@ -20,6 +21,7 @@ mod transport;
 mod type_table;
 mod version;
 
+pub use address::{Address, Host, is_one_host};
 pub use file_lanes::{file_lane, offer_lane};
 pub use ids::{BootId, MAX_NODES, NodeId, TypeId};
 pub use newcomers::NewcomerFile;
@@ -43,6 +45,6 @@ pub use text_file::read_text_file;
 pub use text_values::{DurationText, OffsetText, any_case};
 pub use time::Time;
 pub use toml_text::{FileError, Mistake, parse_toml};
-pub use transport::Transport;
+pub use transport::{IPV6_EXTRA_BYTES, Transport};
 pub use type_table::{MAX_TYPES, TypeTable, check_types};
 pub use version::{FIRST_VERSION, VERSIONS_PER_EPOCH, VERSIONS_PER_MS, Version, epoch_of, version_at};

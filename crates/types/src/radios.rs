@@ -1,16 +1,17 @@
 //! A team's radios: who has each, what it carries, and the checks of their tables in the team file.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::team_checks::LEAST_MTU;
 use crate::team_checks::check_names;
 use crate::{
-    Interfaces, Mistake, NodeId, NodeSet, NodeTable, Policy, Radio, RadioTable, RateSetting, Team, TeamFile,
-    Transport, TransportKind, TransportTable, TypeId, any_case,
+    Address, IPV6_EXTRA_BYTES, Interfaces, Mistake, NodeId, NodeSet, NodeTable, Policy, Radio, RadioTable,
+    RateSetting, Team, TeamFile, Transport, TransportKind, TransportTable, TypeId, any_case,
 };
 
 /// The most radios that a team can have.
@@ -100,6 +101,16 @@ impl Team {
         })
     }
 
+    /// Takes the longer header off the MTU of each radio that may use IPv6. Every link of IPv6 carries far more than the least.
+    pub(crate) fn allow_for_ipv6(&mut self, transports: &[Vec<Option<Transport>>]) {
+        let further = self.radio_plan.further.values_mut().map(|(figures, _)| figures);
+        for (figures, transports) in [&mut self.radio].into_iter().chain(further).zip(transports) {
+            if transports.iter().flatten().any(Transport::may_use_ipv6) {
+                figures.mtu = LEAST_MTU.max(figures.mtu - IPV6_EXTRA_BYTES);
+            }
+        }
+    }
+
     /// A sentence for each node that is owed a type which none of its radios carries.
     pub(crate) fn radio_warnings(&self) -> impl Iterator<Item = String> {
         let lasting = self
@@ -135,7 +146,7 @@ pub struct FurtherRadioTable {
     #[serde(deserialize_with = "some_kind")]
     pub kind: Option<TransportKind>,
     pub interface: Option<Interfaces>,
-    pub group: Option<Ipv4Addr>,
+    pub group: Option<IpAddr>,
     pub port: Option<NonZeroU16>,
     pub shim: Option<SocketAddr>,
     pub device: Option<PathBuf>,
@@ -196,9 +207,9 @@ impl FurtherRadioTable {
     /// The `[[node]]` tables as they apply to this radio.
     fn node_tables(&self, nodes: &[NodeTable]) -> Result<Vec<NodeTable>, Mistake> {
         // A port in those is the first radio's.
-        let host = |address: &String| match address.split_once(':').filter(|_| self.port.is_some()) {
-            Some((host, _)) => host.into(),
-            None => address.clone(),
+        let host = |address: &String| match address.trim().parse() {
+            Ok(Address { host, .. }) if self.port.is_some() => host.to_string(),
+            _ => address.clone(),
         };
         let table = |node: &NodeTable| NodeTable {
             address: node.address.as_ref().map(host),

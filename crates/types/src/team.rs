@@ -96,7 +96,7 @@ impl Team {
 pub struct Radio {
     /// The nominal rate. The real one may be lower.
     pub rate_bps: u64,
-    /// The largest IP packet, 250 to 1500 bytes.
+    /// The largest IP packet, 250 to 1500 bytes, if it had the header of IPv4.
     pub mtu: usize,
     /// Whether one frame reaches every neighbour.
     pub broadcast: bool,

@@ -4,6 +4,8 @@ use crate::{MAX_NODES, Mistake, Radio};
 
 /// The longest name of a node or a type.
 pub const MAX_NAME_BYTES: usize = 64;
+/// The protocol needs packets of this size.
+pub(crate) const LEAST_MTU: usize = 250;
 
 /// Checks the names of a file's `[[node]]` tables.
 pub fn check_nodes(names: &[String]) -> Result<(), Mistake> {
@@ -47,7 +49,7 @@ pub(crate) fn check_names<'a>(table: &str, names: impl Iterator<Item = &'a str>)
 
 /// Checks the figures of a file's `[radio]` table.
 pub fn check_radio(radio: &Radio) -> Result<(), Mistake> {
-    if !(250..=1500).contains(&radio.mtu) {
+    if !(LEAST_MTU..=1500).contains(&radio.mtu) {
         let cause = format!("an MTU of {} is not supported", radio.mtu);
         return Err(Mistake::new("radio.mtu", cause, "give the largest IP packet, from 250 to 1500 bytes"));
     }

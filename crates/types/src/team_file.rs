@@ -1,7 +1,7 @@
 //! The team file: its written form, and the checks that make a [`Team`] and a [`Transport`](crate::Transport) of it.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -146,7 +146,7 @@ pub struct NodeTable {
     /// Its own budget, in place of the team's.
     #[serde(default, serialize_with = "exact_bytes")]
     pub disk_budget: Option<ByteSize>,
-    /// For unicast: its IPv4 address, with a port if that is not the transport's.
+    /// For unicast: its IP address or host name, with a port if that is not the transport's.
     pub address: Option<String>,
     /// Its network interfaces, if those are not the transport's.
     pub interface: Option<Interfaces>,
@@ -181,7 +181,7 @@ pub struct TransportTable {
     /// The radio's network interface.
     pub interface: Option<Interfaces>,
     /// The multicast group.
-    pub group: Option<Ipv4Addr>,
+    pub group: Option<IpAddr>,
     /// The UDP port.
     pub port: Option<NonZeroU16>,
     /// Where the emulated radio listens.
@@ -279,6 +279,7 @@ impl TeamFile {
         };
         team.bar_lanes();
         let transports = self.transports(&team)?;
+        team.allow_for_ipv6(&transports);
         let budget = |(index, node): (usize, &NodeTable)| {
             check_budget(node.disk_budget.or(self.disk_budget))
                 .map_err(|mistake| mistake.within(format_args!("node.{index}")))

@@ -1,18 +1,21 @@
 //! How a node's frames travel, and the checks of the team file's `[transport]` table.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use crate::{
-    DEFAULT_GROUP, DEFAULT_PORT, Interfaces, Mistake, NodeId, NodeSet, NodeTable, TransportKind,
-    TransportTable,
+    Address, DEFAULT_GROUP, DEFAULT_PORT, Host, Interfaces, Mistake, NodeId, NodeSet, NodeTable,
+    TransportKind, TransportTable,
 };
 
 /// The longest name that Linux gives a network interface.
 const MAX_INTERFACE_BYTES: usize = 15;
 /// More than a robot has. Each takes a socket and a copy of every frame.
 const MAX_INTERFACES: usize = 8;
+
+/// By how much the header of IPv6 is longer than that of IPv4.
+pub const IPV6_EXTRA_BYTES: usize = 20;
 
 /// How one node's frames travel.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,14 +25,16 @@ pub enum Transport {
         /// The network interfaces. There is at least one.
         interfaces: Vec<String>,
         /// A multicast group, or the broadcast address.
-        destination: SocketAddrV4,
+        destination: SocketAddr,
     },
     /// One datagram for each peer.
     Unicast {
         /// The only interfaces to use, if any are named.
         interfaces: Vec<String>,
-        /// The address of every node that has the radio, this one's too.
-        addresses: BTreeMap<NodeId, SocketAddrV4>,
+        /// The listed addresses of the nodes that have the radio, this one's too. There is at least one.
+        addresses: BTreeMap<NodeId, Address>,
+        /// Where this node listens.
+        port: u16,
     },
     /// Frames go down a serial line, and reach every neighbour.
     Serial {
@@ -46,6 +51,17 @@ pub enum Transport {
 }
 
 impl Transport {
+    /// Whether frames may travel by IPv6. A host name may come to stand for such an address at any time.
+    pub fn may_use_ipv6(&self) -> bool {
+        match self {
+            Self::Shared { destination, .. } => destination.is_ipv6(),
+            Self::Unicast { addresses, .. } => {
+                addresses.values().any(|address| address.literal().is_none_or(|it| it.is_ipv6()))
+            }
+            Self::Serial { .. } | Self::Emulated { .. } => false,
+        }
+    }
+
     /// Whether both listen at one port, and may do so on one interface, or at one device.
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         if let (Self::Serial { device: ours, .. }, Self::Serial { device: theirs, .. }) = (self, other) {
@@ -62,8 +78,8 @@ impl Transport {
     fn sockets(&self) -> Option<(&[String], Vec<u16>)> {
         match self {
             Self::Shared { interfaces, destination } => Some((interfaces, vec![destination.port()])),
-            Self::Unicast { interfaces, addresses } => {
-                Some((interfaces, addresses.values().map(|it| it.port()).collect()))
+            Self::Unicast { interfaces, addresses, port } => {
+                Some((interfaces, addresses.values().map(|it| it.port).chain([*port]).collect()))
             }
             Self::Serial { .. } | Self::Emulated { .. } => None,
         }
@@ -85,15 +101,16 @@ impl TransportTable {
                 let fix = "add the radio's network interface, such as interface = \"wlan0\"";
                 return Err(Mistake::new("transport.kind", "this transport needs an `interface`", fix));
             }
-            Ok(Transport::Shared { interfaces, destination: SocketAddrV4::new(address, port) })
+            Ok(Transport::Shared { interfaces, destination: SocketAddr::new(address, port) })
         };
         let transport_of = |index| match self.kind {
             TransportKind::Multicast => shared(index, self.group()?),
-            TransportKind::Broadcast => shared(index, Ipv4Addr::BROADCAST),
-            TransportKind::Unicast => Ok(Transport::Unicast {
-                interfaces: self.interfaces_of(index, &nodes[index])?,
-                addresses: addresses(nodes, members, port)?,
-            }),
+            TransportKind::Broadcast => shared(index, Ipv4Addr::BROADCAST.into()),
+            TransportKind::Unicast => {
+                let addresses = addresses(nodes, members, port)?;
+                let port = addresses.get(&NodeId(index as u8)).map_or(port, |own| own.port);
+                unicast(self.interfaces_of(index, &nodes[index])?, addresses, port)
+            }
             TransportKind::Serial => self.serial(index, &nodes[index]),
             TransportKind::Emulated => Ok(Transport::Emulated { shim: self.shim()? }),
         };
@@ -118,8 +135,8 @@ impl TransportTable {
         })
     }
 
-    fn group(&self) -> Result<Ipv4Addr, Mistake> {
-        Some(self.group.unwrap_or(DEFAULT_GROUP)).filter(Ipv4Addr::is_multicast).ok_or_else(|| {
+    fn group(&self) -> Result<IpAddr, Mistake> {
+        Some(self.group.unwrap_or(DEFAULT_GROUP.into())).filter(IpAddr::is_multicast).ok_or_else(|| {
             let fix = format!("give one such as \"{DEFAULT_GROUP}\", or remove the line");
             Mistake::new("transport.group", "`group` is not a multicast address", fix)
         })
@@ -155,7 +172,7 @@ impl Interfaces {
         }
         let forbidden = |c: char| c.is_whitespace() || c.is_control() || c == '/';
         for (place, name) in names.iter().enumerate() {
-            let is_address = name.parse::<Ipv4Addr>().is_ok();
+            let is_address = name.parse::<IpAddr>().is_ok();
             if name.is_empty() || name.len() > MAX_INTERFACE_BYTES || name.contains(forbidden) || is_address {
                 let cause = format!("{name:?} cannot be the name of a network interface");
                 return refuse(cause, "give a name that `ip link` lists");
@@ -167,36 +184,42 @@ impl Interfaces {
     }
 }
 
-fn addresses(
-    nodes: &[NodeTable],
-    members: NodeSet,
+fn unicast(
+    interfaces: Vec<String>,
+    addresses: BTreeMap<NodeId, Address>,
     port: u16,
-) -> Result<BTreeMap<NodeId, SocketAddrV4>, Mistake> {
+) -> Result<Transport, Mistake> {
+    let is_link_local = |host: &Host| matches!(host, Host::Ip(IpAddr::V6(ip)) if ip.is_unicast_link_local());
+    match addresses.iter().find(|(_, address)| interfaces.is_empty() && is_link_local(&address.host)) {
+        Some((node, Address { host, .. })) => Err(Mistake::new(
+            format!("node.{}.address", node.index()),
+            format!("{host} is link-local, so it could be on any interface"),
+            "give the transport an `interface`, such as interface = \"wlan0\"",
+        )),
+        None => Ok(Transport::Unicast { interfaces, addresses, port }),
+    }
+}
+
+fn addresses(nodes: &[NodeTable], members: NodeSet, port: u16) -> Result<BTreeMap<NodeId, Address>, Mistake> {
     let mut addresses = BTreeMap::new();
     for node in members.iter() {
         let (index, NodeTable { name, address, .. }) = (node.index(), &nodes[node.index()]);
-        let parsed = address.as_deref().map(|text| parse_address(text.trim(), port));
-        let cause = match parsed {
-            None => format!("unicast needs an `address` for {name:?}"),
-            Some(None) => format!("the address of {name:?} is not the IPv4 address of one host"),
-            Some(Some(address)) if addresses.values().any(|other| *other == address) => {
+        let cause = match address.as_deref().map(|text| Address::parse(text.trim(), port)) {
+            None if members.iter().any(|other| nodes[other.index()].address.is_some()) => continue,
+            None => {
+                format!("unicast needs an `address` for {name:?}, or for another node that all can reach")
+            }
+            Some(Err(fault)) => format!("the address of {name:?} {fault}"),
+            Some(Ok(address)) if addresses.values().any(|other| *other == address) => {
                 format!("two nodes are at {address}")
             }
-            Some(Some(address)) => {
+            Some(Ok(address)) => {
                 addresses.insert(node, address);
                 continue;
             }
         };
-        let fix = "give each node its own, such as \"10.0.0.2\" or \"10.0.0.2:7456\"";
+        let fix = "give each node its own, such as \"10.0.0.2\", \"[fd00::2]:7456\" or \"rover.local\"";
         return Err(Mistake::new(format!("node.{index}.address"), cause, fix));
     }
     Ok(addresses)
-}
-
-fn parse_address(text: &str, port: u16) -> Option<SocketAddrV4> {
-    let address: SocketAddrV4 =
-        text.parse().or_else(|_| text.parse().map(|ip| SocketAddrV4::new(ip, port))).ok()?;
-    let ip = address.ip();
-    (address.port() != 0 && !ip.is_multicast() && !ip.is_broadcast() && !ip.is_unspecified())
-        .then_some(address)
 }

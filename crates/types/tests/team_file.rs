@@ -154,7 +154,8 @@ fn unicast_addresses_take_the_transport_port_unless_they_have_one() {
         deployment.transports[0][1],
         Some(Transport::Unicast {
             interfaces: Vec::new(),
-            addresses: deployment.team.everyone().iter().zip(addresses).collect()
+            addresses: deployment.team.everyone().iter().zip(addresses).collect(),
+            port: 10,
         })
     );
     assert!(!deployment.team.radio.broadcast);

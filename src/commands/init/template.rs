@@ -34,7 +34,7 @@ pub struct Choices {
     /// Use broadcast instead of multicast
     #[arg(long, requires = "interface", conflicts_with = "addresses")]
     broadcast: bool,
-    /// Use unicast: one IPv4 address, or address:port, for each node
+    /// Use unicast: an IP address or host name for each node, which may end in :port
     #[arg(long, value_delimiter = ',', value_name = "ADDRESSES")]
     addresses: Vec<String>,
     /// The UDP port [default: 7455]
@@ -119,10 +119,10 @@ impl Choices {
         let (named, addressed) = (nodes.len(), self.addresses.len());
         ensure!(
             addressed == 0 || addressed == named,
-            "there are {named} nodes and {addressed} addresses\n  fix: give --addresses one for each of --nodes"
+            "there are {named} nodes and {addressed} addresses\n  fix: give --addresses one for each of --nodes, which may be empty, as in 10.0.0.1,,"
         );
         for (node, address) in nodes.iter_mut().zip(&self.addresses) {
-            node.address = Some(address.trim().to_owned());
+            node.address = Some(address.trim().to_owned()).filter(|address| !address.is_empty());
         }
         for (name, role) in &self.roles {
             let node = nodes.iter_mut().find(|node| node.name == *name);

@@ -16,7 +16,7 @@ use super::Node;
 /// A node that knows this one has answered its greeting by then.
 const UNANSWERED: Duration = Duration::from_secs(1);
 const GAP: Duration = Duration::from_secs(2);
-/// The most that the lines take of a frame. The longest one fits.
+/// The most that the lines take of a frame, unless the first is longer.
 const MOST_BYTES: usize = 100;
 /// How long status tells of a node that is not in the list.
 const SHOWN_FOR: Duration = Duration::from_secs(15);
@@ -66,18 +66,19 @@ impl Node {
         let Some(node) = earlier.iter().find(is_due) else { return };
         let (told_at, next) = self.introductions.told.entry(node).or_default();
         let spare = draft.room().saturating_sub(MOST_BYTES);
-        for _ in newcomers {
+        for count in 0..newcomers.len() {
             let index = *next % newcomers.len();
             let Newcomer { name, address, role } = &newcomers[index];
+            let address = address.as_ref().map(ToString::to_string);
             let line = Introduction {
                 roster_digest: self.schema.roster_digest,
                 last: NodeId(size as u8 - 1),
                 node: NodeId((founders + index) as u8),
                 name,
-                address: *address,
+                address: address.as_deref(),
                 role: *role,
             };
-            if !draft.push_sparing(&Item::Introduction(line), spare) {
+            if !draft.push_sparing(&Item::Introduction(line), if count == 0 { 0 } else { spare }) {
                 break;
             }
             (*told_at, *next) = (now, index + 1);
@@ -93,6 +94,7 @@ impl Node {
             else {
                 continue;
             };
+            let Ok(address) = address.map(str::parse).transpose() else { continue };
             let contradicts = team.nodes.get(node.index()).is_some_and(|known| known != name);
             if roster_digest != self.schema.roster_digest || last.index() < team.nodes.len() || contradicts {
                 continue;

@@ -19,6 +19,7 @@ mod receive;
 mod report;
 mod room_waits;
 mod schedule;
+mod sightings;
 mod tidy;
 mod transmit;
 mod values;

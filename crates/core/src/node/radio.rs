@@ -11,6 +11,7 @@ use rille_wire::schema::Schema;
 
 use super::Node;
 use super::keyring::Keyring;
+use super::sightings::Sightings;
 
 /// How far stamps may run ahead of the clock to stay unique.
 pub const STAMP_LEAD: Duration = ms(2);
@@ -18,6 +19,7 @@ pub const STAMP_LEAD: Duration = ms(2);
 pub struct RadioState {
     pub keyring: Keyring,
     pub scheduler: Scheduler,
+    pub sightings: Sightings,
     /// The place of its first outlet among those of all radios.
     pub first_outlet: usize,
     /// The stamp of its last frame.
@@ -35,6 +37,7 @@ impl RadioState {
             radios.push(Self {
                 keyring: Keyring::new(keys, radio.name),
                 scheduler,
+                sightings: Sightings::default(),
                 first_outlet,
                 stamp: Time::ZERO,
             });

@@ -150,6 +150,7 @@ impl Node {
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
                 Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) | Item::BothKeys(_) => {}
+                &Item::Sighting(sighting) => self.radios[radio].sightings.hear(sighting),
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, radio, envelope, item),

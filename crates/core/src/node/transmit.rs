@@ -94,6 +94,7 @@ impl Node {
             &mut draft,
         );
         self.fill_bulletins(now, radio, grant.audience, &mut draft);
+        self.fill_sightings(now, radio, grant.to.filter(|_| !is_dozing), &mut draft);
         let has_more_reports =
             (!grant.is_doubtful).then(|| self.fill_bulk(now, radio, grant, offers, &mut draft));
         self.outbox.note_frame(outlet, &filled, has_more_reports);

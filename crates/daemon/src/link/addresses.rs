@@ -3,7 +3,7 @@
 use std::io;
 use std::task::{Context, Poll};
 
-use nix::libc::RTMGRP_IPV4_IFADDR;
+use nix::libc::{RTMGRP_IPV4_IFADDR, RTMGRP_IPV6_IFADDR};
 use rustix::net::netlink::SocketAddrNetlink;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with};
 use tokio::net::unix::pipe;
@@ -15,10 +15,11 @@ const MESSAGES_A_TURN: usize = 64;
 pub struct AddressChanges(pipe::Receiver);
 
 impl AddressChanges {
-    pub fn watch() -> io::Result<Self> {
+    pub fn watch(has_ipv6: bool) -> io::Result<Self> {
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket = socket_with(AddressFamily::NETLINK, SocketType::RAW, flags, None)?;
-        bind(&socket, &SocketAddrNetlink::new(0, RTMGRP_IPV4_IFADDR as u32))?;
+        let groups = RTMGRP_IPV4_IFADDR | if has_ipv6 { RTMGRP_IPV6_IFADDR } else { 0 };
+        bind(&socket, &SocketAddrNetlink::new(0, groups as u32))?;
         pipe::Receiver::from_owned_fd_unchecked(socket).map(Self)
     }
 

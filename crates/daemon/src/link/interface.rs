@@ -1,7 +1,7 @@
 //! One network interface of the transport, with its socket.
 
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::task::{Context, Poll};
 use std::{fs, io};
@@ -51,7 +51,7 @@ impl Interface {
     }
 
     fn reopen(&mut self, route: &Route, clock: Clock) -> Result<(), String> {
-        let (index, addresses) = self.name.as_deref().map(look_up).transpose()?.unzip();
+        let (index, addresses) = self.name.as_deref().map(|name| look_up(name, route)).transpose()?.unzip();
         self.sources.set_own(addresses.unwrap_or_default());
         // An interface that has been away between two looks may have its old index, but it has left the socket's group.
         let has_left = || route.group().zip(index).is_some_and(|(group, index)| lacks_group(index, group));
@@ -102,7 +102,7 @@ impl Interface {
                 sources.into_iter().for_each(|source| drop(socket.send(&list, Some(source), to)));
             }
         }
-        Some(socket.send(datagram, self.sources.chosen(route.listed_address()), to))
+        Some(socket.send(datagram, self.sources.chosen(route.listed_address()).filter(|_| to.is_ipv4()), to))
     }
 
     /// The largest packet that the host would send to `destination`.
@@ -112,7 +112,21 @@ impl Interface {
 }
 
 /// Whether the kernel's list shows that the interface with this index is not in `group`.
-fn lacks_group(index: u32, group: Ipv4Addr) -> bool {
+fn lacks_group(index: u32, group: IpAddr) -> bool {
+    match group {
+        IpAddr::V4(group) => lacks_ipv4_group(index, group),
+        IpAddr::V6(group) => lacks_ipv6_group(index, group),
+    }
+}
+
+fn lacks_ipv6_group(index: u32, group: Ipv6Addr) -> bool {
+    // Each line starts with an interface's index and name, and one of its groups.
+    let wanted = [index.to_string(), format!("{:032x}", group.to_bits())];
+    let is_wanted = |line: &str| line.split_whitespace().step_by(2).take(2).eq(&wanted);
+    fs::read_to_string("/proc/self/net/igmp6").is_ok_and(|list| !list.lines().any(is_wanted))
+}
+
+fn lacks_ipv4_group(index: u32, group: Ipv4Addr) -> bool {
     // Each interface has a line, and below it an indented one for each of its groups.
     let (interface, group) = (format!("{index}\t"), format!("{:08X}", u32::from_ne_bytes(group.octets())));
     fs::read_to_string("/proc/self/net/igmp").is_ok_and(|list| {
@@ -121,8 +135,8 @@ fn lacks_group(index: u32, group: Ipv4Addr) -> bool {
     })
 }
 
-/// The index and the addresses of the interface `name`, or why it cannot carry frames.
-fn look_up(name: &str) -> Result<(u32, Vec<Ipv4Addr>), String> {
+/// The index of the interface `name` and its IPv4 addresses that serve the route, or why it cannot carry frames.
+fn look_up(name: &str, route: &Route) -> Result<(u32, Vec<Ipv4Addr>), String> {
     let outage =
         |state, fix| format!("The network interface {name} {state}. {fix}; the node then resumes by itself.");
     let missing = |_| outage("does not exist", "Attach the radio, or correct `interface` in the team file");
@@ -141,16 +155,18 @@ fn look_up(name: &str) -> Result<(u32, Vec<Ipv4Addr>), String> {
     let entries: Vec<InterfaceAddress> =
         all.filter(|entry| entry.interface_name.split(':').next() == Some(&first_name)).collect();
     let has_flag = |flag| entries.iter().any(|entry| entry.flags.contains(flag));
-    let addresses: Vec<_> =
-        entries.iter().filter_map(|entry| Some(entry.address?.as_sockaddr_in()?.ip())).collect();
+    let addresses = entries.iter().filter_map(|entry| Some(socket::ip_address(entry.address?)?.ip()));
+    let addresses: Vec<_> = addresses.filter(|address| route.can_send_from(*address)).collect();
     if !has_flag(InterfaceFlags::IFF_UP) {
         Err(outage("is down", "Bring it up"))
     } else if !has_flag(InterfaceFlags::IFF_LOWER_UP) {
         Err(outage("has no carrier", "Check the radio and its cable"))
     } else if addresses.is_empty() {
-        Err(outage("has no IPv4 address", "Give it one"))
+        let lack = if route.transport.may_use_ipv6() { "has no IPv6 address" } else { "has no IPv4 address" };
+        Err(outage(lack, "Give it one"))
     } else {
-        Ok((index, addresses))
+        let ipv4 = |address| if let IpAddr::V4(address) = address { Some(address) } else { None };
+        Ok((index, addresses.into_iter().filter_map(ipv4).collect()))
     }
 }
 

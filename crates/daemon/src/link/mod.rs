@@ -3,6 +3,7 @@
 mod addresses;
 mod arrival;
 mod interface;
+mod names;
 mod peers;
 mod radio;
 mod rejections;
@@ -87,7 +88,9 @@ impl Link {
         let is_unicast =
             |radio: &usize| matches!(identity.transports[*radio], Some(Transport::Unicast { .. }));
         let unicast: Vec<_> = (0..identity.transports.len()).filter(is_unicast).collect();
-        let addressed = if unicast.is_empty() { None } else { Some((unicast, AddressChanges::watch()?)) };
+        let has_ipv6 = identity.transports.iter().flatten().any(Transport::may_use_ipv6);
+        let addressed =
+            if unicast.is_empty() { None } else { Some((unicast, AddressChanges::watch(has_ipv6)?)) };
         Ok(Self { radios, joint, addressed, has_told_problems: false })
     }
 

@@ -7,11 +7,12 @@ use std::io;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use rille_core::{Node, Transmit};
+use rille_core::{Node, Sender, Transmit};
 use rille_types::Time;
 
 use super::Carrier;
 use super::interface::Interface;
+use super::names::HostName;
 use super::rejections::Rejections;
 use super::route::{Path, Route};
 use super::send_errors::SendErrors;
@@ -30,6 +31,8 @@ pub struct RadioLink {
     route: Route,
     interfaces: Vec<Interface>,
     next_look: Time,
+    /// When the peers' host names are next followed.
+    names_at: Time,
     send_errors: SendErrors,
     rejections: Rejections,
     problems_changed: bool,
@@ -44,6 +47,7 @@ impl RadioLink {
             interfaces: route.interfaces().into_iter().map(Interface::new).collect(),
             route,
             next_look: Time::ZERO,
+            names_at: Time::ZERO,
             send_errors: SendErrors::default(),
             rejections: Rejections::default(),
             problems_changed: true,
@@ -54,11 +58,15 @@ impl RadioLink {
 
 impl Carrier for RadioLink {
     fn next_look(&self) -> Time {
-        self.next_look
+        self.next_look.min(self.names_at)
     }
 
     fn look_after(&mut self, now: Time) {
         self.problems_changed |= self.rejections.expire(now);
+        if self.names_at <= now {
+            self.problems_changed |= self.route.follow_names(now);
+            self.names_at = self.route.names().map(HostName::poll_at).fold(Time::NEVER, Time::min);
+        }
         if now < self.next_look {
             return;
         }
@@ -95,6 +103,12 @@ impl Carrier for RadioLink {
             let rejected_before = node.counters().frames_rejected;
             if let Some(sender) = node.handle_queued_frame(now, arrived, route.radio, frame) {
                 route.heard(now, sender, Path { interface: index, address: source });
+                if let (Sender::Fresh(from), true) = (sender, route.is_unicast()) {
+                    node.note_source(route.radio, from, source);
+                    for (teammate, address) in node.take_sightings(route.radio) {
+                        route.sighted(teammate, address, source);
+                    }
+                }
             } else if node.counters().frames_rejected > rejected_before {
                 self.problems_changed |= self.rejections.note(now, source.ip());
             }
@@ -123,6 +137,11 @@ impl Carrier for RadioLink {
 
     fn problems(&self) -> Vec<String> {
         let outages = self.interfaces.iter().filter_map(|interface| interface.outage.clone());
-        outages.chain(self.send_errors.problems().cloned()).chain(self.rejections.problem()).collect()
+        let names = self.route.names().filter_map(HostName::problem);
+        outages
+            .chain(names)
+            .chain(self.send_errors.problems().cloned())
+            .chain(self.rejections.problem())
+            .collect()
     }
 }

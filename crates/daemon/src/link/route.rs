@@ -2,13 +2,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use rille_core::{FrameBytes, Sender, Transmit};
 use rille_radio::datagram::{self, Usage};
-use rille_types::{NodeId, Time, Transport};
+use rille_types::{Address, Host, NodeId, Time, Transport};
 
+use super::names::HostName;
 use super::peers::Peer;
+use super::socket::has_route;
 
 /// An address, and which of the node's interfaces leads to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +32,7 @@ pub struct Route {
     pub radio: usize,
     /// Whether the node broadcasts on it, so that a frame for one node is meant to go faster than the group's do.
     has_direct: bool,
-    /// For unicast every node that has the radio, and for direct frames those that have been heard.
+    /// The teammates that are listed, or have been heard or sighted.
     peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -38,7 +40,8 @@ impl Route {
     pub fn new(transport: Transport, me: NodeId, radio: usize, has_direct: bool) -> Self {
         let peers = match &transport {
             Transport::Unicast { addresses, .. } => {
-                addresses.iter().map(|(&node, &listed)| (node, Peer::new(listed.into()))).collect()
+                let others = addresses.iter().filter(|(node, _)| **node != me);
+                others.map(|(&node, listed)| (node, Peer::new(listed))).collect()
             }
             _ => BTreeMap::new(),
         };
@@ -62,32 +65,55 @@ impl Route {
 
     /// What to bind. None of these changes when the interface's address does.
     pub fn local_address(&self) -> SocketAddr {
+        let any: IpAddr = if self.transport.may_use_ipv6() {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
         match &self.transport {
-            Transport::Shared { destination, .. } => (Ipv4Addr::UNSPECIFIED, destination.port()).into(),
-            Transport::Unicast { addresses, .. } => match addresses[&self.me] {
-                mine if mine.ip().is_loopback() => mine.into(),
-                mine => (Ipv4Addr::UNSPECIFIED, mine.port()).into(),
-            },
+            Transport::Shared { destination, .. } => (any, destination.port()).into(),
+            Transport::Unicast { addresses, port, .. } => {
+                let mine = addresses.get(&self.me).and_then(Address::literal);
+                mine.filter(|mine| mine.ip().is_loopback()).unwrap_or((any, *port).into())
+            }
             Transport::Emulated { shim } => (shim.ip(), 0).into(),
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
         }
     }
 
-    /// The address that the team file gives this node.
+    /// Whether frames can leave an interface from `address`.
+    pub fn can_send_from(&self, address: IpAddr) -> bool {
+        match &self.transport {
+            Transport::Shared { destination, .. } => destination.is_ipv6() == address.is_ipv6(),
+            transport => address.is_ipv4() || transport.may_use_ipv6(),
+        }
+    }
+
+    /// Keeps up with what the peers' names stand for. Returns whether their problems have changed.
+    pub fn follow_names(&mut self, now: Time) -> bool {
+        self.peers.values_mut().fold(false, |any, peer| peer.follow_name(now) | any)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &HostName> {
+        self.peers.values().filter_map(|peer| peer.name.as_ref())
+    }
+
+    /// The IPv4 address that the team file gives this node.
     pub fn listed_address(&self) -> Option<Ipv4Addr> {
         let Transport::Unicast { addresses, .. } = &self.transport else { return None };
-        Some(*addresses[&self.me].ip())
+        let Host::Ip(IpAddr::V4(mine)) = addresses.get(&self.me)?.host else { return None };
+        Some(mine)
     }
 
     /// The multicast group that each interface joins, if the transport has one.
-    pub fn group(&self) -> Option<Ipv4Addr> {
+    pub fn group(&self) -> Option<IpAddr> {
         let Transport::Shared { destination, .. } = &self.transport else { return None };
-        Some(*destination.ip()).filter(Ipv4Addr::is_multicast)
+        Some(destination.ip()).filter(IpAddr::is_multicast)
     }
 
     /// Whether the host hands our own datagrams for `to` back. That lets two nodes share a host.
     pub fn echoes(&self, to: SocketAddr) -> bool {
-        matches!(self.transport, Transport::Shared { destination, .. } if to == destination.into())
+        matches!(self.transport, Transport::Shared { destination, .. } if to == destination)
     }
 
     pub fn accepts(&self, source: SocketAddr) -> bool {
@@ -100,10 +126,28 @@ impl Route {
         if let Transport::Shared { destination, .. } = self.transport
             && self.has_direct
         {
-            self.peers.entry(node).or_insert_with(|| Peer::new(destination.into()));
+            self.peers.entry(node).or_insert_with(|| Peer::new(&destination.into()));
+        }
+        if self.is_unicast() {
+            self.peers.entry(node).or_default();
         }
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard(now, sender, source);
+        }
+    }
+
+    pub fn is_unicast(&self) -> bool {
+        matches!(self.transport, Transport::Unicast { .. })
+    }
+
+    /// Notes that the teammate at `teller` hears `node` at `address`, unless that means nothing on this host.
+    pub fn sighted(&mut self, node: NodeId, address: SocketAddr, teller: SocketAddr) {
+        let is_reachable = match address.ip() {
+            ip if ip.is_loopback() => teller.ip().is_loopback(),
+            ip => self.can_send_from(ip) && (!self.named_interfaces().is_empty() || has_route(address)),
+        };
+        if is_reachable && node != self.me {
+            self.peers.entry(node).or_default().sighted = Some(address);
         }
     }
 
@@ -123,13 +167,12 @@ impl Route {
         match &self.transport {
             Transport::Shared { destination, .. } => match to.and_then(|to| self.peers.get_mut(&to)) {
                 Some(peer) => peer.paths(now, interfaces),
-                None => Path::on_each(interfaces, (*destination).into()),
+                None => Path::on_each(interfaces, *destination),
             },
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
-                let addressed = |node| to.map_or(node != self.me, |to| node == to);
-                let peers = self.peers.iter_mut().filter(|(node, _)| addressed(**node));
+                let peers = self.peers.iter_mut().filter(|(node, _)| to.is_none_or(|to| **node == to));
                 peers.flat_map(|(_, peer)| peer.paths_with_spares(now, interfaces)).collect()
             }
         }
@@ -146,15 +189,20 @@ mod tests {
 
     #[test]
     fn unicast_looks_for_a_peer_on_every_interface_unless_it_has_just_been_heard_on_one() {
-        let addresses = ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"].map(|text| text.parse().unwrap());
+        let addresses: [SocketAddr; 3] =
+            ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"].map(|text| text.parse().unwrap());
         let interfaces = vec!["radio0".into(), "cable0".into()];
         let mut route = Route::new(
-            Transport::Unicast { interfaces, addresses: (0..).map(NodeId).zip(addresses).collect() },
+            Transport::Unicast {
+                interfaces,
+                addresses: (0..).map(NodeId).zip(addresses.map(Into::into)).collect(),
+                port: 1,
+            },
             NodeId(1),
             0,
             false,
         );
-        let path = |interface, node: usize| Path { interface, address: addresses[node].into() };
+        let path = |interface, node: usize| Path { interface, address: addresses[node] };
         assert_eq!(route.paths(Time::ZERO, None), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
 
         route.heard(Time::ZERO, Sender::Fresh(NodeId(2)), path(1, 2));

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rille_radio::IP_UDP_HEADER_BYTES;
-use rille_types::Time;
+use rille_types::{IPV6_EXTRA_BYTES, Time};
 use rustix::io::Errno;
 
 use super::route::Path;
@@ -76,7 +76,8 @@ fn explain(
 ) -> String {
     match Errno::from_io_error(error) {
         Some(Errno::MSGSIZE) => {
-            let packet = length + IP_UDP_HEADER_BYTES;
+            let packet =
+                length + IP_UDP_HEADER_BYTES + if destination.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 };
             let most = path_mtu().map_or("less".to_owned(), |mtu| format!("{mtu} or less"));
             format!(
                 "The MTU is set too high: the host refuses packets of {packet} bytes to {destination}. \

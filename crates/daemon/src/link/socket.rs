@@ -1,7 +1,7 @@
 //! The UDP socket of a transport.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
 
@@ -12,7 +12,10 @@ use nix::sys::socket::{
 use nix::sys::time::{TimeVal, TimeValLike};
 use rille_radio::datagram::{self, Usage};
 use rille_types::{Time, Transport};
-use rustix::net::sockopt::{Ipv4PathMtuDiscovery, ip_mtu, set_ip_mtu_discover};
+use rustix::io::Errno;
+use rustix::net::sockopt::{
+    Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery, ip_mtu, ipv6_mtu, set_ip_mtu_discover, set_ipv6_mtu_discover,
+};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 use tokio::net::unix::pipe;
 
@@ -102,12 +105,28 @@ impl RadioSocket {
     }
 }
 
-fn ip_address(address: SockaddrStorage) -> Option<SocketAddr> {
-    address.as_sockaddr_in().map(|&v4| v4.into()).or_else(|| address.as_sockaddr_in6().map(|&v6| v6.into()))
+/// An IPv4 address is given as such, whichever socket has told of it. Linux takes it in that form on both.
+pub fn ip_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let v4 = address.as_sockaddr_in().map(|&v4| SocketAddr::from(v4));
+    let mut address = v4.or_else(|| address.as_sockaddr_in6().map(|&v6| v6.into()))?;
+    address.set_ip(address.ip().to_canonical());
+    Some(address)
 }
 
 fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket> {
-    let socket = unbound(route, interface.map(|(name, _)| name))?;
+    let (name, mut local) = (interface.map(|(name, _)| name), route.local_address());
+    let socket = match unbound(route, name, local) {
+        // A host without IPv6 still reaches the peers that have IPv4.
+        Err(error)
+            if Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT)
+                && local.ip().is_unspecified()
+                && route.group().is_none() =>
+        {
+            local.set_ip(Ipv4Addr::UNSPECIFIED.into());
+            unbound(route, name, local)
+        }
+        socket => socket,
+    }?;
     setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
@@ -116,11 +135,18 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
         socket.set_reuse_address(true)?;
         // It listens at every address for direct frames, but to no other group.
         socket.set_multicast_all_v4(false)?;
-        if let Some(group) = route.group() {
-            socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(index))?;
+        match route.group() {
+            Some(IpAddr::V4(group)) => {
+                socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(index))?
+            }
+            Some(IpAddr::V6(group)) => {
+                socket.set_multicast_all_v6(false)?;
+                socket.join_multicast_v6(&group, index)?;
+            }
+            None => {}
         }
     }
-    socket.bind(&route.local_address().into())?;
+    socket.bind(&local.into())?;
     if let Transport::Emulated { shim } = route.transport {
         // An empty frame tells the emulated radio where this node listens.
         socket
@@ -131,13 +157,19 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
 
 /// The largest packet that the host would send to `destination`. Asking sends nothing.
 pub fn path_mtu(route: &Route, interface: Option<&str>, destination: SocketAddr) -> io::Result<u32> {
-    let socket = unbound(route, interface)?;
+    let socket = unbound(route, interface, destination)?;
     socket.connect(&destination.into())?;
-    Ok(ip_mtu(&socket)?)
+    Ok(if destination.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }?)
 }
 
-fn unbound(route: &Route, interface: Option<&str>) -> io::Result<Socket> {
-    let address = route.local_address();
+/// Whether the host has a route to `destination`. Asking sends nothing.
+pub fn has_route(destination: SocketAddr) -> bool {
+    Socket::new(Domain::for_address(destination), Type::DGRAM, None)
+        .is_ok_and(|socket| socket.connect(&destination.into()).is_ok())
+}
+
+/// A socket for the family of `address`. For unicast, one of IPv6 serves IPv4 too.
+fn unbound(route: &Route, interface: Option<&str>, address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Tied to its interface, a socket needs no route, and never falls back on another network.
     if let Some(interface) = interface {
@@ -145,8 +177,10 @@ fn unbound(route: &Route, interface: Option<&str>) -> io::Result<Socket> {
     }
     socket.set_broadcast(matches!(route.transport, Transport::Shared { .. }))?;
     // Fragments would multiply the loss and hide a wrong MTU.
-    if address.is_ipv4() {
-        set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+    set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+    if address.is_ipv6() {
+        set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
+        socket.set_only_v6(route.group().is_some())?;
     }
     Ok(socket)
 }

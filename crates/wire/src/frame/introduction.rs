@@ -1,7 +1,5 @@
 //! The item by which a newcomer makes itself known to a node that has missed the change.
 
-use std::net::SocketAddrV4;
-
 use rille_types::{NodeId, Role};
 
 use super::nodes::take_node;
@@ -18,7 +16,8 @@ pub struct Introduction<'a> {
     pub node: NodeId,
     pub role: Role,
     pub name: &'a str,
-    pub address: Option<SocketAddrV4>,
+    /// As the team file would spell it.
+    pub address: Option<&'a str>,
 }
 
 impl<'a> Introduction<'a> {
@@ -32,8 +31,7 @@ impl<'a> Introduction<'a> {
         out.extend(self.roster_digest.to_le_bytes());
         out.put_sized(self.name.as_bytes());
         if let Some(address) = self.address {
-            out.extend(address.ip().octets());
-            out.extend(address.port().to_le_bytes());
+            out.put_sized(address.as_bytes());
         }
     }
 
@@ -44,12 +42,7 @@ impl<'a> Introduction<'a> {
             role: Role::from_repr(input.byte()?)?,
             roster_digest: input.u32()?,
             name: input.text()?,
-            address: match has_address {
-                true => {
-                    Some(SocketAddrV4::new(input.array::<4>()?.into(), u16::from_le_bytes(input.array()?)))
-                }
-                false => None,
-            },
+            address: if has_address { Some(input.text()?) } else { None },
         })
     }
 }

@@ -130,6 +130,7 @@ pub enum Item<'a> {
     /// Asks the listeners to save what they have of the sender's runs, and to say so at once.
     Prompt,
     Introduction(Introduction<'a>),
+    Sighting(super::Sighting),
     Bulletin(BulletinItem<'a>),
     Handshake(Box<super::HandshakeItem>),
     /// Asks neighbours to say when the sender has all that they hold now.
@@ -292,6 +293,7 @@ impl<'a> Item<'a> {
                 out.extend(ids.to_le_bytes());
             }
             Self::Introduction(line) => line.encode(out),
+            Self::Sighting(sighting) => sighting.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
             Self::Handshake(handshake) => handshake.encode(out),
             Self::WantList(list) => list.encode(out),
@@ -461,6 +463,7 @@ impl<'a> Item<'a> {
             ItemKind::Bulletin => Self::Bulletin(BulletinItem::decode(flags[0], input)?),
             ItemKind::Handshake => Self::Handshake(Box::new(super::HandshakeItem::decode(input, flags)?)),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
+            ItemKind::Sighting => Self::Sighting(super::Sighting::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
             ItemKind::Prompt => Self::Prompt,
             ItemKind::Full => Self::Full { mission_critical: flags[0] },

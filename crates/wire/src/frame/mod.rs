@@ -17,6 +17,7 @@ mod runs;
 mod said;
 mod schedule;
 mod seal;
+mod sighting;
 mod tag;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use recall::RecallItem;
 pub use runs::*;
 pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Direct, DirectKind, FrameReceipt, Schedule, TableEntry};
 pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
+pub use sighting::Sighting;
 pub use urgent::*;
 pub use values::*;
 pub use wants::*;
