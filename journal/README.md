@@ -111,6 +111,8 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [several-radios](several-radios.md) | How does a node use several radios, and measure each link's rate? |
 | [trains](trains.md) | How does a broadcast radio use a fast link to one neighbour? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
+| [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |
+| [addresses](addresses.md) | How do IPv6, host names and unlisted nodes work? |
 | [fast-links](fast-links.md) | What limits a cable, and a good link beside a slow one? |
 | [serial](serial.md) | How is a serial modem driven? |
 | [slow-radios](slow-radios.md) | What limits a team at 50 kbit/s and below? |

@@ -1,0 +1,46 @@
+# A measured rate, from its first second
+
+All figures are of simulated radios. `pasture` had 10 to 29 late poses in its first 3 s, and `cellular` up to 26 where a link slowed.
+
+## Causes
+| where | cause | cure |
+| --- | --- | --- |
+| Broadcast | The rate was found after 0.3 to 0.5 s. Until then last calls left every 6 ms, and took 14 ms each. The modems needed 2 s to drain them. | `trial`: frames without bulk or a new record keep to a node's share of the rate that the two closest frames have proved. |
+| Broadcast | The trial's short frames of bulk were hardly longer than the quickest frame, so they seemed to take no time. A radio of 1 Mbit/s was sent 5.6. The sparser start made that more common. | Only a large frame's own time raises a broadcast's gauge. |
+| `shared = false` | A right finding was dropped 4 ms later, because frames of two links had come close together. | There a frame's spacing is from its own sender's last. |
+| `cellular` | A link fell from 8 to 2 Mbit/s. In the 100 ms until its sender knew, 300 ms of queue built up. It paused for the reported 33 ms, ignored the next reports, and kept that queue for 0.4 s. | A report of a fall also pauses for what the frames since have added. |
+
+## Results
+Each drawn case lasts 7 s, and has 2 to 12 nodes, 19 to 500 kbit/s, an MTU of 250 to 1500, and some have delay, jitter, collisions or a backlog.
+Fast ones last 3 s, at 1 to 6 Mbit/s. These are of seeds from 140001, which were not tuned on.
+
+| cases | late before | late now | delivered before, now |
+| --- | --- | --- | --- |
+| 20 starts of `pasture` | 355 of 3,199 | 0 | 79, 80% |
+| 40 slow, with broadcast | 300 of 6,815 | 1 | 41, 42% |
+| 16 slow, with `shared = false` | 61 of 3,659 | 27 | 62, 62% |
+| 12 fast, with broadcast | 3 of 8,200 | 0 | 25, 26% |
+| The 12 fast ones that were tuned on | 0 of 5,950 | 0 | 30, **27%** |
+| `pasture`, three seeds | 0, 15, 24 | 0, 0, 0 | pictures of 96.5, 94.0, 95.8 and 95.6, 94.5, 95.6% |
+
+## Options
+Late of 8,820 in 40 other slow cases with broadcast. With the rate declared there are 2.
+
+| option | late | what else |
+| --- | --- | --- |
+| Before | 430 | |
+| Charge every frame's air as a greeting's is | 240 | |
+| A share of the proved rate, but home frames exempt | 89 | |
+| Without the dearer greetings | 123 | against 21 with them, so both stay |
+| A share among all members, heard or not | 0 to 1 | 4 in 20 starts of `pasture`. Two robots of a large team would meet slowly. |
+| The same, with bulk held to it too | 0 | Fast radios delivered 19% in place of 27. |
+| The same, with the proved rate growing by 3% for each frame heard | 49 | |
+| **A share among those heard, with half as much again to spare** | 5 | None in 20 starts of `pasture`. With a slack of 2 or 3: 7 and 21. |
+| A finding from strangers' frames | no gain | |
+
+The gauge's cure alone took the fast cases from 53 late to none. The spacing for each link took 16 slow cases with `shared = false` from 65 late to none, and the longer pause had taken them from 73 to 65.
+In `uplink-falls-to-a-quarter` that pause takes the p95 from 125 to 240 ms to 92 to 128. The peak stays, so a fall to less than a quarter is still late.
+
+## Not cured
+A shared radio without broadcast is still late at a slow start: 168 of 739 in 16 cases, and 157 with the rate declared, though in four cases and not nine. The trial's share gave 121 there.
+Starting each link at 40 kbit/s gave 111, but only frames of 200 bytes raise a link's rate, so a fast team with small records would stay at that.
