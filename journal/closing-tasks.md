@@ -44,3 +44,6 @@ Bytes of claim messages on the air, for eight nodes on a lossless link:
 | A change of role | 4,398 | 4,966 |
 | An addition | 4,082 | 4,423 |
 | The restart for it, until the newcomer's first grant | 16,118, in 0.5 s | 31,319, in 5.1 s |
+
+The air is within twice, narrowly. The time is not. The old claim messages have been pruned, so the newcomer waits 4 s at the hole, as at any other, and then asks everybody for a snapshot.
+`patches/skip-pruned-claim-messages-at-once.patch` drops that wait, and gave 1.5 s with the same air. It came too late for an independent test, and is not in the product.

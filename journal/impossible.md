@@ -143,3 +143,14 @@ A model that had not written the assumption read it, and then mended what it had
 With a `latest` type or a pruned log, the bridge has the same bytes in both. It waits or sets them aside, and says so. That stands where the marks are *lost*.
 Where the bridge has dropped them itself, or never kept them for a volatile topic, every mark would tell the two apart, so that is a cost of bounded notes.
 [A sample](bugs/bridge/bridge-holds-value-behind-long-life.md) now ends that wait for a publisher that goes on. The words in the log had never come while messages did.
+
+## A claim that is given up on a disk that is then lost
+
+This was argued by the model that built withdrawals, and awaits an independent check.
+
+| one history | the other |
+| --- | --- |
+| `a` claims a task. Its teammates vote, and it hears none of that. It answers `GivenUp`, and loses its disk before the withdrawal has left. | `a` hears the votes, answers `Granted`, and its robot begins. It loses its disk before its next message has left. |
+
+Teammates have heard the same intent and cast the same votes, and the new disk is empty in both. In the second, freeing the task would grant it twice. So it stays held in both.
+The honest answer is `held()`, which says "catching up" and then lists the task. A restored disk that has missed a boot is alike: that boot may have been told of the grant, or not.

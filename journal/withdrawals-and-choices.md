@@ -25,6 +25,14 @@ The clients do not repeat these calls after a crash of the node, as they do a pl
 
 **What is left.** A caller that leaves while its answer is being fsynced or sent holds the task unawares, as after a crash. The node cannot tell that from a caller that has read the answer and died. `held()` lists the task.
 
+## What an independent test found
+
+| find | cure |
+| --- | --- |
+| A node that was made a relay kept its withdrawal, and so its task, for as long as it was one. The design wanted that, and my search excused it. | A relay proposes its saved withdrawals and endings as an observer would. The search now demands it. |
+| A node of 0.7.0 ignored the new field of `Claim`, and granted the task later. | It is a call of its own, which an old node refuses. |
+| `within` counted from when the node read the call. | It counts from `called_us`. |
+
 ## What it meets
 
 | it meets | rule | test |
@@ -33,7 +41,7 @@ The clients do not repeat these calls after a crash of the node, as they do a pl
 | A clean stop, or the restart of a growth | Open claims are given up first. | `a_claim_that_ends_at_its_deadline_or_at_a_stop_is_not_left_held` |
 | A lost or restored disk, a clone | The withdrawals of earlier boots are dropped after a missed boot, and `held()` lists any grant. | search, random runs, swarm |
 | A renewal | It keeps the grant's ballot. | search, with reboots |
-| A change of roster or role | The rounds of both rosters count. A relay keeps its withdrawals. | search, random runs, swarm |
+| A change of roster or role | The rounds of both rosters count. A relay keeps its withdrawals, and carries them out. | search, random runs, swarm |
 | A retirement, a revocation | The withdrawal finds nothing to end. | random runs, swarm |
 | A second program | Its claim waits behind the withdrawal, and gets a new grant. | search, random runs |
 | A full budget | Only a new name needs room. A withdrawal is saved as an ending is. | swarm |

@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -152,6 +153,15 @@ def test_claims_that_are_given_up_are_not_left_held(team: list[Node]) -> None:
     assert lander.claim("a", within=LONG) and lander.claim("b", within=LONG)
 
 
+def test_the_time_of_a_claim_counts_while_its_node_is_frozen(team: list[Node]) -> None:
+    assert team[1].client.my_tasks(timeout=LONG) == []
+    team[1].pause()
+    thaw = threading.Timer(3, team[1].resume)
+    thaw.start()
+    assert team[1].client.claim("pit", within=1, timeout=LONG) == rille.GivenUp()
+    thaw.join()
+
+
 def test_rivals_each_get_one_of_several_tasks(team: list[Node]) -> None:
     sites = ["near", "far"]
     with ThreadPoolExecutor() as pool:
@@ -180,6 +190,8 @@ def test_the_command_claims_any_task_and_gives_up(team: list[Node]) -> None:
     team[2].pause()
     assert claim(team[1], "b", "--within", "100ms") == (3, {"task": "b", "outcome": "given-up"})
     assert claim(team[1], "--any", "b", "--within", "100ms") == (3, {"outcome": "given-up"})
+    status, answer = claim(team[1], "--any", "b", "--timeout", "100ms")
+    assert (status, answer["outcome"]) == (4, "unknown")
     team[0].resume()
     team[2].resume()
 

@@ -56,6 +56,16 @@ impl Calls {
             && self.retirements.is_empty())
     }
 
+    /// Whether anything is open but endings that have no caller.
+    fn has_callers(&self) -> bool {
+        let is_ending = |job: &Job| matches!(job.goal, Goal::End(_) | Goal::Withdraw(_));
+        !(self.jobs.values().flatten().all(is_ending)
+            && self.inventories.is_empty()
+            && self.changes.is_empty()
+            && self.retirements.is_empty()
+            && self.roll_calls.is_empty())
+    }
+
     pub fn stir_all(&mut self) {
         self.stirred.extend(self.jobs.keys().cloned());
     }
@@ -112,8 +122,8 @@ impl Claims {
     pub(crate) fn advance_calls(&mut self) {
         if self.retired.contains(self.config.me) {
             return self.dismiss_calls(&Outcome::Retired);
-        } else if self.role() == Role::Relay {
-            return self.dismiss_calls(&Outcome::Impossible("this node is a relay: ask another".into()));
+        } else if self.role() == Role::Relay && self.calls.has_callers() {
+            self.dismiss_calls(&Outcome::Impossible("this node is a relay: ask another".into()));
         }
         self.give_up_overdue();
         while self.calls.timers.first().is_some_and(|(at, _)| *at <= self.now) {

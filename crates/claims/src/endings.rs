@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A saved ending records what a caller has said. It names one grant with its renewals, and ends no other.
 //! - A disk that has missed a boot of its node carries out none from before: that boot may have confirmed the grant again.
-//! - No boot that has had an ending confirms its grant afterwards, since a backup may bring the ending back. So a relay keeps it too.
+//! - No boot that has had an ending confirms its grant afterwards, since a backup may bring the ending back. So a relay keeps it too, and carries it out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
@@ -90,6 +90,12 @@ impl Claims {
     pub fn answer_when_saved(&mut self, task: &str, call: u64) {
         let jobs = self.calls.jobs.get_mut(task).into_iter().flatten();
         jobs.filter(|job| job.call == Some(call)).for_each(|job| job.needs_majority = false);
+    }
+
+    /// Whether this node is a relay with endings or withdrawals from an earlier role. It proposes those as an observer would.
+    pub(crate) fn is_winding_up(&self) -> bool {
+        let has_work = !self.endings.saved.is_empty() || !self.withdrawals.open.is_empty();
+        has_work && self.role() == Role::Relay && !self.retired.contains(self.config.me) && !self.has_copy()
     }
 
     fn knows_own_grants(&self) -> bool {

@@ -145,8 +145,10 @@ impl Claims {
     pub(crate) fn speak(&mut self, must_speak: bool) {
         let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay);
         let is_due = self.snapshot_at() <= self.now || self.succession.just_entered && self.keeps_tasks();
-        // A relay speaks only to mend a chain or to testify. It has left out much by then, so it starts its own afresh.
-        let is_mute = is_relay && !is_due && !self.peers.has_unsaid_gaps() && !self.witness.has_unsaid();
+        // A relay speaks only to mend a chain, to testify or to wind up. It has left out much by then, so it starts its own afresh.
+        let proposes = self.tasks.has_announcements() || self.is_winding_up() && self.barriers.is_due();
+        let is_mute =
+            is_relay && !is_due && !proposes && !self.peers.has_unsaid_gaps() && !self.witness.has_unsaid();
         let snapshot = !is_mute && (is_relay || self.sent.is_none() || is_due);
         let mut items = Vec::new();
         self.tasks.say_due(&mut items);

@@ -83,6 +83,10 @@ impl Tasks {
         }
     }
 
+    pub fn has_announcements(&self) -> bool {
+        !self.announcements.is_empty()
+    }
+
     pub fn say_due(&mut self, items: &mut Vec<Item>) {
         items.extend(self.announcements.drain(..).map(|(task, fact)| Item::Task(task, fact)));
         for task in take(&mut self.due) {

@@ -10,8 +10,8 @@ use crate::connection::{Connection, Repeat, check_size, receive, repeated};
 use crate::proto::node_client::NodeClient;
 use crate::proto::outcome::Kind;
 use crate::proto::{
-    self, ChangeTeamRequest, ClaimAnyRequest, CloseTasksRequest, Empty, Newcomer, PendingClaim,
-    RetireRequest, RevokeRequest, TaskRequest, Tasks,
+    self, ChangeTeamRequest, ClaimAnyRequest, ClaimWithinRequest, CloseTasksRequest, Empty, Newcomer,
+    PendingClaim, RetireRequest, RevokeRequest, TaskRequest, Tasks,
 };
 use crate::{Client, Error, Result, Task, clock};
 
@@ -185,7 +185,8 @@ impl Client {
     /// A crash of the node is [`Error::OutcomeUnknown`], and withdraws nothing: [`held`](Self::held) lists any grant.
     pub async fn claim_within(&self, task: &str, within: Duration) -> Result<Outcome> {
         let claim = |mut node: Node, called_us| async move {
-            node.claim(TaskRequest { within_us: Some(micros(within)), ..named(task, called_us, false) }).await
+            node.claim_within(ClaimWithinRequest { task: task.into(), called_us, within_us: micros(within) })
+                .await
         };
         self.ask_in_order(Repeat::Never, claim).await?.try_into()
     }
@@ -388,7 +389,7 @@ impl Client {
 type Node = NodeClient<Channel>;
 
 fn named(task: &str, called_us: Option<u64>, no_wait: bool) -> TaskRequest {
-    TaskRequest { task: task.into(), called_us, no_wait, within_us: None }
+    TaskRequest { task: task.into(), called_us, no_wait }
 }
 
 fn micros(duration: Duration) -> u64 {

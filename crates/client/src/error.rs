@@ -57,6 +57,9 @@ impl Error {
     /// The refusal that a status code stands for, as the `.proto` lists them.
     pub(crate) fn refusal(code: Code, message: &str) -> Option<Self> {
         let refusal = match code {
+            Code::Unimplemented if message.is_empty() => {
+                return Some(Self::Invalid("the node lacks this call: it is older than its client".into()));
+            }
             Code::InvalidArgument | Code::Unimplemented => Self::Invalid,
             Code::OutOfRange => Self::TooLarge,
             Code::ResourceExhausted => Self::OverRate,

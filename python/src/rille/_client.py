@@ -264,10 +264,10 @@ class AsyncClient:
         or times out before the answer is on its way. A crash of the node raises `OutcomeUnknown`, and
         withdraws nothing: `held` lists any grant.
         """
-        request = proto.TaskRequest(task=task, within_us=within_us(within))
         if within is not None:
-            return outcome_from(await self._ask("Claim", request, timeout, once=True))
-        claim = partial(self._ask, "Claim", request)
+            request = proto.ClaimWithinRequest(task=task, within_us=within_us(within))
+            return outcome_from(await self._ask("ClaimWithin", request, timeout, once=True))
+        claim = partial(self._ask, "Claim", proto.TaskRequest(task=task))
         # A grant to a retired node counts for nothing.
         answer = repeated(claim, timeout, Retired)
         return outcome_from(await explained(self._connection, "claim", task, answer))
@@ -452,7 +452,7 @@ class AsyncClient:
     async def _ask(
         self,
         method: str,
-        request: proto.TaskRequest | proto.ClaimAnyRequest | proto.RevokeRequest,
+        request: proto.TaskRequest | proto.ClaimWithinRequest | proto.ClaimAnyRequest | proto.RevokeRequest,
         timeout: float | None,
         *,
         once: bool,

@@ -54,6 +54,8 @@ def _raise_if_answered(error: grpc.RpcError) -> str:
     call = cast(grpc.Call, error)
     if call.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
         raise TimeoutError("the node has not answered in time") from None
+    if call.code() == grpc.StatusCode.UNIMPLEMENTED and not call.details():
+        raise Invalid("the node lacks this call: it is older than its client") from None
     if refusal := REFUSALS.get(call.code()):
         raise refusal(call.details()) from None
     return call.details() or call.code().name

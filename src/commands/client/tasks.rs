@@ -135,7 +135,8 @@ impl Printable for Pending<'_> {
     fn json(&self) -> Value {
         let (reason, is_saved) =
             (self.claim.as_ref().map(PendingClaim::cause), self.claim.as_ref().is_some_and(|it| it.is_saved));
-        json!({"subject": self.subject, "outcome": "pending", "reason": reason, "saved": is_saved})
+        let outcome = if self.is_cancelled { "unknown" } else { "pending" };
+        json!({"subject": self.subject, "outcome": outcome, "reason": reason, "saved": is_saved})
     }
 }
 

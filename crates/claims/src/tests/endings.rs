@@ -171,8 +171,17 @@ impl State {
         world.settle_all(false);
         world.demand_forgetting();
         world.verdict.clone()?;
-        // A relay keeps its ending for later.
-        let Some(Outcome::Mine(held)) = &world.answers[ROVER.index()] else { return Ok(()) };
+        let Some(Outcome::Mine(held)) = &world.answers[ROVER.index()] else {
+            // A relay has no list to give.
+            let is_kept = world.answers[RIVAL.index()] == Some(Outcome::Refused { holder: ROVER });
+            let must_end = self.saved.is_some() || !world.oracle.is_entitled(ROVER, "task-17");
+            let is_stuck = is_kept && must_end && !self.has_lost_disk;
+            return if is_stuck {
+                Err("a saved request is lost, or a relay is left with its task".into())
+            } else {
+                Ok(())
+            };
+        };
         if held.len() > 1 {
             return Err("choices have made two grants".into());
         }

@@ -357,3 +357,23 @@ fn a_claim_that_ends_at_its_deadline_or_at_a_stop_is_not_left_held() {
     }
     assert_eq!(answer(&mut team, 0, either), Some(Outcome::NoneFree));
 }
+
+#[test]
+fn a_node_that_has_become_a_relay_withdraws_the_claim_that_it_gave_up() {
+    let mut team = Script::new(4, None);
+    team.run(3);
+    // Its teammates hear the claim and grant it, and it hears nothing.
+    let call =
+        team.nodes[3].claim(team.now, Request::ClaimWithin("pit".into(), std::time::Duration::from_secs(4)));
+    team.cut = vec![(0, 3), (1, 3), (2, 3)];
+    team.run(3);
+    team.in_range[3] = false;
+    let refusal = Some(Outcome::Refused { holder: NodeId(3) });
+    assert_eq!(answer(&mut team, 0, Request::Claim("pit".into())), refusal);
+    assert!(team.notices[3].contains(&Notice::Claim(call.unwrap(), Outcome::GivenUp)));
+    let change = Change { roles: vec![(NodeId(3), rille_types::Role::Relay)], ..Change::default() };
+    assert_eq!(answer(&mut team, 0, Request::Change(change)), Some(Outcome::Done));
+    (team.in_range[3], team.cut) = (true, Vec::new());
+    team.run(20);
+    assert_eq!(answer(&mut team, 0, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 2 }));
+}

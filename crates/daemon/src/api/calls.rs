@@ -194,6 +194,13 @@ impl Calls {
     }
 }
 
+/// A call may have waited for a node that was frozen or down.
+fn time_left(called_us: Option<u64>, within_us: u64) -> Duration {
+    let waited =
+        called_us.map(|called| rille_client::clock::now().saturating_sub(Duration::from_micros(called)));
+    Duration::from_micros(within_us).saturating_sub(waited.unwrap_or_default())
+}
+
 fn outcome_in(answer: Notice) -> Result<Outcome> {
     match answer {
         Notice::Claim(_, Outcome::Retired) => Err(replies::refusal(Refusal::Retired)),
@@ -293,27 +300,34 @@ impl node_server::Node for Calls {
     }
 
     async fn claim(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, within_us, .. } = request.into_inner();
-        let claim = match within_us {
-            Some(within_us) => claims::Request::ClaimWithin(task, Duration::from_micros(within_us)),
-            None => claims::Request::Claim(task),
-        };
-        self.ask_about_task(claim, called_us, false).await
+        let TaskRequest { task, called_us, .. } = request.into_inner();
+        self.ask_about_task(claims::Request::Claim(task), called_us, false).await
+    }
+
+    async fn claim_within(&self, request: Request<proto::ClaimWithinRequest>) -> Reply<proto::Outcome> {
+        let proto::ClaimWithinRequest { task, called_us, within_us } = request.into_inner();
+        self.ask_about_task(
+            claims::Request::ClaimWithin(task, time_left(called_us, within_us)),
+            called_us,
+            false,
+        )
+        .await
     }
 
     async fn claim_any(&self, request: Request<proto::ClaimAnyRequest>) -> Reply<proto::Outcome> {
         let proto::ClaimAnyRequest { tasks, called_us, within_us } = request.into_inner();
-        let claim = claims::Request::ClaimAny(tasks, within_us.map(Duration::from_micros));
+        let claim =
+            claims::Request::ClaimAny(tasks, within_us.map(|within_us| time_left(called_us, within_us)));
         self.ask_about_task(claim, called_us, false).await
     }
 
     async fn release(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, no_wait, .. } = request.into_inner();
+        let TaskRequest { task, called_us, no_wait } = request.into_inner();
         self.ask_about_task(claims::Request::Release(task), called_us, no_wait).await
     }
 
     async fn complete(&self, request: Request<TaskRequest>) -> Reply<proto::Outcome> {
-        let TaskRequest { task, called_us, no_wait, .. } = request.into_inner();
+        let TaskRequest { task, called_us, no_wait } = request.into_inner();
         self.ask_about_task(claims::Request::Complete(task), called_us, no_wait).await
     }
 
