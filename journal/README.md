@@ -42,6 +42,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [endings-and-renewals](endings-and-renewals.md) | How does a release outlast a restart, and what does an identical clone get? | It is saved with its grant. The clone gets a higher fencing number. |
 | [withdrawals-and-choices](withdrawals-and-choices.md) | How is a claim given up, and one of several tasks claimed? | The withdrawal names the ballots of its call. A choice begins with an inventory. |
 | [closing-tasks](closing-tasks.md) | How does a team forget finished tasks? | The roster lists closed prefixes, whose names are never granted again. |
+| [survey-example](survey-example.md) | How should six rovers share a tube? | Each passage is two tasks, and only the landers vote. |
 | [commands-and-their-callers](commands-and-their-callers.md) | How does a caller withdraw a command, even by dying? | It is released only while its caller waits. |
 | [tail-room](tail-room.md) | How is `rsync --inplace` noticed after a power cut, without a second sync? | It frees the room that the tail keeps beyond its end. |
 | [fingerprints](fingerprints.md) | How is a clone told from a restore? | By its hardware and its path. |

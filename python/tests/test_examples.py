@@ -63,3 +63,12 @@ def test_cpp_client(team: list[Node]) -> None:
     run("make", "-j3", "-C", EXAMPLES / "cpp")
     output = run(EXAMPLES / "cpp/build/client", team[0].directory)
     assert output == "replicated\nfinding from lander: 3 bytes\n"
+
+
+def test_six_rovers_survey_each_segment_of_the_tube_once(tmp_path: Path) -> None:
+    picture = tmp_path / "survey.svg"
+    command = [sys.executable, "-B", EXAMPLES / "survey/survey.py", "--rille", BINARY, "--picture", picture]
+    done = subprocess.run(
+        [*map(str, command)], check=True, stdout=subprocess.PIPE, text=True, timeout=15 * LONG
+    )
+    assert "67 of 67 segments" in done.stdout and "0 of them twice" in picture.read_text()
