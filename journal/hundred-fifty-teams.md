@@ -1,0 +1,61 @@
+# 150 teams in time
+
+This follows [node-cost](node-cost.md). The goals were no late record with 150 teams, 0.6 of a node's processor time, 0.5 of the runner's, 13 GB a day to flash,
+and under 10 wake-ups a second for an idle node. **None is shown to be met.**
+
+## What is in the product
+
+| change | by itself |
+| --- | --- |
+| [A lease that lasts for seconds](version-limits.md#limits-that-rise) | In a test, a node that writes and receives values ends 3 to 9 leases in 30 s. It was one a second. |
+| No checkpoints for time-sensitive records, and the first after a rest without a timer | Not timed. Its prototype took 0.95 of a node and 0.91 to 0.95 of the runner. |
+| The runner: a waker for each activity, a handle for each process, `sendmmsg`, and a slower tick | Not timed. Its prototype, which also changed the radio's timing, took 0.96 to 0.98. |
+| No look for bulk while no teammate may lack any | An idle node's main thread wakes 17 times a second, from about 29. One run. |
+
+Of those 17, 14 are teammates' beacons. Under 10 needs slower beacons, or beacons in one round that are read together. Neither was built.
+
+On journalled ext4 on a loop device, the first three took a node from 15.7 and 14.9 GB a day to 10.8 and 10.8 (two teams, 60 s, two seeds). But the host's load was over 90, and only a tenth
+of the bulk was delivered, so a node with its whole load writes more.
+
+## 150 teams
+
+Three runs each of 120 s of `kestrel-short`, alternately on 32 cores, in release builds, with 1.8 million deliveries. Each cell has 0.7.0, and then 8d9d4a4c.
+
+| seed | late | urgent p99, ms | `picture_share` | a node, % of a core | processor time, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 140100 | 68,645; **76,468** | 647; 803 | 0.608; 0.614 | 2.11; 2.12 | 3,292; 3,237 | 23; 53 |
+| 140300 | 86,211; 6,657 | 671; 424 | 0.602; 0.631 | 2.11; 2.03 | 3,313; 3,241 | 42; 21 |
+| 140500 | 38,209; 445 | 565; 304 | 0.597; 0.627 | 2.14; 2.08 | 3,350; 3,293 | 28; 2 |
+
+The first run is worse, with a p999 of 7.2 s against 1.0 s. No run broke another promise than P6. The processor time hardly falls, perhaps since a full host does as much as it can, and more was delivered.
+
+By the host's clock, the first two runs were worst in seconds 19 to 22, just after the last team has started. The third had 111 late in second 20, and 300 in seconds 122 to 124. In those seconds of the first run the host withheld 2.3 to 3.9
+of the 32 cores. In the other two it withheld at most 0.3, and the processors were 86 to 89% busy, so those records are late by the nodes' own demand. Some task waited for the disk all the time.
+No single record was traced, so the shares of the disk and the processors are not known.
+
+## Gathering frames: built, and left out
+
+A rule in the core lets frames wait in the socket for the next wake-up, and at most 50 ms, on a busy broadcast radio of up to 2 Mbps. The simulator plays it. It is off among hidden nodes, and `tube-short` gave the same figures.
+The first form, with the first three changes above, took 0.82 of a node's time and 0.88 to 0.91 of the runner's (two teams, two seeds, dev builds side by side at load 60), and a rover's wake-ups from 120 to 82 a second.
+The later forms gather less, and were timed only on an overloaded host.
+
+| form, in `kestrel-short` | seeds | `picture_share` | urgent p99, ms | claims p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| 1. Senders make all last tries 50 ms earlier | 4 | −0.0047 | +19 | +60, +176 |
+| 2. Only those of large records, and a listener watches after 230 ms of a neighbour's silence | 4 | −0.0031 | +16 | +59, −44 |
+| 3. It also watches for 300 ms after a claim message of its own | 9 | −0.0022 | +14 | +41, +164 |
+| 4. It also takes the unvouched fifth off a frame's wait | 9 | 0.0000 | +14 | +36, +68 |
+
+A claim's p99 is the mean over seeds, with about 15 claims each, so it is rough. That fifth is what the daemon adds to an arrival against slews of the wall clock. It passed for a queue, which cuts frames short.
+
+The fourth form meets the limits in Kestrel, but not elsewhere. On six seeds of 90 s, `picture_share` fell by 0.004 in `lossy` and by 0.003 in `alarms`, and the claims' p99 rose by 234 and 136 ms.
+With the third, one warning in `alarms` (90 s, seed 140003) came after 502 ms. It was not traced. The last call leaves 15 ms, so any try that is gathered then is late, and the silence probably does not catch every such case.
+
+The ride, in which received claims wait for the next pose's commit, was not built. Its prototype cost claims 143 ms, and the limit is 100.
+
+## Next
+
+1. Trace that warning. A listener could watch whenever it has lost two frames of one neighbour within the deadline, silent or not.
+2. Gather only where few frames are lost, which leaves out `lossy`. Then time it with 150 teams.
+3. `scripts/package` with the guided build is written, with training on a fast radio, on unicast and on the simulator too. It has never run to its end, so it is left out. It needs the `llvm-profdata` of the compiler's LLVM.
+4. The second local transport, and a profile at 20 to 100 Mbit/s.
