@@ -66,7 +66,7 @@ Two disks of one origin share an id once in 32,767 pairs, and then pass for an i
 
 Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
-A loose date can contradict the ids, which gives a needless "unknown": `restarts-140003116`. To let the ids win would miss the mark after an unannounced image of the first disk. A record that tells how loose its date is would end that.
+A loose date can contradict the ids, which gives a needless "unknown": `restarts-140003116`. To let the ids win would miss the mark after an unannounced image of the first disk. A record that [tells how loose its date is](bugs/export/loose-date-puts-record-first.md) has ended that.
 One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.
 
 ## An independent check by a model

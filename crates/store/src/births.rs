@@ -68,6 +68,8 @@ pub enum SurvivorAge {
     Born {
         born: i64,
         is_tight: bool,
+        /// The name of the clock that it was written on.
+        clock: u64,
     },
     Unknown,
     Expired,
@@ -260,7 +262,7 @@ impl Store {
                 run: note.run,
                 bytes: note.start..next.map_or(self[note.run].top(), |next| next.start),
                 age: match born.map(|born| date(note, born.min(note.born as i64))) {
-                    Some(Some((born, is_tight))) => SurvivorAge::Born { born, is_tight },
+                    Some(Some((born, is_tight))) => SurvivorAge::Born { born, is_tight, clock: note.clock },
                     Some(None) => SurvivorAge::Unknown,
                     None => SurvivorAge::Expired,
                 },

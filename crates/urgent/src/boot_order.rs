@@ -127,6 +127,12 @@ fn fault_key(store: &Store, kind: TypeId) -> [u8; 3] {
     [high, low, LAST_BEFORE_FAULT]
 }
 
+/// The boots that had written a type by the disk's last noticed fault.
+pub(super) fn boots_before_fault(store: &Store, kind: TypeId) -> BTreeSet<BootId> {
+    let last: Option<BootId> = store.load(Section::UrgentBoots, &fault_key(store, kind)).flatten();
+    last.iter().flat_map(|last| own_boots(store, kind).skip_while(move |boot| boot != last)).collect()
+}
+
 fn has_written(store: &Store, kind: TypeId, boot: BootId) -> bool {
     own_boots(store, kind).any(|own| own == boot)
 }

@@ -15,10 +15,10 @@ use super::{DiskId, EarlierBoots, MOST_BOOTS, coding};
 
 /// Added to twice the length of an `all` record's key, if the boots that it names follow.
 const HAS_BOOTS: u64 = 512;
-/// The same for a `latest` value, if its [`Timing`] follows.
-const HAS_TIMING: u64 = HAS_BOOTS;
 /// Added too for an `all` record, if the id of its disk follows.
 const HAS_DISK: u64 = 1024;
+/// Added too for a survivor, if its [`Timing`] follows.
+const HAS_TIMING: u64 = 2048;
 /// Added to the count of those boots, for each kind of [`UnsentPast`].
 const AFTER_LOST: u8 = 0x40;
 const AFTER_UNDATED: u8 = 0x80;
@@ -55,7 +55,7 @@ pub(super) struct Whole {
     pub is_doubted: bool,
     /// Whether its version may be ahead of its origin's clock.
     pub is_ahead: bool,
-    /// Of a `latest` survivor.
+    /// Of a survivor that is a value, or has a loose date.
     pub timing: Option<Timing>,
 }
 
@@ -73,12 +73,12 @@ impl Coder {
         def: &TypeDef,
         record: &Record,
         past: Past,
-        (age, timing): (Duration, Timing),
+        (age, timing): (Duration, Option<Timing>),
         is_doubted: bool,
     ) -> Self {
         let mut head = [&[0][..], &record.id.boot.0].concat();
         head.put_varint(age.as_millis() as u64 * 2 + u64::from(is_doubted));
-        Self::behind(head, def, record, past, true, Some(timing).filter(|_| def.policy == Policy::Latest))
+        Self::behind(head, def, record, past, true, timing)
     }
 
     fn behind(
@@ -100,7 +100,10 @@ impl Coder {
         plain.put_varint(millis * 2 + u64::from(counter > 0));
         // A byte of its own would shift the payload against the base of its delta.
         let has_disk = def.policy == Policy::All && disk != DiskId::FIRST;
-        let length = record.key.len() as u64 * 2 + u64::from(is_ahead) + u64::from(has_disk) * HAS_DISK;
+        let length = record.key.len() as u64 * 2
+            + u64::from(is_ahead)
+            + u64::from(has_disk) * HAS_DISK
+            + u64::from(timing.is_some()) * HAS_TIMING;
         if def.policy == Policy::All
             && (unsent.is_some() || earlier.is_none_or(|earlier| !earlier.is_empty()))
         {
@@ -119,11 +122,11 @@ impl Coder {
                 plain.extend(boot.0);
                 plain.put_varint(*last);
             }
-        } else if let Some(Timing { slack, is_on_wall }) = timing {
-            plain.put_varint(length + HAS_TIMING);
-            plain.put_varint(slack.as_millis() as u64 * 2 + u64::from(is_on_wall));
         } else {
             plain.put_varint(length);
+        }
+        if let Some(Timing { slack, is_on_wall }) = timing {
+            plain.put_varint(slack.as_millis() as u64 * 2 + u64::from(is_on_wall));
         }
         if has_disk {
             plain.extend(disk.0.to_le_bytes());
@@ -164,13 +167,9 @@ impl Whole {
             let (rest, counter) = input.0.split_last_chunk()?;
             (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
         }
-        let (seq, length) = (seq.unwrap_or(version), word & !(HAS_BOOTS | HAS_DISK));
+        let (seq, length) = (seq.unwrap_or(version), word & !(HAS_BOOTS | HAS_DISK | HAS_TIMING));
         let (mut earlier, mut unsent) = ((!is_latest).then(EarlierBoots::default), None);
-        let mut timing = (is_latest && is_survivor).then_some(Timing::UNKNOWN);
-        if is_latest && word & HAS_TIMING != 0 {
-            let word = input.varint()?;
-            timing = Some(Timing { slack: Duration::from_millis(word / 2), is_on_wall: word % 2 == 1 });
-        } else if word & HAS_BOOTS != 0 {
+        if word & HAS_BOOTS != 0 {
             let byte = input.byte()?;
             let count = Some(byte % AFTER_LOST).filter(|count| usize::from(*count) <= MOST_BOOTS)?;
             unsent = match byte - count {
@@ -180,6 +179,11 @@ impl Whole {
             };
             let boots = (0..count).map(|_| input.boot().zip(input.varint())).collect::<Option<_>>()?;
             earlier = (byte > 0).then_some(boots);
+        }
+        let mut timing = (is_latest && is_survivor).then_some(Timing::UNKNOWN);
+        if word & HAS_TIMING != 0 {
+            let word = input.varint()?;
+            timing = Some(Timing { slack: Duration::from_millis(word / 2), is_on_wall: word % 2 == 1 });
         }
         let disk = match word & HAS_DISK {
             0 => DiskId::FIRST,

@@ -350,6 +350,18 @@ impl Dating {
         self.dates.get(&number).map(|date| (date.earliest(time, suspends), date.is_tight))
     }
 
+    /// By how much the loose date of an earlier clock can be too early. Each had ended before the next began.
+    pub(super) fn slack(&self, name: u64) -> Duration {
+        let (mut next_began, mut slack) = (0, 0);
+        for (number, date) in self.dates.range(self.number(name).unwrap_or(u32::MAX)..).rev() {
+            let clock = &self.clocks[number];
+            let earliest = |time| date.earliest(time, [clock.suspends, self.suspends]);
+            slack = if date.is_tight { 0 } else { (next_began - earliest(clock.ended)).max(0) };
+            next_began = earliest(clock.began) + slack;
+        }
+        Duration::from_micros(slack as u64)
+    }
+
     /// The time from the last boot's last commit to `born`, less what a tight date can be off by. Zero while that is unknown.
     pub(super) fn downtime(&self, born: Time) -> Duration {
         let stop = self.last_stop.and_then(|(name, time)| self.earliest(name, time));

@@ -27,7 +27,7 @@ pub struct DiskId(pub(super) u16);
 pub struct DiskPlace((u16, bool), Time);
 
 impl Post {
-    /// Its disk's id goes before its age, since a loose date makes a record seem older than it is.
+    /// Its disk's id goes before its age, since a backup's record with a loose date may seem older than it is.
     pub fn place(&self) -> DiskPlace {
         DiskPlace(self.disk.stage(), self.likely_expiry)
     }

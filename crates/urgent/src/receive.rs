@@ -125,21 +125,22 @@ impl Urgent {
         if self.feeds[index].is_latest {
             return self.accept_value(now, store, (index, first), whole, word);
         }
-        let Whole { record, earlier, disk, is_ahead, .. } = whole;
-        store.clock.hear(record.id.kind, "", Stamp { version: record.version, is_ahead });
+        let Whole { record, earlier, is_ahead, .. } = &whole;
+        store.clock.hear(record.id.kind, "", Stamp { version: record.version, is_ahead: *is_ahead });
         self.feeds[index].waiting.insert(first, (record.id, earlier.clone()));
         self.post_in_order(now, index);
         if self.feeds[index].waiting.contains_key(&first) && earlier.is_some() {
-            let mut post = self.dated((index, first), Post::in_stream(record, earlier, disk));
+            let mut post = self.dated((index, first), whole);
             post.is_early = true;
             self.post(now, post);
         }
     }
 
-    /// Gives a post the date of the record that starts with part `first` of a feed.
-    fn dated(&self, (index, first): (usize, u64), mut post: Post) -> Post {
+    /// The post of the stream's record that starts with part `first` of a feed.
+    fn dated(&self, (index, first): (usize, u64), whole: Whole) -> Post {
         let head = &self.feeds[index].parts[self.feeds[index].position(first)];
-        post.likely_expiry = head.expires + head.doubt;
+        let mut post = Post::in_stream(whole.record, whole.earlier, whole.disk);
+        post.likely_expiry = head.expires + head.doubt + whole.timing.map_or(Duration::ZERO, |it| it.slack);
         post
     }
 
@@ -300,8 +301,8 @@ impl Urgent {
                 && let Some(first) =
                     self.feeds[feed].next_in_order(now, |id| self.board.streams.has_reached(id))
             {
-                if let Some(Whole { record, earlier, disk, .. }) = assemble(&self.feeds[feed], first) {
-                    self.post(now, self.dated((feed, first), Post::in_stream(record, earlier, disk)));
+                if let Some(whole) = assemble(&self.feeds[feed], first) {
+                    self.post(now, self.dated((feed, first), whole));
                 }
             }
         }

@@ -6,7 +6,7 @@
 //!
 //! Values from a disk that may be a backup are sent like the others, and [shown here later](super::doubts).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rille_link::clock::SUSPEND_ERROR;
@@ -17,6 +17,7 @@ use rille_types::{BootId, DEADLINE, FIRST_VERSION, Policy, Time, TypeId};
 use rille_wire::Record;
 use rille_wire::intervals::ms;
 
+use super::boot_order::boots_before_fault;
 use super::feed::{Feed, Held};
 use super::survivors::MARGIN_DIVISOR;
 use super::thinning::Outgoing;
@@ -49,9 +50,11 @@ struct Revival {
     reader: Reader,
     /// The version that was read last of each key of a `latest` type.
     newest: BTreeMap<String, u64>,
-    /// The survivors that are dated, each with its birth and whether that date is tight, and whether the feed lacks any.
-    living: VecDeque<(Record, i64, bool)>,
+    /// The survivors that are dated, each with its birth and that one's slack if it is loose, and whether the feed lacks any.
+    living: VecDeque<(Record, i64, Option<Duration>)>,
     has_new: bool,
+    /// Other disks may have come between these boots and the later ones, so those do not bound their dates.
+    before_fault: BTreeSet<BootId>,
     /// This boot's records of a stream, each with the time at which it was published: those from the feed, and later ones.
     taken_back: VecDeque<(Time, Outgoing)>,
     put_off: VecDeque<(Time, Outgoing)>,
@@ -105,7 +108,8 @@ impl Urgent {
         let unread = store.find_survivors(now, kind, |clock, time| self.dating.earliest(clock, time));
         if !unread.is_empty() {
             self.level.forget_questions();
-            self.revivals.types.insert(kind, Revival { unread, ..Revival::default() });
+            let before_fault = boots_before_fault(store, kind);
+            self.revivals.types.insert(kind, Revival { unread, before_fault, ..Revival::default() });
         }
     }
 
@@ -240,7 +244,7 @@ impl Urgent {
             }
             Policy::All => {}
         }
-        if let SurvivorAge::Born { born, is_tight } = age
+        if let SurvivorAge::Born { born, is_tight, clock } = age
             && self.expires(kind, born) > now
         {
             record.expires = Some(self.expires(kind, born));
@@ -248,7 +252,7 @@ impl Urgent {
                 self.boots.adopt(now, record.id, self.limits(kind).expiry);
             }
             revival.has_new |= self.is_unsent(revival, &record);
-            revival.living.push_back((record, born, is_tight));
+            revival.living.push_back((record, born, (!is_tight).then(|| self.dating.slack(clock))));
         } else if self.schema[kind].policy == Policy::All && age != SurvivorAge::Expired {
             self.undated_records.note_own(&record);
         }
@@ -262,7 +266,7 @@ impl Urgent {
     }
 
     fn publish_survivor(&mut self, now: Time, store: &Store, revival: &mut Revival) -> Option<usize> {
-        let (mut record, born, is_tight) = revival.living.pop_front()?;
+        let (mut record, born, loose_by) = revival.living.pop_front()?;
         let born = born - revival.aged.as_micros() as i64;
         record.expires = Some(self.expires(record.id.kind, born));
         let (def, bytes) = (&self.schema[record.id.kind], record.payload.len());
@@ -281,18 +285,25 @@ impl Urgent {
         let age = Duration::from_micros((self.born.0 as i64 - born).max(0) as u64);
         let margin = self.limits(record.id.kind).expiry / MARGIN_DIVISOR + DEADLINE + revival.aged;
         let timing = Timing {
-            slack: if is_tight { age.min(margin) } else { age },
+            slack: if loose_by.is_none() { age.min(margin) } else { age },
             is_on_wall: store.clock.was_on_wall(record.version, self.has_floors(record.id.kind)),
+        };
+        // A stream's record would seem older than those of a lost disk that it follows.
+        let loose_by = loose_by.filter(|_| !revival.before_fault.contains(&record.id.boot));
+        let said = match def.policy {
+            Policy::Latest => Some(timing),
+            _ => loose_by.map(|slack| Timing { slack: slack.min(age), ..timing }),
         };
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
             let past = self.past_of(&record, earlier.as_ref());
-            let coder = Coder::of_survivor(def, &record, past, (age, timing), self.doubts.covers(record.id));
+            let coder = Coder::of_survivor(def, &record, past, (age, said), self.doubts.covers(record.id));
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.
             self.add_to_feed(now - DEADLINE, Outgoing { record: record.clone(), coder, born, since });
         }
         if !self.doubts.hides(record.id) {
             let mut post = Post::in_stream(record, earlier, self.boots.disk);
+            post.likely_expiry += loose_by.unwrap_or_default().min(age);
             post.written = Written::of_survivor(post.record.version, (born, now), timing);
             self.post(now, post);
         }

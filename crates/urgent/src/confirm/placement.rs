@@ -130,7 +130,7 @@ impl Urgent {
             &self.schema[kind],
             &whole.record,
             (None, None, DiskId::FIRST),
-            (Duration::ZERO, timing),
+            (Duration::ZERO, Some(timing)),
             whole.is_doubted,
         )
         .plain;

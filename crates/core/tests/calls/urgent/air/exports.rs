@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use rille_core::Node;
+use rille_core::{Node, Order, Start, Token};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -79,8 +79,7 @@ fn what_a_backup_lacks_comes_between_its_records_and_later_ones() {
         team.run(before + 3);
         confirm(&mut team, kind, "", b"lost");
         team.wall_ms -= 60_000;
-        Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
-        team.replace_disk(0, backup);
+        restore(&mut team, &backup);
         team.run(after + 5);
         team.restart(0);
         confirm(&mut team, kind, "", b"new");
@@ -90,29 +89,77 @@ fn what_a_backup_lacks_comes_between_its_records_and_later_ones() {
     }
 }
 
-/// The restored disk writes alone and loses power, so that record is dated by the end of the backup's clock.
+fn restore(team: &mut Script, backup: &SimDisk) {
+    let disk = backup.snapshot();
+    Node::mark_restored(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    team.replace_disk(0, disk);
+}
+
+fn assert_order(team: &mut Script, kind: TypeId, expected: &[Option<Vec<u8>>], case: &str) {
+    for node in 0..team.nodes.len() {
+        let replay = Vec::from_iter(team.history(node, kind).into_iter().filter(Option::is_some));
+        assert_eq!(replay, expected, "{case}: the replay of node {node}");
+        assert_eq!(team.export(node, kind), expected, "{case}: the export of node {node}");
+    }
+}
+
+/// The restored disk writes alone and loses power, so those records are dated by the end of the backup's clock.
 #[test]
 fn a_loose_date_puts_no_record_before_a_lost_one() {
+    for (wipes, lone_boots) in [(1, 1), (1, 3), (2, 2), (0, 1), (0, 3)] {
+        let (mut team, kind) = team(2, true, Policy::All, 600);
+        for seed in 0..wipes {
+            team.replace_disk(0, SimDisk::new(seed));
+            team.run(6);
+        }
+        confirm(&mut team, kind, "", b"saved");
+        team.run(10);
+        team.write(0, LATEST, "", b"");
+        let backup = team.disks[0].snapshot();
+        team.restart(0);
+        team.run(30);
+        confirm(&mut team, kind, "", b"lost");
+        let (live, _) = team.subscribe(1, kind, Start::Token(Token::default()));
+        team.drain(1, live);
+        team.group(&[]);
+        restore(&mut team, &backup);
+        let mut expected = records(["saved", "lost"]);
+        for boot in 0..lone_boots {
+            team.write(0, kind, "", &[boot]);
+            expected.push(Some(vec![boot]));
+            team.run(1);
+            team.restart(0);
+        }
+        meet(&mut team, &[0, 1]);
+        let case = format!("{wipes} wipes, {lone_boots} lone boots");
+        assert_order(&mut team, kind, &expected, &case);
+        let orders = team.drain(1, live).into_iter().filter(|it| it.record.is_some()).map(|it| it.order);
+        assert_eq!(Vec::from_iter(orders), vec![Order::Next; lone_boots.into()], "{case}");
+        team.restart(1);
+        meet(&mut team, &[0, 1]);
+        assert_order(&mut team, kind, &expected, &format!("{case}, and a restart"));
+    }
+}
+
+/// The backup itself has a record with a loose date, and another disk has come between it and the restore.
+#[test]
+fn a_loose_date_puts_no_record_of_a_backup_after_a_later_disks() {
     let (mut team, kind) = team(2, true, Policy::All, 600);
-    confirm(&mut team, kind, "", b"saved");
     team.run(10);
     team.write(0, LATEST, "", b"");
-    let backup = team.disks[0].snapshot();
-    team.restart(0);
-    team.run(30);
-    confirm(&mut team, kind, "", b"lost");
     team.group(&[]);
-    Node::mark_restored(&team.team, NodeId(0), Arc::new(backup.clone())).unwrap();
-    team.replace_disk(0, backup);
-    team.write(0, kind, "", b"new");
-    team.run(1);
     team.restart(0);
+    team.write(0, kind, "", b"saved");
+    let backup = team.disks[0].snapshot();
+    team.run(20);
+    team.replace_disk(0, SimDisk::new(9));
     meet(&mut team, &[0, 1]);
-    for node in 0..2 {
-        let replay = Vec::from_iter(team.history(node, kind).into_iter().filter(Option::is_some));
-        assert_eq!(replay, records(["saved", "lost", "new"]), "{node}");
-        assert_eq!(team.export(node, kind), replay, "{node}");
-    }
+    confirm(&mut team, kind, "", b"lost");
+    team.run(10);
+    restore(&mut team, &backup);
+    meet(&mut team, &[0, 1]);
+    confirm(&mut team, kind, "", b"new");
+    assert_order(&mut team, kind, &records(["saved", "lost", "new"]), "a wipe between");
 }
 
 /// Each lost disk's records reach only some teammates at first. The origin's clock goes back and forth.
