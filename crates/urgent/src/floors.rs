@@ -173,6 +173,7 @@ impl Urgent {
 
     pub(super) fn load_floors(&mut self, now: Time, clock: Option<u64>, store: &mut Store) {
         self.flags.clock = clock;
+        self.bound_expired(now, store);
         let (mut undated, mut lent) = (Vec::new(), Vec::new());
         for (entry, _) in store.section(Section::UrgentFloors) {
             if let [high, low, origin, key @ ..] = entry
@@ -295,6 +296,18 @@ impl Urgent {
         let floors = floors.map(|((kind, key, origin), version)| (kind, key.to_owned(), origin, version));
         for (kind, key, origin, version) in floors.collect::<Vec<_>>() {
             self.save_floor(now, store, (kind, &key, origin), version);
+        }
+    }
+
+    /// Keeps what an earlier downtime has ended below the deadlines of this boot's floors, though the expiry may be lower now.
+    fn bound_expired(&mut self, now: Time, store: &mut Store) {
+        let start = self.boots.deadline(now, Duration::ZERO);
+        for kind in self.schema.urgent_latest() {
+            let most = (start + self.limits(kind).expiry * 2 + ROUNDING).as_secs();
+            let key = expired_key(store, kind);
+            if store.load(Section::UrgentBoots, &key) > Some(most) {
+                store.save(Section::UrgentBoots, &key, &most);
+            }
         }
     }
 
