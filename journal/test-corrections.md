@@ -844,6 +844,9 @@ The scenario `version-falls-after-many-lost-disks` is back unchanged, but as an 
 ## A directory that is handed out twice
 
 `a_directory_that_is_handed_out_twice_…` demanded fencing number 2, and now 3. By reading, a claim that a reboot cut off may have had 2, and the operator's word no longer forgets that.
+A model that had not written it found that **as strict**, and ran variants. Without the calls before the word the number is 2, and later restarts change neither. A round that such a call has left open counts as a grant of the next number.
+Nobody had 2 in this history, but numbers need only rise.
+
 A model that had written none of this found the rule on leads **stricter**. It [confirmed that case as an assumption](impossible.md#a-version-that-falls-after-several-lost-disks), and taught it to the checker.
 **That needs a second reader.** A subscriber's version may fall only for a later disk's truly later value, after an expired one, outside the conditions. `a_version_may_fall_only_for_…` objects to its neighbours.
 

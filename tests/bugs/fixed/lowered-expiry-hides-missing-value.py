@@ -7,6 +7,7 @@ Expected: it gives no value, and is not in step. --control: the observer has not
 import time
 
 import rille
+
 from claims_lab import CONTROL, Radio, need, team, until
 from lab import verdict
 
