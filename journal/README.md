@@ -58,6 +58,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [unicast-probes](unicast-probes.md) | The same, without broadcast. | Receipts and tries. |
 | [coding](coding.md) | What does a frame carry? | The XOR of what different listeners lack. |
 | [link-quality](link-quality.md), [map-levels](map-levels.md), [hot-values](hot-values.md), [other-workloads](other-workloads.md) | Which bytes go first, and for whom? | Weights by type, link and place. |
+| [long-rounds](long-rounds.md) | What do small frames cost a team of 10 to 20? | Most of the air. Longer rounds save it, but make records late, and are not merged. |
 | [summaries](summaries.md) | What does control traffic cost a large team? | |
 | [recipients](recipients.md) | What do nodes do with a type that is not for them? | They carry `all` records, and keep `latest` values. |
 | [urgent](urgent.md), [urgent-tries](urgent-tries.md), [late-records](late-records.md), [late-records-in-0.5](late-records-in-0.5.md) | How do records arrive within 500 ms? | As many tries as the measured loss needs, mostly in frames that leave anyway. |

@@ -1,0 +1,73 @@
+# Long rounds for teams of 10 to 20
+
+**Not merged.** `patches/long-rounds.patch` gives `platoon` four times the bulk, but makes records late elsewhere. It has its tests and its pages of the manual.
+The scenarios that it fails are in `patches/long-rounds/`. Figures are picture / delivered in percent, from `rille sim`. One seed moves them by about two points.
+
+## The bottlenecks
+
+- **On a serial radio,** guards leave a quarter of the air idle, and the headers and feedback of small frames take half.
+- **With carrier sense,** bulk makes way too often. At a loss that persists 30% of the time, any pose that is unacknowledged after 250 ms pauses it, and with five neighbours that is common.
+  Without that pause alone, seed 1 went from 52 / 20 to 56 / 29, with one late pose.
+- **When links return,** each node knows few bids and has a frame of its ration saved up. All send at once, and the queue reaches 240 ms before anybody hears of it.
+
+## What the patch does
+
+1. The round grows until a home slot for each node takes 30% of it: up to 150 ms, or 210 ms on a slow serial radio. Such a round is *long*.
+2. In a long round a serial radio has no guards, and entries of the table are told once.
+3. A lone record stops bulk only after two misses. With two helpers, its tries come in the last 150 ms.
+4. Helpers join sooner, and a greeting that a record waits for leaves outside the slots.
+5. When links return, the nodes begin their bulk in turn, and more slowly.
+
+The first rule still goes by the team file, and the guards of 9 to 13 nodes at 1 Mbps still go by the team's size.
+
+| scenario | before | late | after | late |
+| --- | --- | --- | --- | --- |
+| `platoon`: seeds 1 to 6 before, 140001 to 140003 after | 41.7 / 7.3 | 0 | 57.7 / 29.8 | 0 |
+| Its thin ring, on the same seeds | 32.9 / 10.2 | 2 in six seeds | 36.4 / 13.9 | **5 in three** |
+| `platoon` with carrier sense, seed 1, nearly the last build | 52.1 / 20.5 | 0 | 65.0 / 49.3 | 0 |
+| `all-each-16`, seed 1, before helpers joined sooner | 60.4 / 37.0 | 0 | 61.6 / 40.4 | 2 |
+| `hops-total-32`, 30 s of seed 1, the same build | 63.3 / 73.5 | 0 | 63.4 / **66.2** | 0 |
+| `large-team-meets`, seeds 1 to 3 | | 65 | | **6,206** |
+
+`kestrel-short` and `n4` had the same figures as before on seed 11. With helpers joining sooner, `all-each-16` had no late record on seeds 1 to 4, and 57.2 / 34.2, which is hardly a gain.
+Connected claims in `platoon` take 4.1 s at p95, against 6.9. The goal is 3. The swarm was not played to its end.
+
+## Each change, on seed 1
+
+| change | result |
+| --- | --- |
+| A round of 190 ms alone, with carrier sense | 52 / 20 to 58 / 29 |
+| Then no pause for a lone pose | 62 / 42, 2 late |
+| Or then fewer tries | 61 / 35, 1 late |
+| Both, with other small changes | 68 / 58. With poses at 5 Hz such a round had 30 late records in a minute, and one of 150 ms had none in 30 s |
+| Serial, all changes, `round` of 0.16, 0.19 and 0.23 | 59 / 30, 61 / 33 and 62 / 34, with the unsound short headers below |
+| No table, or fuller home frames | 8 and 4 points less delivered |
+| Bulk begins in turn, on a ring whose links fail every 4 s | Tenths of a second with over 150 ms of queue: 19 to between 3 and 8. Before the patch, 8 |
+| The same as a debt of the pacer | Still 19, because the ration passes that by |
+| A cap on bulk by the share of known bids | No gain |
+| Short headers once all that are heard have been met | **Unsound.** A stranger cannot read them, so first meetings took over a second |
+
+## Why it is not merged
+
+A second model drew 40 teams of 9 to 20 nodes, and played one seed of each. Twelve had more late records, and one had fewer.
+
+| scenario | late, before and after | cause |
+| --- | --- | --- |
+| `slow-line` | 0, 85 | Mostly the dropped guards: 3 with them. They probably ration reports and relayed parts on a channel that has no air to spare |
+| `two-groups` | 381, 1,069 | The same: 546 with guards |
+| `split-and-join` | 1, 109 | Not proved. Its frames collide, yet 85% left unguarded, against 43%. The radio seems to be taken for serial |
+| `large-team-meets` | 65, 6,206 | Hasty greetings and the long round. Without the first, 339 and 790 on two seeds |
+
+So `few_poses_are_late_when_32_writers_start_together` fails with the patch. `teammates_that_leave_together_do_not_slow_the_retries_on_a_lossy_link` failed too, just at its limit.
+It has no broadcast, and was not run without the patch. The patch's own two tests have not been seen to pass in their last form.
+
+## Next steps
+
+My wrong guess was that the team file can say when a long round is safe. It is safe where poses are sparse, the team has met, and there is air to spare. Nodes must measure those.
+
+1. Try the third rule by itself, in the present round. It needs no agreement, and gave the most with carrier sense.
+2. Try the fifth by itself too. The ring's late records that were traced came from such jams, or at the start.
+3. Drop guards only while bulk has a real share of the air, and find out why `split-and-join` loses them.
+4. Start every team in the short round, and lengthen it by a word in the clock, which any meeting or busy key ends.
+
+The rows of the known issues on long lines, slow claims and crowds that meet are untouched.
