@@ -22,15 +22,15 @@ The first rule still goes by the team file, and the guards of 9 to 13 nodes at 1
 
 | scenario | before | late | after | late |
 | --- | --- | --- | --- | --- |
-| `platoon`: seeds 1 to 6 before, 140001 to 140003 after | 41.7 / 7.3 | 0 | 57.7 / 29.8 | 0 |
-| Its thin ring, on the same seeds | 32.9 / 10.2 | 2 in six seeds | 36.4 / 13.9 | **5 in three** |
+| `platoon`, seeds 140001 to 140003 | 39.5 / 7.8 | 0 | 57.7 / 29.8 | 0 |
+| Its thin ring, on the same seeds | 32.3 / 10.3 | 10 | 36.4 / 13.9 | 5 |
 | `platoon` with carrier sense, seed 1, nearly the last build | 52.1 / 20.5 | 0 | 65.0 / 49.3 | 0 |
 | `all-each-16`, seed 1, before helpers joined sooner | 60.4 / 37.0 | 0 | 61.6 / 40.4 | 2 |
 | `hops-total-32`, 30 s of seed 1, the same build | 63.3 / 73.5 | 0 | 63.4 / **66.2** | 0 |
 | `large-team-meets`, seeds 1 to 3 | | 65 | | **6,206** |
 
 `kestrel-short` and `n4` had the same figures as before on seed 11. With helpers joining sooner, `all-each-16` had no late record on seeds 1 to 4, and 57.2 / 34.2, which is hardly a gain.
-Connected claims in `platoon` take 4.1 s at p95, against 6.9. The goal is 3. The swarm was not played to its end.
+Connected claims in `platoon` take 4.1 s at p95, against 5.5. The goal is 3. Before the patch the ring had only 2 late records on seeds 1 to 6, so three seeds settle nothing there. The swarm was not played to its end.
 
 ## Each change, on seed 1
 
