@@ -62,9 +62,43 @@ An image that is put back unannounced has its disk's id. A mark between the reco
 A model that had not written the two bytes has read them. They are warranted, since no older field survives a lagging clock. The flag cannot meet a key's length, and a first disk pays nothing.
 Two disks of one origin share an id once in 32,767 pairs, and then pass for an image.
 
+## No mark only on proof
+
+**This is not in the product.** It is [a patch](patches/late-marks.patch), which mends `third-fault-hides-late-mark` and leaves the lagging image open. It has had no independent test, and no run of the linter or of the whole suite.
+The script and three new tests pass, and none of those three has been run without the fix. No promise but P6 broke in 250 `disks`, 250 `restarts` and 100 `living` seeds. The two late ones are late without the patch too.
+A last change, which takes a backup's parent boot for earlier, has had 100 further `disks` seeds. The stricter checker has not been tried on the old rule.
+
+Each rule that guessed the order had left a narrower case. Ranks were sure for one fault, or two that were noticed. Now they only order the reading.
+A bulk record of another branch goes without `is_late` only if its boot, or an ancestor, was running when the passed boot was known. The reader sees that for itself if it meets the origin.
+Otherwise the origin says so, in a *succession* that names both boots. It also names a boot that only a token has, when it hears the query. That replaced five guesses in `breaks.rs`.
+
+A succession is a new table tag, and a second form of the rank's item. A rank could not be mended, since it is one number for any set of disks. Teams without a lost branch send none. It has had no independent reader yet.
+
+A time-sensitive record no longer passes for the later one by its disk's id alone, since an image of the first disk can come after the second. It needs an age.
+The first build demanded that of every id, and 3 of 100 `restarts` seeds had marks without a fault. A gap's mark names no disk, and a new log that writes before it meets anybody has an id. There versions stand in, as on one disk.
+
+| the price | why |
+| --- | --- |
+| After one noticed fault, what a new disk wrote before it restarted, and before it had heard of the passed boot, is "unknown" for good. So are records that outrun their succession. | The passed boot may be an unannounced image that ran after them. |
+| Branches that 0.7.0 wrote are "unknown" up to the origin's next write. | Their ranks name nothing. |
+| By reading: a token's boot that no disk knows leaves a distant reader in doubt for good, if the origin missed the query or lost its disk again before it wrote. | An answered query is not asked again. |
+
+The checker now demands the mark after any number of faults. It accepts both flags after any fault or false alarm, so only `calls/breaks.rs` demands that the doubt ends.
+
+### Not built: the lagging image
+
+For time-sensitive marks of the same disk id, versions still stand in for proof. An old image with its old clock looks just like a token that has been away for as long. Only the chain of boots between the two tells them apart. Nothing below was measured.
+
+| option | why not |
+| --- | --- |
+| "Unknown" unless the record names the marked boot, or its parent is that | A team without faults gets marks whenever a reader misses two boots that wrote. |
+| Each record names the last few boots | The same beyond those few. To trust versions there leaves the usual case, an old image. |
+| A digest of the chain in each record | Testing one of n ancestors takes a few bits for each, so no bounded field does it. |
+| Each node learns each origin's chain, as for runs | It would do. It is a new exchange, and a relay must have the chain before it passes a record on, or a reader must wait for it. That is the next step. |
+
 ## What is left
 
-Ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
+Without the patch, ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
 A loose date can contradict the ids, which gives a needless "unknown": `restarts-140003116`. To let the ids win would miss the mark after an unannounced image of the first disk. A record that [tells how loose its date is](bugs/export/loose-date-puts-record-first.md) has ended that.
 One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.
