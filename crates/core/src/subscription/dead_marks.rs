@@ -20,21 +20,21 @@ const REMEMBERED_PLACES: usize = 1 << 14;
 
 pub struct DeadMarks {
     schema: Arc<Schema>,
-    places: Sightings,
+    places: FirstSeen,
     /// A value has its key's hash for a boot, and its version for a sequence.
-    values: Sightings,
+    values: FirstSeen,
     /// The last [early](rille_urgent::Post::is_early) record of each stream that a subscriber has been given.
     pub(super) given_early: BTreeMap<(TypeId, NodeId), RecordId>,
 }
 
 /// When each place was first seen. Once `recent` is full it replaces `older`.
 #[derive(Default)]
-struct Sightings {
+struct FirstSeen {
     recent: BTreeMap<RecordId, Time>,
     older: BTreeMap<RecordId, Time>,
 }
 
-impl Sightings {
+impl FirstSeen {
     fn first_seen(&mut self, now: Time, place: RecordId) -> Time {
         if self.recent.len() >= REMEMBERED_PLACES {
             self.older = std::mem::take(&mut self.recent);
@@ -51,8 +51,8 @@ impl DeadMarks {
     pub fn new(schema: Arc<Schema>) -> Self {
         Self {
             schema,
-            places: Sightings::default(),
-            values: Sightings::default(),
+            places: FirstSeen::default(),
+            values: FirstSeen::default(),
             given_early: BTreeMap::new(),
         }
     }

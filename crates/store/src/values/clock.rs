@@ -34,18 +34,18 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
 /// A version that is no further ahead of the wall clock stands for its time. That covers the lead of a restarted process, and of the largest batch.
 pub const TOLERANCE: Duration = Duration::from_millis(40);
 
-type SavedClock = (u64, Option<u64>, Option<u64>, Option<Sighting>, [u64; 2]);
+type SavedClock = (u64, Option<u64>, Option<u64>, Option<ClockSample>, [u64; 2]);
 
 /// The reading at some time, with the kernel's clock and the wall clock then.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Sighting {
+pub struct ClockSample {
     reading: u64,
     clock: Option<u64>,
     micros: u64,
     wall: u64,
 }
 
-impl Sighting {
+impl ClockSample {
     /// Whether the reading is further ahead of the wall clock than a restart can put it.
     fn is_far_ahead(self) -> bool {
         Version::from(self.reading).time() > Version::from(self.wall).time() + 2 * HEADROOM
@@ -86,7 +86,7 @@ pub struct VersionClock {
     off_wall_tops: [u64; 2],
     leads: BTreeMap<TypeId, Leads>,
     /// When it last [ran on](Self::run_on), in this boot or an earlier one.
-    last: Sighting,
+    last: ClockSample,
     /// This boot's kernel clock, and whether that is the last sighting's.
     kernel: Option<u64>,
     is_same_clock: bool,
@@ -258,13 +258,13 @@ impl VersionClock {
 
     /// If it was far ahead at the last call, moves it on by half of the time since. That never takes it past a clock that it follows.
     pub(super) fn run_on(&mut self, now: Time, wall: u64) {
-        let present = Sighting { reading: 0, clock: self.kernel, micros: now.0, wall };
+        let present = ClockSample { reading: 0, clock: self.kernel, micros: now.0, wall };
         if self.last.is_far_ahead() {
             self.raise(
                 self.last.reading.saturating_add(self.last.until(present, self.is_same_clock) / 2) - 1,
             );
         }
-        (self.last, self.is_same_clock) = (Sighting { reading: self.reading, ..present }, true);
+        (self.last, self.is_same_clock) = (ClockSample { reading: self.reading, ..present }, true);
     }
 
     /// Forgets the leads that it has passed, `elapsed` after the last call.
