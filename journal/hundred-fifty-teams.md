@@ -55,6 +55,8 @@ The ride, in which received claims wait for the next pose's commit, was not buil
 
 ## Next
 
+`patches/gathering-and-guided-build.patch` has the fourth form and the packaging script. It was not compiled after its last rebase.
+
 1. Trace that warning. A listener could watch whenever it has lost two frames of one neighbour within the deadline, silent or not.
 2. Gather only where few frames are lost, which leaves out `lossy`. Then time it with 150 teams.
 3. `scripts/package` with the guided build is written, with training on a fast radio, on unicast and on the simulator too. It has never run to its end, so it is left out. It needs the `llvm-profdata` of the compiler's LLVM.

@@ -122,13 +122,12 @@ impl AllLinks {
         bytes: usize,
     ) -> Arrival {
         let (from, links) = (envelope.sender, &self.each[radio]);
-        // The copy that comes second may be the only one on the wrong interface.
-        self.has_overlap |=
-            echo.is_some_and(|echo| echo.boot == links.boot && links.stamp_from(echo.stamp) != echo.stamp);
         let shares_key = links.shares_key();
         if shares_key && self.replays.has(envelope) {
             return Arrival::Replayed;
         }
+        self.has_overlap |=
+            echo.is_some_and(|echo| echo.boot == links.boot && links.stamp_from(echo.stamp) != echo.stamp);
         let sessions = self.each.iter().flat_map(|links| &links.peer(from).session);
         let last = sessions.map(|session| (session.echoed, session.boot)).max();
         let is_known = last.is_some_and(|(_, boot)| boot == envelope.boot);
