@@ -2,27 +2,43 @@
 
 ## Losses and wrong answers
 
-Of the 34 rows that 0.7.0 listed, one stands as it was: an offered file goes to all. The others are fixed, have an honest answer and an assumption, or have moved to the page where they belong.
-Independent tests, by models, then found narrower cases, and stalls that the fixes had brought. [The known issues](../docs/known-issues.md) have them all. No work on speed has begun.
+The 34 rows that 0.7.0 listed are gone, and so are the 17 narrower ones that independent tests then found. A second round of such tests, by models, found those that [the known issues](../docs/known-issues.md) have now.
+Work on speed began when the table had been empty for a moment. Later finds were mended beside it, and not all of them yet. They come first.
 
-These are worse than in 0.7.0, and come first:
+| test | an idea |
+| --- | --- |
+| `third-fault-hides-late-mark` | `patches/late-marks.patch` cures it. |
+| A lagging image's late mark | Each node needs an origin's whole chain of boots: [breaks](breaks.md). |
+| `stale-close-ends-held-task` | Test for held tasks again while nothing has been accepted. |
+| `serve-misjudges-pipes --closed` | A reply that says that a process could still print. |
+| `dd conv=notrunc` after a power cut | Only a second sync of each commit shows it: [tail-room](tail-room.md). |
+| The deaf bridge | ROS shows neither a program's lease nor its transports, so the bridge cannot prove the cause. |
 
-| test | brought by | an idea |
+Of seven stalls that the first fixes had brought, five are gone and two are narrower. The new ones are `offered-file-crawls-by-ferry` and two variants of `serve-misjudges-pipes`.
+
+## Written, and not merged
+
+Each is in `patches/`, with its figures and faults in the journal's entry. None has passed an independent test.
+
+| patch | entry | why it is out |
 | --- | --- | --- |
-| `dead-voter-stops-confirmations --unsent` | [Logging every lasting record](durable-records.md) | Have the origin send its undated records only to be logged. |
-| `busy-caller-loses-command` | [Withdrawing commands](commands-and-their-callers.md) | One streaming call that sends and waits, and no timer. |
-| `fast-clock-keeps-forgotten-name --asleep` | Remembering the names that were taken | A manifest says how far its sender knew each origin whose time is ahead. |
-| `bridge-stays-deaf-on-localhost-range --own-file` | The bridge's turn to UDP | |
+| `pipes` | [pipes](pipes.md) | An independent test found late records where fast links move, and less goodput with latency. |
+| `parity` | [parity](parity.md) | It is late when nodes rejoin, and gains little without a longer round. |
+| `long-rounds` | [long-rounds](long-rounds.md) | It was later in 12 of 40 drawn teams. |
+| `gathering-and-guided-build` | [hundred-fifty-teams](hundred-fifty-teams.md) | Gathering costs lossy radios some of the picture. The guided build has never run to its end. |
+| `late-marks` | [breaks](breaks.md) | It came too late to be tested. |
+| `skip-pruned-claim-messages-at-once` | [closing-tasks](closing-tasks.md) | It still misses the goal for a newcomer's first claim. |
 
 ## What the checks lack
 
-- A build that reports no conflicts fails `missed-fault.toml`, but passed 652 swarm seeds. The swarm needs a draw for a missed fault.
 - Most new scripts have run a few times, and not ten.
+- `test_a_file_survives_kills_at_both_ends` timed out in two runs at a load of over 100. At 41, twelve variants took 10 to 20 s of its 60. The cause is not traced.
+- One audit with `--mixed --unicast` drained slowly on a busy host, and was cut off without a verdict: [record-check](record-check.md).
 - Python's two stalls after a fork lie in gRPC's C library. A local transport without HTTP/2 would remove them.
 
 ## 150 teams
 
-Three runs each of 120 s of `kestrel-short`, alternately on a quiet host of 32 cores, with 1.8 million deliveries. The fixes (bfd68056) are **worse** on every seed. The cause is not traced: the second sync of bulk `latest` writes is a guess.
+[Their entry](hundred-fifty-teams.md) has today's figures. Before the longer lease, and with a second sync of bulk `latest` writes, the first fixes (bfd68056) were worse than 0.7.0 on every seed:
 
 | seed | late, 0.7.0 | late, with the fixes | `picture_share` | processor time, s |
 | --- | --- | --- | --- | --- |
