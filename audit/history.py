@@ -117,6 +117,14 @@ class History:
                 handed.handed_to[delivery["node"]] = delivery["t"]
                 handed.first_handed_to.setdefault(delivery["node"], delivery["t"])
 
+    def closings(self, task: str) -> list[Event]:
+        """The calls to close a task's name that have not been refused."""
+        calls = (each for each in self.all["close"] if task.startswith(each["prefix"]))
+        return [each for each in calls if each.get("answer", {}).get("outcome") != "StillHeld"]
+
+    def may_be_closed(self, task: str, t: float) -> bool:
+        return any(each["t"] < t + self.clock_error for each in self.closings(task))
+
     def lost_disk(self, node: str, since: float = 0.0, until: float = math.inf) -> bool:
         """A newcomer's first start counts too."""
         return any(event["node"] == node and since <= event["t"] <= until for event in self.all["disk"])

@@ -13,6 +13,8 @@ from .endings import may_be_dropped
 
 _IN_FLIGHT = 0.2
 """How long before or after a silence a frame may still have passed."""
+_STOPPING = 1.0
+"""How long a node that stops may go on answering."""
 
 
 @dataclass
@@ -41,10 +43,10 @@ def check(history: History) -> Iterator[Finding]:
     for name, calls in tasks.items():
         for text in _Task(history, name, calls).objections():
             yield Finding("P7", f"task {name}: {text}")
-    for call in history.all["task"] + history.all["mine"] + history.all["revoke"] + history.all["retire"]:
+    for call in itertools.chain(*(history.all[it] for it in ("task", "mine", "revoke", "retire", "close"))):
         if "answer" in call and "error" not in call["answer"]:
             history.counts[f"claim calls answered {call['answer'].get('outcome', call['what'])}"] += 1
-            if _outcome(call) == "Saved":
+            if _outcome(call) in ("Saved", "GivenUp", "Closed") or _may_know_of_closing(history, call):
                 continue
             # A retirement itself needs a majority of the roster before it.
             others = [each for each in history.retirements.values() if each is not call]
@@ -52,6 +54,12 @@ def check(history: History) -> Iterator[Finding]:
             added = sum(answered(each) < call["t"] for each in history.additions.values())
             if 2 * len(_within_reach(history, call)) <= len(history.founders) + added - retired:
                 yield Finding("P7", f"{_describe(call)} without a majority in reach")
+
+
+def _may_know_of_closing(history: History, call: Event) -> bool:
+    """A node needs no majority to say that a prefix is closed already."""
+    others = history.closings(call["prefix"]) if call["what"] == "close" else []
+    return any(each is not call and each["t"] < answered(call) for each in others)
 
 
 def _assumption(history: History) -> Iterator[Finding]:
@@ -143,7 +151,7 @@ class _Task:
                 self._tenures.append(tenure)
             if outcome == "Granted":
                 chances[-1][1] = max(answered(call), self._revoked_by(call["answer"]["fence"]))
-            elif outcome not in (None, "Granted", "Saved") and chances:
+            elif outcome not in (None, "Granted", "Saved", "GivenUp") and chances:
                 chances[-1][1] = min(chances[-1][1], answered(call))
         for chance in chances if retirement else []:
             chance[1] = min(chance[1], answered(retirement or {}))
@@ -227,6 +235,7 @@ class _Task:
             yield from self._compare(earlier, later)
         for node in self._history.nodes:
             yield from self._renewals(node)
+        yield from self._closings()
         completed = [call for call in self._calls if call["request"] == "complete"]
         done = min((answered(call) for call in completed if _outcome(call) == "Done"), default=math.inf)
         for call in self._calls:
@@ -235,10 +244,28 @@ class _Task:
         for call in self._history.all["mine"]:
             if "tasks" in call.get("answer", {}):
                 fence, tenure = call["answer"]["tasks"].get(self._name), self._tenure_throughout(call)
+                if not fence and self._history.may_be_closed(self._name, answered(call)):
+                    continue
                 if (tenure and fence != tenure.fence and not self._is_renewed(tenure, fence, call)) or (
                     fence and not self._may_have_held(call["node"], call)
                 ):
                     yield f"{call['node']}'s own tasks at {call['t']:.3f} list it with fence {fence}"
+
+    def _closings(self) -> Iterator[str]:
+        """Only a grant that races with a closing is cut short, and none follows it."""
+        for call in self._history.all["close"]:
+            answer = call.get("answer", {})
+            if answer.get("task") == self._name and not self._may_have_held(answer["holder"], call):
+                yield _describe(call)
+        closings = self._history.closings(self._name)
+        asked = min((each["t"] for each in closings), default=math.inf) - self._error
+        done = min((answered(it) for it in closings if _outcome(it)), default=math.inf) + self._error
+        for tenure in self._tenures:
+            if tenure.start < asked and done < tenure.end:
+                yield f"it was closed during {tenure}"
+        for call, _ in self._told:
+            if done < call["t"]:
+                yield f"{_describe(call)}, though it was closed"
 
     def _compare(self, earlier: _Tenure, later: _Tenure) -> Iterator[str]:
         if earlier.node == later.node:
@@ -262,7 +289,10 @@ class _Task:
         reopened = any(each["reopen"] and each["t"] < answered(call) + self._error for each in self._revokes)
         if done + self._error < call["t"] and answer["outcome"] in ("Granted", "Refused") and not reopened:
             return False
+        is_closed = self._history.may_be_closed(self._name, answered(call))
         match answer["outcome"]:
+            case "Closed":
+                return is_closed
             case "Granted":
                 if self._revoked_by(answer["fence"]) + self._error < call["t"]:
                     return False
@@ -278,12 +308,28 @@ class _Task:
             case "AlreadyCompleted":
                 asked = [each["t"] for each in completed if each["node"] == answer["by"]]
                 return bool(min(asked, default=math.inf) < answered(call) + self._error)
-            case "NotHolder":
+            case "Taken":
+                is_done = is_closed or any(each["t"] < answered(call) + self._error for each in completed)
+                others = (other for other in self._history.nodes if other != node)
+                return not held and (is_done or any(self._may_have_held(other, call) for other in others))
+            case "GivenUp":
+                return bool(answered(call) + self._error > call["t"] + call["within"]) or self._is_stopped(
+                    call
+                )
+            case "NotHolder" | "Untried":
                 return not held
         repeated = call["request"] == "complete" and any(
             each["node"] == node for each in completed if each is not call
         )
         return repeated or self._may_have_held(node, call)
+
+    def _is_stopped(self, call: Event) -> bool:
+        """Whether the node may have stopped during the call, which gives its claims up."""
+        history, node = self._history, call["node"]
+        statuses = [each for each in history.all["status"] if each["node"] == node]
+        before = {each.get("boot") for each in statuses if each["t"] < call["t"]}
+        after = [each.get("boot") for each in statuses if each["t"] > answered(call) + _STOPPING][:1]
+        return not before.intersection(after)
 
     def _tenure_at(self, call: Event) -> _Tenure | None:
         """The caller's sure tenure when it called, unless an operator may have ended that meanwhile."""

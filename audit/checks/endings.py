@@ -1,4 +1,4 @@
-"""A saved release or completion stands, and `held` follows what the node has answered."""
+"""A saved release or completion stands, and `held` follows what the node has answered, `GivenUp` too."""
 
 import math
 from collections import defaultdict
@@ -35,8 +35,9 @@ def _outcome(call: Event) -> object:
 
 
 def _may_be_taken(history: History, grant: Event, until: float) -> bool:
-    """Whether an operator may have taken the task since that call."""
-    return history.is_retired(grant["node"], until) or any(
+    """Whether an operator may have taken or closed the task since that call."""
+    is_over = history.is_retired(grant["node"], until) or history.may_be_closed(grant["task"], until)
+    return is_over or any(
         each["task"] == grant["task"]
         and each["t"] < until + history.clock_error
         and (_outcome(each) is None or grant["t"] < answered(each) + history.clock_error)

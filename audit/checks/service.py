@@ -151,7 +151,9 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "retire" if not call.get("force", True):
             # A dead node's records may have arrived in part.
             return {"Invalid"} if call["is_heard"] else {None, "Invalid"}
-        case "task" if call["request"] != "claim":
+        case "close":
+            return {None, _UNKNOWN}
+        case "task" if call["request"] != "claim" or "within" in call:
             return {None, _UNKNOWN}
         case "task" | "revoke" if history.is_retired(call["node"], answered(call)):
             return {None, _UNKNOWN}
@@ -187,6 +189,7 @@ def _may_say_retired(history: History, call: Event) -> bool:
             "mine",
             "held",
             "revoke",
+            "close",
             "retire",
             "command",
             "send",

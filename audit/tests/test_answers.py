@@ -45,6 +45,78 @@ def test_held_lists_a_grant_until_it_is_ended(is_listed: bool, is_ended: bool) -
     assert story.broken() == ({"held"} if is_listed == is_ended else set())
 
 
+def choose(story: Story, outcome: str, within: float = 0.005) -> None:
+    story.call("a", "task", {"outcome": outcome}, request="claim", task="task", within=within)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("listing", ["held", "mine"])
+def test_only_a_disk_fault_leaves_a_claim_held_that_was_given_up(listing: str, is_wiped: bool) -> None:
+    story = Story()
+    choose(story, "GivenUp")
+    story.task("b", "claim", "Refused", holder="a")
+    story.call("a", listing, {"tasks": {}})
+    assert story.broken() == set()
+    if is_wiped:
+        story.wipe("a")
+    story.call("a", listing, {"tasks": {"task": 1}})
+    assert story.broken() == (set() if is_wiped else {"held"})
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_only_a_stop_gives_a_claim_up_early(is_stopped: bool) -> None:
+    story = Story()
+    story.status("a")
+    choose(story, "GivenUp", within=1)
+    story.now += 2
+    story.note("a", "boot")
+    story.status("a", boot=1 + is_stopped)
+    assert story.broken() == (set() if is_stopped else {"P7"})
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_choice_passes_over_no_free_task(is_taken: bool) -> None:
+    story = Story()
+    story.task("b", "claim", "Granted", fence=1)
+    if not is_taken:
+        story.task("b", "release", "Done")
+    choose(story, "Taken")
+    assert story.broken() == (set() if is_taken else {"P7"})
+
+
+def test_a_choice_grants_no_second_task() -> None:
+    story = Story()
+    choose(story, "Untried")
+    assert story.broken() == set()
+    story.call("a", "held", {"tasks": {"task": 1}})
+    assert story.broken() == {"held"}
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_true"),
+    [
+        (["grant", "refusal", "release", "close", "closed"], True),
+        (["grant", "close"], False),
+        (["close", "grant"], False),
+        (["refusal", "grant"], False),
+        (["grant", "refusal", "closed"], False),
+    ],
+)
+def test_a_prefix_is_closed_only_while_free_and_then_for_good(steps: list[str], is_true: bool) -> None:
+    story = Story()
+    held: dict[str, object] = {"outcome": "StillHeld", "task": "task", "holder": "a", "fence": 1}
+    play = {
+        "grant": lambda: story.task("a", "claim", "Granted", fence=1),
+        "release": lambda: story.task("a", "release", "Done"),
+        "refusal": lambda: story.call("c", "close", held, prefix="ta"),
+        "close": lambda: story.call("c", "close", {"outcome": "Done"}, prefix="ta"),
+        "closed": lambda: story.task("b", "claim", "Closed"),
+    }
+    for step in steps:
+        play[step]()
+    assert story.broken() == (set() if is_true else {"P7"})
+
+
 def rebooted(*, clock: str = "second", is_anonymous: bool = True) -> Story:
     """`a` holds the task with fence 2, and then has this clock."""
     story = Story()
