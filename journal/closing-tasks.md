@@ -47,3 +47,10 @@ Bytes of claim messages on the air, for eight nodes on a lossless link:
 
 The air is within twice, narrowly. The time is not. The old claim messages have been pruned, so the newcomer waits 4 s at the hole, as at any other, and then asks everybody for a snapshot.
 `patches/skip-pruned-claim-messages-at-once.patch` drops that wait, and gave 1.5 s with the same air. It came too late for an independent test, and is not in the product.
+
+## An independent test
+
+A model that had not written it closed prefixes on real nodes, with a sleeper, kills, wiped and restored disks, roles, a newcomer, directories of 0.7.0, and 256 prefixes of 255 bytes. No closed name was granted.
+The race with a grant has no bound: a closer that is cut off after its barrier goes on whenever it returns (`stale-close-ends-held-task`).
+
+In one audit with closings, an application recorded nothing more after it had been paused and resumed, while its node went on. All of that run's objections follow from that. The cause is not known, and 426 pauses of another program did not repeat it.

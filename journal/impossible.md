@@ -146,7 +146,8 @@ Where the bridge has dropped them itself, or never kept them for a volatile topi
 
 ## A claim that is given up on a disk that is then lost
 
-This was argued by the model that built withdrawals, and awaits an independent check.
+This was argued by the model that built withdrawals. Another found that **it stands**, and saw the honest answer on real nodes after a wipe.
+The histories differ once a teammate has accepted the withdrawal, so "before a majority has heard" is a little wider than they prove.
 
 | one history | the other |
 | --- | --- |
