@@ -854,3 +854,16 @@ A model that had written none of this found the rule on leads **stricter**. It [
 
 **Needs a second reader.** The new test of that focus allowed 10 late records in each part, and failed its first CI run: seeds 30 and 59 had 61 and 49. 0.7.0 has 103 and 20 on the same files, which have six writers on 250 kbps without broadcast.
 They are now open cases of that known issue. Their late records no longer count against the limit, which stays. Any other violation in them still fails.
+
+## Deadlines, choices and closed tasks
+
+A model that had written none of a8693744, 93631975 and deeb86b1 read these three changes. It ran no broken build against them.
+
+- **The swarm's second load of claims** gives up, chooses and closes, in two cases of five. It is **as strict**: it has a random sequence of its own, and takes nothing out of a case.
+  But those seeds now play other histories, so only a kept file repeats an old find. Choices and claims that were given up are left out of the figures for a claim's time.
+- **The search of endings** passed any state in which the rover was a relay. It now objects if the rival is refused for a task that the relay had to end, which is **stricter**. It does not demand that a relay's saved completion ends as a completion.
+  "Listed" now means `task-17` instead of any task, which is **as strict**, since the older models have no other. "Listed, and may be withdrawn" is new.
+  The new models of closing drop the checks for "listed wrongly", "not listed" and a saved request after any `Close`, even a refused one.
+- **The checker's rule that a list has left a task out** is **weaker, and wider than its cause**. It rightly excuses a task that was released and granted again while the list was made.
+  But `held_throughout` also excuses any revocation in that time, though it names another fencing number. And `is_closing` excuses a task for good once anybody has asked to close its prefix, even after the answer `StillHeld`.
+  A history without revocations and closings loses only the first case. **To do:** count only a revocation that `may_revoke` the grant, and a closing that has not been refused.
