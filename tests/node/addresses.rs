@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Node, Team, arrives, carry, random_bytes, rille};
+use crate::harness::{Node, Team, arrives, carry, eventually, random_bytes, rille};
 use crate::hosts::Hosts;
 
 /// Hosts `a`, `b` and `c`, whose addresses are `prefix` and 1, 2 and 3. None has one of IPv4.
@@ -109,6 +109,27 @@ async fn a_name_may_resolve_late_and_may_change() {
     resolve("2001:db8::3 b.test\n");
     let b = start_with_names(&hosts, "c", &team, "b").await;
     talk(&a, &b, "moved").await;
+}
+
+#[tokio::test]
+async fn the_name_of_a_retired_node_is_no_problem() {
+    let Some(hosts) = Hosts::connected() else { return };
+    let team = Team::init(&["--nodes", "a,b,c", "--addresses", "192.0.2.1,192.0.2.2,c.test"]);
+    fs::write(team.path().join("hosts"), "").unwrap();
+    let (a, b) =
+        (start_with_names(&hosts, "a", &team, "a").await, start_with_names(&hosts, "b", &team, "b").await);
+    let c = start_with_names(&hosts, "c", &team, "c").await;
+    talk(&a, &c, "before").await;
+    drop(c);
+    a.problem("Cannot resolve the host name c.test").await;
+    let retired = rille(team.path(), &["retire", "c", "--node", "a", "--yes"]);
+    assert!(retired.status.success(), "{retired:?}");
+    let look = async || {
+        let problems = a.client.status().await.unwrap().problems;
+        if problems.iter().any(|it| it.contains("c.test")) { Err(problems) } else { Ok(()) }
+    };
+    eventually("a status without the name", look).await;
+    carry(&a, &b, "after").await;
 }
 
 #[tokio::test]

@@ -92,6 +92,7 @@ impl Carrier for RadioLink {
 
     fn receive(&mut self, node: &mut Node) -> bool {
         let route = &mut self.route;
+        self.problems_changed |= route.forget_names(node.retired());
         let mut received = false;
         for (index, interface) in self.interfaces.iter_mut().enumerate() {
             let Some((frame, datagram)) = interface.receive(&mut self.buffer[..]) else { continue };

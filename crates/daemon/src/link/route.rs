@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use rille_core::{FrameBytes, Sender, Transmit};
 use rille_radio::datagram::{self, Usage};
-use rille_types::{Address, Host, NodeId, Time, Transport};
+use rille_types::{Address, Host, NodeId, NodeSet, Time, Transport};
 
 use super::names::HostName;
 use super::peers::Peer;
@@ -92,6 +92,11 @@ impl Route {
     /// Keeps up with what the peers' names stand for. Returns whether their problems have changed.
     pub fn follow_names(&mut self, now: Time) -> bool {
         self.peers.values_mut().fold(false, |any, peer| peer.follow_name(now) | any)
+    }
+
+    /// Stops looking up the names of the `retired`. Returns whether there were any.
+    pub fn forget_names(&mut self, retired: NodeSet) -> bool {
+        retired.iter().filter_map(|node| self.peers.get_mut(&node)?.name.take()).count() > 0
     }
 
     pub fn names(&self) -> impl Iterator<Item = &HostName> {
