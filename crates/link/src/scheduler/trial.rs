@@ -94,7 +94,8 @@ impl Trial {
         }
         let is_rival = |node: &_| links.last_heard(*node).is_some_and(|at| now < at + RIVAL_TIME);
         let (rivals, (sent_at, bytes)) = (links.members.iter().filter(is_rival).count(), self.last);
-        if self.frames_heard >= FRAMES_OF_A_RIVAL * rivals {
+        // The frames of one sender seldom come close together, so they would prove nothing.
+        if rivals < 2 || self.frames_heard >= FRAMES_OF_A_RIVAL * rivals {
             return Time::ZERO;
         }
         let excess = self.proved.packet_time(bytes).saturating_sub(self.nominal.airtime(bytes));

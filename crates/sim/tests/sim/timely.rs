@@ -5,10 +5,14 @@ use rille_scenario::Scenario;
 
 /// Plays three seeds, which must keep every promise but P6.
 fn play_seeds(name: &str) -> [Report; 3] {
+    play_first_seeds(name)
+}
+
+fn play_first_seeds<const COUNT: usize>(name: &str) -> [Report; COUNT] {
     let path = format!("{}/tests/timely/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     let mut scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
-    [1, 2, 3].map(|seed| {
-        scenario.seed = seed;
+    std::array::from_fn(|index| {
+        scenario.seed = index as u64 + 1;
         let report = rille_sim::simulate(&scenario).unwrap().report;
         assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
         report
@@ -89,6 +93,11 @@ fn a_measured_rate_is_in_time_from_the_start() {
     for name in ["modem-starts-on-auto", "slow-links-start-on-auto"] {
         assert_late_at_most_once_in(1000, 150, &play_seeds(name));
     }
+}
+
+#[test]
+fn a_quiet_pair_repeats_its_first_warnings_in_time() {
+    assert_late_at_most_once_in(1000, 1, &play_first_seeds::<40>("pair-starts-on-auto"));
 }
 
 /// A queue that stands costs more than the few poses that meet its peak.
