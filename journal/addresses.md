@@ -31,3 +31,16 @@ The simulator has no addresses, so it sends none of these, and its reports do no
 
 **Not built.** Sightings are not saved, so unlisted robots that restart while every listed node is off do not find each other.
 A record for several nodes behind one slow hop still crosses it for each.
+
+## An independent reading
+
+A model that had written none of it found the new item sound. It travels only in fresh, sealed frames, is told only first hand, and moves no peer. A wrong one costs half of the probes for a silent teammate.
+On real processes in network namespaces, records of 5 kB arrived within 3 s after each of these:
+
+- two nodes swap addresses, one moves or restarts without the base, or boots elsewhere;
+- two pairs are behind NAT, on private networks with the same numbers;
+- names stand for the loopback address, or for another node;
+- the key changes while the only listed node is off;
+- a node, or the only listed one, misses a newcomer with IPv6 or without an address. Saved time-sensitive records of the largest size reached such a newcomer, across the change of MTU.
+
+It found that [a retired node's name stayed a problem](bugs/radio/retired-name-stays-a-problem.md), and `reused-address-passes-for-loss`, which 0.7.0 has too.

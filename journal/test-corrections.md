@@ -848,11 +848,12 @@ A model that had not written it found that **as strict**, and ran variants. With
 Nobody had 2 in this history, but numbers need only rise.
 
 A model that had written none of this found the rule on leads **stricter**. It [confirmed that case as an assumption](impossible.md#a-version-that-falls-after-several-lost-disks), and taught it to the checker.
-**That needs a second reader.** A subscriber's version may fall only for a later disk's truly later value, after an expired one, outside the conditions. `a_version_may_fall_only_for_…` objects to its neighbours.
+A subscriber's version may fall only for a later disk's truly later value, after an expired one, outside the conditions. `a_version_may_fall_only_for_…` objects to its neighbours.
+Another model found that **no wider than the assumption**. It needs all four, within one origin's key. Reads, floors and an older value after the newer are judged as before.
 
 ## Two late seeds of the conflicts' focus
 
-**Needs a second reader.** The new test of that focus allowed 10 late records in each part, and failed its first CI run: seeds 30 and 59 had 61 and 49. 0.7.0 has 103 and 20 on the same files, which have six writers on 250 kbps without broadcast.
+The new test of that focus allowed 10 late records in each part, and failed its first CI run: seeds 30 and 59 had 61 and 49. 0.7.0 has 103 and 20 on the same files, which have six writers on 250 kbps without broadcast.
 They are now open cases of that known issue. Their late records no longer count against the limit, which stays. Any other violation in them still fails.
 
 ## Deadlines, choices and closed tasks
@@ -867,3 +868,18 @@ A model that had written none of a8693744, 93631975 and deeb86b1 read these thre
 - **The checker's rule that a list has left a task out** is **weaker, and wider than its cause**. It rightly excuses a task that was released and granted again while the list was made.
   But `held_throughout` also excuses any revocation in that time, though it names another fencing number. And `is_closing` excuses a task for good once anybody has asked to close its prefix, even after the answer `StillHeld`.
   A history without revocations and closings loses only the first case. **To do:** count only a revocation that `may_revoke` the grant, and a closing that has not been refused.
+A model that had written none of it found this **eased, for a known issue that has its row**. Nothing bounds the late records of those two seeds, and no other seed is excused.
+They hide no regression. With eight new seeds each, the two files had 952 late records, against 1,102 on 2b3f69f2 and 959 on 0.7.0. The second alone had 239, 227 and 163, with 3 to 90 in a run.
+
+## Refused addresses of a newcomer
+
+`a_change_that_cannot_work_is_refused_with_its_cause` demanded that `--add new` and `--add new=nowhere` are refused on unicast. Both [are allowed now](addresses.md), so it demands that for port 0 and for `192.0.2`.
+A model that had not written it found this **as strict**: each still needs its own cause, and `a_newcomer_needs_no_address` plays the first. A mistyped name is now accepted for good, and shows in status.
+
+## Three mends after CI on a busy host
+
+A model that had written none of them read these.
+
+- `interrupted-python-call-runs` lets an interrupted call end in `RuntimeError`. **As strict:** the verdict is what the server gets first, and the last call needs the same client to work.
+- The bridge logs the messages that it sets aside before it syncs them (cc788194). **Sound:** it forgets them only after the sync, and a failed one is an error.
+- A frame's second copy can show that interfaces overlap (184c17e8). **Sound:** a copy on the same interface says what the first said. Its only test is one of timing, which 9 of 40 runs still take over 15 s for.
