@@ -180,3 +180,34 @@ The only other objection was to the order of exports around a disk fault, in 2 o
 | 221a01f4, two groups | Splits of eight nodes that it was not tuned on, with three seeds each | The larger share of bulk was 3.2 to 4.1 times the smaller with one writer against five (0.7.0: 4.6 to 6.1), 1.0 to 2.1 with two against four (1.1 to 1.5), and 1.0 to 1.2 with three each (1.4 to 2.0). None was late. |
 | 534c2d55, `OverRate` | 360 new seeds of `living`, `restarts`, `disks` and `messages`. The first 300 ran on a later build, with the restored `p2_logged`. | No needless refusal. Two of `living` were only late. |
 | 1629ce6c, the bridge | Only read, since the host had no ROS. | |
+
+## 0.8.0, with its last features
+
+A model that had written none of the product listed what the manual newly promises, and what judged each. The host's load was 55 to 190 on 32 cores, so **no deadline was judged**.
+
+| new promise | judged by |
+| --- | --- |
+| A record follows a break, is late, or is of unknown order. Exports have the order of replays. | The audit and the rig |
+| A later write that loses is a conflict, also after a fast clock or a short power cut. | The audit counts conflicts. Scripts saw the losing write beside the winner. |
+| Endings outlast restarts. Fences rise after a reboot or the operator's word. | The audit and the rig |
+| A withdrawn command does not run. | The audit |
+| A restore in place is noticed, and `chown -R` costs no write. | The audit, and the script below |
+| IPv6, host names and unlisted nodes | [Scripts](addresses.md#an-independent-reading), and not under load |
+| `GivenUp`, `claim_any` and closed names; the bridge; offered files that go only to those who ask | **Not judged here** |
+
+The build was the work that became 3e1814e1, just before its last rebase. Four audits held, with seeds 150001 to 150004: two mixed, and one with upkeep.
+Nine teams of the rig ran, from seeds 151000 and 152003, eight of them with power cuts that drop unsynced data. **None lost a confirmed record or gave a wrong answer.** Four drew objections about settling:
+
+| seed | objection | by its record |
+| --- | --- | --- |
+| 151000 | Not in step | It was beside a link with 90% loss, where the manual allows that. |
+| 151001 | Claims got no answer. | All three voters had been wiped. Status asked for a restart and `rille resume --claims`, and the rig does not restart. |
+| 151002 | 23 commits in 2 s at rest | Its programs were still opening and acknowledging cursors. That this explains all 23 is an inference. |
+| 152006 | Still sending at rest | 76 kB of long-lived alerts were owed over a delay of up to 0.4 s. The rig's test for rest leaves those out. |
+
+| change | tried | result |
+| --- | --- | --- |
+| fd4d5d98, the longer lease | Over 40 kills and power cuts with `chown -R` or `cp -a`, pauses, and clock steps of −30 to 6 s. No real suspend. | The next write beat all that its node had seen. Two early objections were the script's, which could not tell the last write from earlier ones. Writes took 60 ms at most. A start took 0.3 s after a kill, **8 s after a power cut**, and 6 s after a step back of 6 s. |
+| 53435f2f, fewer checkpoints | A subscription to poses, alerts and key records on 4 MiB: through six kills, and stalled | As before. The first had every record once. The second had a gap, and held no write up. |
+| 8d9d4a4c, bulk at rest | Writes after a rest, over a line, at meetings and after wipes, on two radios | No stall that is new. `lone-record-crawls-on-slow-lossy-unicast` shows on 0.7.0 too. |
+| a1164f4f, the start of "auto" | Quiet teams of 2, 3 and 6, simulated | [A pair was late](bugs/radio/pair-is-late-at-a-start-on-auto.md). |
