@@ -882,4 +882,4 @@ A model that had written none of them read these.
 
 - `interrupted-python-call-runs` lets an interrupted call end in `RuntimeError`. **As strict:** the verdict is what the server gets first, and the last call needs the same client to work.
 - The bridge logs the messages that it sets aside before it syncs them (cc788194). **Sound:** it forgets them only after the sync, and a failed one is an error.
-- A frame's second copy can show that interfaces overlap (184c17e8). **Sound:** a copy on the same interface says what the first said. Its only test is one of timing, which 9 of 40 runs still take over 15 s for.
+- A frame's second copy could show that interfaces overlap (184c17e8). The reader **missed** that a replay on the other interface trips that. 2d3687bc has taken it out.
