@@ -114,6 +114,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [simulator](simulator.md), [checker](checker.md), [carrier-sense-radio](carrier-sense-radio.md) | How is a shift played in virtual time, and judged? |
 | [several-radios](several-radios.md) | How does a node use several radios, and measure each link's rate? |
 | [trains](trains.md) | How does a broadcast radio use a fast link to one neighbour? |
+| [pipes](pipes.md) | How is a broadcast radio to use all its fast links? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
 | [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |
 | [addresses](addresses.md) | How do IPv6, host names and unlisted nodes work? |
