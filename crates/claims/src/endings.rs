@@ -122,7 +122,10 @@ impl Claims {
         for (task, queue) in &mut self.calls.jobs {
             for job in queue {
                 match job.goal {
-                    Goal::End(_) => {}
+                    // It goes at once, or a relay would resume it.
+                    Goal::End(_) => self
+                        .outputs
+                        .extend(self.endings.saved.remove(task).map(|_| Key::Ending(task.clone()).remove())),
                     Goal::Withdraw(it) if it.boot != self.config.boot => self.withdrawals.remove(task),
                     _ => continue,
                 }
