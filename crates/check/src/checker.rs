@@ -302,6 +302,7 @@ impl Checker {
 
     fn write_saved(&mut self, at: Time, name: u64, id: RecordId, version: u64) {
         let Some(call) = self.facts.history.close(name) else { return };
+        self.deadline.saved(at, &call);
         match self.facts.history.save(at, &call, id, version) {
             Ok(found) => {
                 let entry = self.admit(at, found);

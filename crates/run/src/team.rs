@@ -96,6 +96,7 @@ pub(crate) async fn run(
     };
 
     recorder.clock.start_in(WAKE_UP);
+    tracing::debug!(seed = scenario.seed, "the nodes serve");
     let director = async |shim: &Shim| {
         tokio::select! {
             end = direct(scenario, &recorder, shim, progress) => end,
@@ -103,6 +104,7 @@ pub(crate) async fn run(
         }
     };
     let end = team.play(&mut applications, director).await?;
+    tracing::debug!(seed = scenario.seed, "the shift is over");
     let Team { members, shim } = team;
     drop(applications);
     try_join_all(members.into_iter().map(Member::finish)).await?;
@@ -110,6 +112,7 @@ pub(crate) async fn run(
     let lags = [("runner_max_lag_ms", recorder.max_lag()), ("radio_max_lag_ms", shim.max_lag())];
     let mut report = recorder.into_checker().finish(end);
     report.driver.extend(lags.map(|(name, lag)| (name.to_owned(), lag.as_micros() as f64 / 1000.0)));
+    tracing::debug!(seed = scenario.seed, "the team is checked");
     Ok((end > Time::ZERO).then_some(report))
 }
 

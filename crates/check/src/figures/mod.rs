@@ -73,6 +73,9 @@ impl Tally {
 pub struct UrgentTally {
     pub direct: Delays,
     pub relayed: Delays,
+    /// Once for each write, until its receipt.
+    #[serde(default)]
+    pub writes: Delays,
     pub late: u64,
     pub received: u64,
     /// Only for the driver of a single team.
@@ -94,6 +97,7 @@ impl UrgentTally {
     fn merge(&mut self, other: &Self) {
         self.direct.merge(&other.direct);
         self.relayed.merge(&other.relayed);
+        self.writes.merge(&other.writes);
         self.late += other.late;
         self.received += other.received;
     }

@@ -29,6 +29,8 @@ const GRACE: Duration = Duration::from_secs(1);
 struct Watch {
     call: u64,
     called: Time,
+    /// When the call returned its receipt.
+    saved: Option<Time>,
     rank: Option<Rank>,
     /// The nodes that got this very record.
     received: NodeSet,
@@ -72,6 +74,7 @@ impl Deadline {
         lane.watches.push_back(Watch {
             call: call.number,
             called,
+            saved: None,
             rank: None,
             received: NodeSet::EMPTY,
             arrivals,
@@ -86,6 +89,14 @@ impl Deadline {
         if let Some(lane) = self.lane(call.origin, call.kind, &call.write) {
             lane.watches.retain(|watch| watch.call != call.number);
         }
+    }
+
+    pub fn saved(&mut self, at: Time, call: &Call) {
+        let Some(lane) = self.lane(call.origin, call.kind, &call.write) else { return };
+        if let Some(watch) = lane.watches.iter_mut().rfind(|watch| watch.call == call.number) {
+            watch.saved = Some(at);
+        }
+        self.tally.writes.add(at - call.write.called);
     }
 
     pub fn first_sight(&mut self, call: u64, entry: &Entry) {
@@ -196,9 +207,12 @@ fn judge(
             if (ends & distant).is_empty() && is_promised(facts, kind, ends, watch.called, due) {
                 violations.add(Promise::P6, watch.called + DEADLINE, node, || {
                     let record = facts.describe_call(origin, kind, watch.called);
+                    let write =
+                        watch.saved.map(|saved| format!("; the write took {:?}", saved - watch.called));
+                    let write = write.unwrap_or_default();
                     match arrival {
-                        Time::NEVER => format!("did not get {record}, though their link was up"),
-                        _ => format!("got {record} only after {:?}", arrival - watch.called),
+                        Time::NEVER => format!("did not get {record}, though their link was up{write}"),
+                        _ => format!("got {record} only after {:?}{write}", arrival - watch.called),
                     }
                 });
             }

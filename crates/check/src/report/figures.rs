@@ -117,6 +117,9 @@ pub struct UrgentFigures {
     pub delay_ms: Percentiles,
     /// The same for teammates that only relays joined to the writer for the next 2 s.
     pub relayed_delay_ms: Percentiles,
+    /// From the call to write until its receipt, once for each record.
+    #[serde(default)]
+    pub write_ms: Percentiles,
 }
 
 impl UrgentFigures {
@@ -127,6 +130,7 @@ impl UrgentFigures {
             received_share: share(tally.received, tally.direct.count()),
             delay_ms: Percentiles::of(&tally.direct),
             relayed_delay_ms: Percentiles::of(&tally.relayed),
+            write_ms: Percentiles::of(&tally.writes),
         }
     }
 }

@@ -16,6 +16,16 @@ fn objects_to_a_late_record_and_to_a_missing_one() {
 }
 
 #[test]
+fn says_how_much_of_a_delay_the_write_took() {
+    let mut story = Story::new();
+    let warning = story.at(1.0).call(A, WARNING);
+    story.at(1.45).save(&warning);
+    story.at(1.6).deliver(&warning, &[B, C]);
+    let write_ms = story.breaks(Promise::P6, "only after 600ms; the write took 450ms").urgent.write_ms;
+    assert_eq!((write_ms.count, write_ms.max), (1, Some(450.0)));
+}
+
+#[test]
 fn late_records_are_only_counted_where_the_deadline_is_impossible() {
     let mut story = Story::with(Setup { deadline_is_possible: false, ..setup() });
     story.write(A, WARNING);

@@ -56,7 +56,9 @@ impl Shim {
         let (observer, observations) = channel();
         let shared = Arc::<Shared>::default();
         let air = Air::new(socket.try_clone()?, scenario, clock, by_hand, observer, shared.clone());
-        let thread = std::thread::Builder::new().name("radio".into()).spawn(|| air.run())?;
+        // So that a profile tells whose radio it is.
+        let name = format!("{}-radio", std::thread::current().name().unwrap_or_default());
+        let thread = std::thread::Builder::new().name(name).spawn(|| air.run())?;
         Ok(Self { address, observations, shared, thread: Some(thread), _port: socket })
     }
 
