@@ -63,7 +63,9 @@ class Threads:
         for pid in {int(name) for name in os.listdir("/proc") if name.isdigit()} - self.seen:
             with contextlib.suppress(OSError):
                 command = Path(f"/proc/{pid}/cmdline").read_text()
-                found = re.search(rf"\0tether\0{self.runner}\0node\0.*/team-(\d+)/([^\0]+)", command)
+                found = re.search(
+                    rf"\x00tether\x00{self.runner}\x00node\x00.*/team-(\d+)/([^\x00]+)", command
+                )
                 if found and int(found[1]) % self.every == 0:
                     self.nodes[pid] = int(found[1]), found[2]
                 if found:
