@@ -130,7 +130,7 @@ def show_report(report: Report) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("out", type=Path, help="a new directory for the report, the log and the profile")
+    parser.add_argument("out", type=Path, help="a new directory for the results, on the disk to watch")
     parser.add_argument("rille")
     parser.add_argument("scenario")
     parser.add_argument("--teams", type=int, default=150)
@@ -143,7 +143,7 @@ def main() -> None:
         parser.error("the kernel counts no waits for the disk; run `sysctl kernel.task_delayacct=1`")
     args.out.mkdir(parents=True)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    device = os.stat(os.environ.get("TMPDIR", "/tmp")).st_dev
+    device = args.out.stat().st_dev
     disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
 
     command = [args.rille, "run", args.scenario, f"--teams={args.teams}", f"--seed={args.seed}", "--json"]

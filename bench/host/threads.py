@@ -34,13 +34,19 @@ class Thread:
     role: str
     schedstat: int
     stat: int
+    false_disk: float = 0
     samples: list[Times] = field(default_factory=list)
 
     def sample(self) -> None:
         run, queue, wakes = map(int, os.pread(self.schedstat, 99, 0).split())
         stat = os.pread(self.stat, 999, 0).rpartition(b")")[2].split()
         disk, user, kernel = int(stat[39]) / TICKS, int(stat[11]) / TICKS, int(stat[12]) / TICKS
-        self.samples.append(Times(time.monotonic(), run / 1e9, queue / 1e9, disk, user, kernel, wakes))
+        now = time.monotonic()
+        # Now and then the kernel counts a wait for the disk as if it had begun when the host started.
+        if disk - self.false_disk > (self.samples[-1].disk if self.samples else 0) + now * 0.9:
+            self.false_disk = disk - (self.samples[-1].disk if self.samples else 0)
+        disk -= self.false_disk
+        self.samples.append(Times(now, run / 1e9, queue / 1e9, disk, user, kernel, wakes))
 
     def during(self, start: float, end: float) -> Times:
         """From the last sample before `start` to the first after `end`. A wait counts when it ends."""
