@@ -18,6 +18,7 @@ use crate::promises::p4_last_write::{Answer, LastWrites};
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
+use crate::promises::retention::Archives;
 use crate::promises::starvation::Starvation;
 use crate::promises::wants::Wants;
 use crate::promises::{hops, p1_batches, p1_damage, p1_saved, p2_replicated, p4_in_step, p5_expiry};
@@ -39,6 +40,7 @@ pub struct Checker {
     joiners: Order,
     skips: Skips,
     logged: Logged,
+    archives: Archives,
     /// When a wait said that one of some nodes has a value, which none of their applications had seen yet.
     values_unread: Vec<(Time, RecordId, Entry, NodeSet)>,
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
@@ -72,6 +74,7 @@ impl Checker {
             wants: Wants::new(&facts),
             skips: Skips::default(),
             logged: Logged::default(),
+            archives: Archives::default(),
             values_unread: Vec::new(),
             held_unread: Vec::new(),
             latest: Latest::default(),
@@ -137,6 +140,7 @@ impl Checker {
             Observation::Delivered { node, record } => {
                 if let Some(entry) = self.handed_over(at, node, &record) {
                     self.wants.seen(at, node, &record, None);
+                    self.archives.delivered(&self.facts, node, &entry, &record);
                     self.logged.delivered(&self.facts, at, node, &entry, &record);
                     self.skips.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
@@ -190,6 +194,7 @@ impl Checker {
             Observation::Wanted { want, called, record } => self.wanted(at, want, called, &record),
             Observation::Holds { node, records, conflicts } => self.holds(at, node, records, &conflicts),
             Observation::Logged(node, disk) => {
+                self.archives.demand(&self.facts, &mut self.violations, at, node, &disk);
                 self.logged.demand(&self.facts, &mut self.violations, at, node, &disk)
             }
             Observation::CaughtUp(node) => {
@@ -408,8 +413,8 @@ impl Checker {
         }
         self.refusals.delivered(&self.facts, at, entry);
         self.facts.history.mark_given(entry, node);
-        let Setup { may_prune, cast, .. } = &self.facts.setup;
-        if *may_prune && !(cast.keepers | cast.guests).contains(node) {
+        let cast = &self.facts.setup.cast;
+        if self.facts.may_prune(entry.kind) && !(cast.keepers | cast.guests).contains(node) {
             self.facts.world.keepers.read(at, node, entry);
         }
     }
@@ -464,6 +469,7 @@ impl Checker {
     }
 
     fn node_changed(&mut self, at: Time, node: NodeId, change: NodeChange) {
+        self.archives.node_changed(node, change);
         self.logged.node_changed(&self.facts, at, node, change);
         if matches!(change, NodeChange::PowerOff | NodeChange::Stop | NodeChange::Retire) {
             self.facts.history.power_off(node);

@@ -45,6 +45,16 @@ impl Facts {
         self.setup.team.everyone().iter().any(|node| self.budget(node).is_some())
     }
 
+    /// Whether any node may prune a type, for room or for age.
+    pub fn may_prune(&self, kind: TypeId) -> bool {
+        self.setup.may_prune || self.has_age(kind)
+    }
+
+    /// Whether a type's `keep` is a duration on any node.
+    pub fn has_age(&self, kind: TypeId) -> bool {
+        self.setup.team.everyone().iter().any(|node| self.def(kind).retention.age(node).is_some())
+    }
+
     /// When the shares are taken and settling begins.
     pub fn end_of_traffic(&self) -> Time {
         Time::ZERO + self.setup.duration

@@ -163,7 +163,8 @@ pub enum Observation {
         /// The writes that it reported as later than their keys' winners.
         conflicts: Vec<Record>,
     },
-    /// A node's disk has these time-sensitive records, of the types that live over 10 s. Their sequences mean nothing.
+    /// A node's disk has these records, of the time-sensitive types that live over 10 s and of those for which it has a `keep`.
+    /// Their sequences mean nothing.
     Logged(NodeId, Vec<Record>),
     /// The scenario has left this node's application time for every bulk `all` record so far.
     CaughtUp(NodeId),

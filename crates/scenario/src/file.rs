@@ -156,6 +156,8 @@ pub struct NodeTable {
     #[serde(default, deserialize_with = "any_case")]
     pub role: Role,
     pub disk_budget: Option<ByteSize>,
+    #[serde(default)]
+    pub keep: std::collections::BTreeMap<String, rille_types::Keep>,
     pub sleep: Option<SleepTable>,
     #[serde(default)]
     pub clock: ClockTable,

@@ -393,11 +393,13 @@ impl Machine {
         self.nudge(now);
     }
 
-    /// Shows the checker the time-sensitive records on the disk, of the types that live over 10 s.
+    /// Shows the checker the records on the disk, of the time-sensitive types that live over 10 s and of those with a `keep`.
     pub fn record_logged(&mut self, now: Time) {
         let is_lasting = |def: &TypeDef| def.limits.is_some_and(|limits| limits.expiry > BRIEF);
+        let has_keep = |def: &TypeDef| def.limits.is_none() && def.retention.of(self.me).is_some();
         let types = (0..).map(TypeId).zip(&self.team.types);
-        let kinds: Vec<_> = types.filter(|(_, def)| is_lasting(def)).map(|(kind, _)| kind).collect();
+        let kinds: Vec<_> =
+            types.filter(|(_, def)| is_lasting(def) || has_keep(def)).map(|(kind, _)| kind).collect();
         if kinds.is_empty() || self.process.is_none() {
             return;
         }

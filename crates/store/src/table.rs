@@ -127,6 +127,8 @@ pub const INCARNATION: u8 = b'i';
 pub const SUBSCRIBED: u8 = b'j';
 /// The budget that the log works to, with its [overdraft](super::room::overdraft).
 pub const BUDGET: u8 = b'$';
+/// What [`keep`](super::room::retention) needs: the ages of history, and the types that are kept always.
+pub const RETENTION: u8 = b'7';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';
 /// Present if an entry has been dropped that did not decode.

@@ -29,6 +29,7 @@ pub fn store_with_records() -> (Store, RunNo) {
         limits: None,
         compress: false,
         files: false,
+        retention: Default::default(),
     }])
 }
 

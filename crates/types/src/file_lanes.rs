@@ -35,7 +35,11 @@ pub fn file_lane(kind: &str, size: u64) -> String {
 impl TypeDef {
     pub(crate) fn lanes(&self) -> impl Iterator<Item = Self> {
         let lanes = suffixes().filter(|_| self.files);
-        lanes.map(|suffix| Self { name: format!("{}{suffix}", self.name), ..self.clone() })
+        lanes.map(|suffix| Self {
+            name: format!("{}{suffix}", self.name),
+            retention: Default::default(),
+            ..self.clone()
+        })
     }
 }
 

@@ -8,6 +8,7 @@ mod node_dir;
 mod node_set;
 mod per_node;
 mod radios;
+mod retention;
 mod roles;
 mod serial;
 mod team;
@@ -31,6 +32,7 @@ pub use per_node::PerNode;
 pub use radios::{
     FIRST_RADIO, FurtherRadioTable, InterfacePlace, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio,
 };
+pub use retention::{Keep, Retention};
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, Policy, Radio, Team, TeamKey,

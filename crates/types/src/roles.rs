@@ -92,6 +92,11 @@ impl Roles {
         NodeSet::ANYBODY - self.relays
     }
 
+    /// Who has applications, and no vote or duty.
+    pub fn observers(self) -> NodeSet {
+        self.observers
+    }
+
     /// The opposite of [`keepers`](Self::keepers): those that may be gone without anybody having to say so.
     pub fn guests(self) -> NodeSet {
         self.observers | self.relays

@@ -121,6 +121,8 @@ pub struct TypeDef {
     pub compress: bool,
     /// Whether its records are the chunks of files.
     pub files: bool,
+    /// For how long each node keeps its history. Nodes need not agree on that.
+    pub retention: crate::Retention,
 }
 
 impl TypeDef {

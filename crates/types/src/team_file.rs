@@ -146,6 +146,9 @@ pub struct NodeTable {
     /// Its own budget, in place of the team's.
     #[serde(default, serialize_with = "exact_bytes")]
     pub disk_budget: Option<ByteSize>,
+    /// By type, its own `keep` in place of the type's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub keep: BTreeMap<String, crate::Keep>,
     /// For unicast: its IP address or host name, with a port if that is not the transport's.
     pub address: Option<String>,
     /// Its network interfaces, if those are not the transport's.
@@ -278,6 +281,10 @@ impl TeamFile {
             radio_plan: self.radio_plan()?,
         };
         team.bar_lanes();
+        for (node, table) in team.everyone().iter().zip(&self.nodes) {
+            team.take_keep(node, table, self.types.len())
+                .map_err(|mistake| mistake.within(format_args!("node.{}", node.index())))?;
+        }
         let transports = self.transports(&team)?;
         team.allow_for_ipv6(&transports);
         let budget = |(index, node): (usize, &NodeTable)| {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::file_lanes::{ALL_LANES, COUNTED_LANES};
 use crate::team_checks::check_names;
 use crate::{
-    DurationText, FILE_NOTES, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio, TypeDef,
-    Urgency, UrgentLimits, any_case,
+    DurationText, FILE_NOTES, Keep, MAX_NODES, MAX_RECORD_BYTES, Mistake, NodeId, NodeSet, Policy, Radio,
+    Retention, TypeDef, Urgency, UrgentLimits, any_case,
 };
 
 /// The most types that a team can declare.
@@ -49,6 +49,8 @@ pub struct TypeTable {
     /// See [`TypeDef::files`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub files: bool,
+    /// See [`Retention::of_type`].
+    pub keep: Option<Keep>,
 }
 
 fn yes() -> bool {
@@ -71,6 +73,7 @@ impl TypeTable {
             hops: None,
             compress: true,
             files: false,
+            keep: None,
         }
     }
 
@@ -87,7 +90,9 @@ impl TypeTable {
             return Err(Mistake::new("files", cause, "set policy = \"all\" and urgency = \"key\""));
         }
         let to = self.to.as_ref().map(|names| self.recipients(names, nodes)).transpose()?;
-        Ok(TypeDef { name: self.name.clone(), policy, to, urgency, priority, limits, compress, files })
+        let (name, retention) = (self.name.clone(), Retention { of_type: self.keep, ..Retention::default() });
+        let def = TypeDef { name, policy, to, urgency, priority, limits, compress, files, retention };
+        self.keep.map_or(Ok(()), |keep| def.check_keep(keep)).map(|()| def)
     }
 
     fn recipients(&self, names: &[String], nodes: &[String]) -> Result<NodeSet, Mistake> {

@@ -41,6 +41,7 @@ impl Schema {
             limits: None,
             compress: false,
             files: false,
+            retention: Default::default(),
         });
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         let of_radio =

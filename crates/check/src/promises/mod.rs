@@ -21,6 +21,7 @@ pub mod p5_expiry;
 pub mod p6_deadline;
 pub mod p7_claims;
 mod pruning;
+pub mod retention;
 pub mod starvation;
 pub mod wants;
 

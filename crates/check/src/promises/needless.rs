@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+use rille_types::{Keep, NodeId, NodeSet, Policy, Time, TypeId};
 
 use super::p6_deadline;
 use super::p7_claims::Call;
@@ -174,6 +174,11 @@ impl Refusals {
         self.next_count = at + COUNT_GAP;
         let may_be_held = |entry: &Entry| {
             !is_pruned_when_delivered(facts, entry.kind)
+                || facts.def(entry.kind).retention.of(node) == Some(Keep::Always)
+                || !entry
+                    .write
+                    .given
+                    .covers(facts.def(entry.kind).to.unwrap_or(NodeSet::EMPTY) - facts.world.retired)
                 || at < entry.write.called + pruning * 2
                 || !entry.write.given.covers(facts.keepers(entry.origin, entry.kind))
         };

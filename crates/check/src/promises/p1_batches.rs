@@ -37,7 +37,7 @@ fn is_excused(facts: &Facts, deletions: &Deletions, call: &Call) -> bool {
             || facts.history.unanswered().any(is_later)
     };
     // Nobody else has a `none` record, and only a named cursor keeps a superseded one from being pruned.
-    let may_be_pruned = facts.setup.may_prune && !facts.setup.named_cursors.contains(call.origin);
+    let may_be_pruned = facts.may_prune(call.kind) && !facts.setup.named_cursors.contains(call.origin);
     facts.expiry(call.kind).is_some()
         || facts.world.lost_disks(call.write.called).contains(call.origin)
         || facts.def(call.kind).policy == Policy::Latest && is_superseded()

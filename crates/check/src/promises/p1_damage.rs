@@ -32,7 +32,7 @@ fn excess(facts: &Facts, stream: &Stream) -> Option<Vec<Entry>> {
     let is_plain = facts.def(kind).policy == Policy::All
         && facts.expiry(kind).is_none()
         && !setup.coded.contains(&kind)
-        && !setup.may_prune;
+        && !facts.may_prune(kind);
     let last_loss = world.last_loss(origin).filter(|_| is_plain)?;
     let losses = || world.losses.iter().filter(|loss| loss.node == origin);
     let flips = losses().filter(|loss| loss.cause == NodeChange::Damage).count();

@@ -42,7 +42,11 @@ impl Logged {
         let lives_on = || {
             is_said_to_live || living::surely_lives(facts, entry, node, entry.write.called, at + SWEEP_TIME)
         };
-        if is_lasting && lives_on() && !facts.setup.may_prune && facts.world.keepers.is_owed(node, node, at) {
+        if is_lasting
+            && lives_on()
+            && !facts.may_prune(entry.kind)
+            && facts.world.keepers.is_owed(node, node, at)
+        {
             self.given.entry(node).or_default().push((at, *entry, record.clone()));
         }
     }

@@ -99,7 +99,7 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
         && facts.history.life(entry.origin) > 0
         && !facts.history.conditions.are_met();
     // A record may be pruned before its writer hears of the first node that could have kept it.
-    let asked = if facts.setup.may_prune { entry.write.called } else { at };
+    let asked = if facts.may_prune(entry.kind) { entry.write.called } else { at };
     let known = facts.world.acquaintances(&facts.setup.team, entry.origin, asked);
     let is_owed = !((facts.keepers(entry.origin, entry.kind) & known)
         - facts.world.retiring

@@ -24,7 +24,7 @@ enum Known {
 fn may_skip(facts: &Facts, entry: &Entry, node: NodeId) -> bool {
     let (team, kind, written) = (&facts.setup.team, entry.kind, entry.write.called);
     let is_newcomer = node.index() >= team.founders().len() && facts.world.added[node.index()] >= written;
-    facts.setup.may_prune
+    facts.may_prune(kind)
         && facts.def(kind).policy == Policy::All
         && facts.expiry(kind).is_none()
         && (is_newcomer

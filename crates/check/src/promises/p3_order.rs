@@ -8,7 +8,7 @@ use rille_types::{NodeId, NodeSet, Policy, Time};
 
 use super::p6_deadline;
 use super::pruning::{self, Progress};
-use super::{blame, living, may_be_lost};
+use super::{blame, living, may_be_lost, retention};
 use crate::facts::Facts;
 use crate::history::{Entry, Run, Stream, Write};
 use crate::violation::{Violations, seconds};
@@ -212,8 +212,10 @@ impl Order {
         if run.is_none() && facts.expiry(place.kind).is_some() {
             step.reader().early_gaps.push(place);
         }
-        let has_cause =
-            facts.expiry(place.kind).is_some() || facts.has_budget() || !facts.world.losses.is_empty();
+        let has_cause = facts.expiry(place.kind).is_some()
+            || facts.has_budget()
+            || facts.has_age(place.kind)
+            || !facts.world.losses.is_empty();
         if run.is_none() && !has_cause {
             step.violations.add(Promise::P3, at, node, || {
                 let (origin, name) = (facts.name(place.origin), &facts.def(place.kind).name);
@@ -224,7 +226,7 @@ impl Order {
             });
         } else if let Some(run) = run {
             // One gap can stand for many pruned boots.
-            if facts.setup.may_prune {
+            if facts.may_prune(place.kind) {
                 step.pass_runs_before(run);
                 step.cover_runs_before(run);
             }
@@ -369,7 +371,10 @@ impl Step<'_> {
     fn may_be_pruned(&self, entry: &Entry) -> bool {
         // The subscriptions that started at the beginning show whether anything is pruned too early.
         let is_late = self.start != Start::Beginning;
-        if is_late && self.facts.budget(self.node).is_some() {
+        if is_late
+            && (self.facts.budget(self.node).is_some()
+                || retention::may_be_too_old(self.facts, self.at, entry))
+        {
             return true;
         }
         let progress = progress(self.facts, self.readers, entry, is_late);

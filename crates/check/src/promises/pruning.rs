@@ -6,6 +6,7 @@
 
 use rille_types::{NodeId, NodeSet, Time};
 
+use super::retention;
 use crate::facts::Facts;
 use crate::history::Entry;
 
@@ -20,7 +21,7 @@ pub struct Progress {
 /// Whether `node`'s application may be told at `at` that `entry` has been pruned.
 pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progress: Progress) -> bool {
     let Facts { setup, world, .. } = facts;
-    if !setup.may_prune {
+    if !setup.may_prune && !retention::may_be_too_old(facts, at, entry) {
         return false;
     }
     // Only voters' and members' budgets limit a record's size, so a guest may have no room for one.
@@ -43,11 +44,14 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
     let teammates =
         facts.keepers(entry.origin, entry.kind) - added_later - world.retiring - NodeSet::of(entry.origin);
     let acknowledged = (teammates - entry.write.given - progress.passed).iter().all(held_unread);
-    let pruned_here = !setup.named_cursors.contains(node) && held_unread(node);
+    let pruned_here = !setup.named_cursors.contains(node)
+        && retention::may_prune(facts, at, node, entry)
+        && held_unread(node);
     let pruned_by_peers = world.last_loss(node).is_some_and(|lost| lost >= written && had_by(node, lost));
     acknowledged
         && (pruned_here
             || pruned_by_peers
             || added_later.contains(node)
-            || !world.keepers.is_owed(node, entry.origin, written))
+            || !world.keepers.is_owed(node, entry.origin, written)
+                && !retention::is_kept_for(facts, at, node, entry))
 }

@@ -16,6 +16,7 @@ mod p6_deadline;
 mod p7_claims;
 mod pruning;
 mod report;
+mod retention;
 mod roles;
 mod story;
 mod wants;

@@ -32,6 +32,7 @@ pub fn setup() -> Setup {
             limits,
             compress: false,
             files: false,
+            retention: Default::default(),
         }
     };
     let types = vec![

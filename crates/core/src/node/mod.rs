@@ -401,9 +401,10 @@ impl Node {
         let has_room = std::mem::take(&mut self.writer.refused_bytes) == 0 && self.store.has_room_to_spare();
         self.absent_readers.take_if(|absent| !absent.wait(now, has_room));
         self.note_subscribed();
+        self.store.count_ages(now);
         if tight {
             self.prune(now, has_room, Pruning::All);
-        } else if self.store.holds_spent() {
+        } else if self.store.holds_spent() || self.store.holds_aged() {
             self.prune(now, true, Pruning::Spent);
         }
         if self.store.wants_upkeep() {
@@ -429,10 +430,11 @@ impl Node {
             reader.kept_from(keeps_up, spare_readers)
         });
         let readers: Vec<_> = places.iter().map(RunCursor::progress).chain(readers).collect();
-        // The one reader of chunks has a cursor.
-        let absent_readers = self.absent_readers.as_ref().filter(|_| what == Pruning::All);
+        let absent_readers = self.absent_readers.as_ref();
         let passed = |store: &Store, no| {
-            let absent = absent_readers.map(|absent| absent.passed(no));
+            // The one reader of chunks has a cursor.
+            let may_be_read = what == Pruning::All || !store.is_transient(store[no].name.kind);
+            let absent = absent_readers.filter(|_| may_be_read).map(|absent| absent.passed(no));
             readers.iter().map(|reader| reader.passed(store, no)).chain(absent).min().unwrap_or(u64::MAX)
         };
         let pruned = self.store.prune(now, what, passed);

@@ -225,6 +225,18 @@ impl Node {
         })
     }
 
+    fn stopped_problem(&self) -> Option<String> {
+        let names: Vec<_> =
+            self.store.stopped_types().map(|kind| format!("{:?}", self.schema[kind].name)).collect();
+        (!names.is_empty()).then(|| {
+            // Without room for key records, another problem gives the causes.
+            let causes = if self.store.has_room(Class::Key) { self.why_full() } else { String::new() };
+            format!("This node has no room for more of {}, and refuses it. {causes}", names.join(", "))
+                .trim_end()
+                .into()
+        })
+    }
+
     fn own_problems(&self, now: Time) -> impl Iterator<Item = String> {
         let (counters, radio) = (&self.counters, self.links.figures);
         let unlisted = self.unlisted_problem(now);
@@ -255,6 +267,7 @@ impl Node {
                 let refused = if self.store.has_room(Class::MissionCritical) { "key" } else { "key and mission-critical" };
                 format!("The disk or its budget is full, so {refused} records are refused. {}", self.why_full())
             }),
+            self.stopped_problem(),
             self.store.read_error().map(|error| {
                 format!("The disk fails to read stored records ({error}), so all that needs them waits. Check the disk.")
             }),

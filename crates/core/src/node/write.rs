@@ -320,6 +320,7 @@ impl Node {
         if bytes <= room {
             return allowed;
         }
+        records.iter().filter(|_| allowed.is_ok()).for_each(|it| self.store.note_unwritten(it.kind, bytes));
         // History is not pruned for a write that would be refused even so.
         if allowed.is_ok() && bytes <= room + self.store.most_prunable() {
             self.writer.refused_bytes = self.writer.refused_bytes.max(bytes);

@@ -6,6 +6,7 @@ mod intake;
 mod keys;
 mod pruning;
 mod reclaiming;
+mod retention;
 mod values;
 
 use std::collections::BTreeSet;

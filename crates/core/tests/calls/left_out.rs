@@ -113,7 +113,7 @@ fn a_value_whose_entry_damage_has_taken_is_entered_anew() {
 }
 
 /// Has node 0 run short of room without its `all` type, and then puts that back. Returns whether it had kept none of it.
-fn run_short_without_records(team: &mut Script) -> bool {
+pub fn run_short_without_records(team: &mut Script) -> bool {
     restart_without(team, ALL);
     team.run(11);
     team.prune(0);

@@ -31,6 +31,7 @@ pub fn with_lasting_types() -> Script {
             limits,
             compress: false,
             files: false,
+            retention: Default::default(),
         });
     }
     (0..2).for_each(|node| script.restart(node));

@@ -54,6 +54,7 @@ impl Script {
             limits: None,
             compress: false,
             files: false,
+            retention: Default::default(),
         };
         let team = Team {
             name: "test".into(),
@@ -110,6 +111,7 @@ impl Script {
             limits: Some(UrgentLimits::new(expiry, None, None, &self.team.radio)),
             compress: false,
             files: false,
+            retention: Default::default(),
         });
         (0..self.nodes.len()).for_each(|node| self.restart(node));
         kind

@@ -37,6 +37,7 @@ fn team(broadcast: bool) -> Team {
         limits: (urgency == Urgency::TimeSensitive).then_some(limits),
         compress: true,
         files: false,
+        retention: Default::default(),
     };
     let (nodes, types) =
         (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());

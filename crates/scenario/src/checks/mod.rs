@@ -128,7 +128,12 @@ impl NodeTable {
     /// Its table in the team file.
     fn told(&self) -> rille_types::NodeTable {
         let Self { role, disk_budget, .. } = *self;
-        rille_types::NodeTable { role, disk_budget, ..rille_types::NodeTable::named(&self.name) }
+        rille_types::NodeTable {
+            role,
+            disk_budget,
+            keep: self.keep.clone(),
+            ..rille_types::NodeTable::named(&self.name)
+        }
     }
 
     fn check(&self, team: &Team) -> Result<NodeSpec, Mistake> {

@@ -41,6 +41,8 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Guests => draw.guests(),
         Focus::Full => draw.full(),
         Focus::Detours => draw.detours(),
+        Focus::Keep if seed.is_multiple_of(3) => draw.custody(),
+        Focus::Keep => return draw.case_with_keep(seed),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
         Focus::Keys => {

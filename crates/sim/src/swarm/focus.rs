@@ -39,6 +39,8 @@ pub enum Focus {
     Guests,
     /// Budgets that values, expired records or what a newcomer is owed have filled.
     Full,
+    /// Types and nodes with a `keep`, and observers for which more is written than a budget holds.
+    Keep,
     /// Busy teams in which one node's frames suddenly take longer.
     Detours,
 }

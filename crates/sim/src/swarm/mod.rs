@@ -11,6 +11,7 @@ mod faults;
 mod focus;
 mod full;
 mod guests;
+mod keep;
 mod keys;
 mod living;
 mod messages;

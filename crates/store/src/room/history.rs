@@ -26,7 +26,7 @@ impl Store {
         self.keeps_history(self[no].name.kind) && !self.is_carried(no)
     }
 
-    fn keeps_history(&self, kind: TypeId) -> bool {
+    pub(super) fn keeps_history(&self, kind: TypeId) -> bool {
         self.is_of_records(kind) && !self.schema.team.is_lane(&self.schema[kind])
     }
 

@@ -1,7 +1,7 @@
 //! Which bytes of its teammates a node still takes when its own writes are refused.
 //!
 //! Invariant: but for the [`Transit`](crate::Transit) and bytes that this node has held before, all of them leave the
-//! transit's room alone, until values have taken that for good. Nothing enters either room that a cursor here would keep
+//! transit's room alone, until values have taken that for good. Nothing enters either room that a cursor or a `keep` here would hold
 //! there, or that must wait for an earlier branch.
 
 use rille_log::RunNo;
@@ -12,6 +12,8 @@ use crate::{Run, Store};
 
 /// The runs that can each have a full window in the room for moving in step.
 const WINDOWS: u64 = 4;
+/// What `keep` has stay is modest up to this part of the budget.
+const ARCHIVE_PARTS: u64 = 4;
 
 impl Store {
     /// The offset before which a run's bytes may be taken, if they fit at all.
@@ -34,8 +36,7 @@ impl Store {
             Class::MissionCritical => self.room_after_transit() > 0,
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
-        match has_room && self[no].rooted && !self.is_kept_unread(self[no].name.kind) && !self.is_dead_end(no)
-        {
+        match has_room && self[no].rooted && !self.stops_early(self[no].name.kind) && !self.is_dead_end(no) {
             true => self.acked_by_all(no).max(self[no].delivered).min(self[no].prefix()) + self.step_window(),
             false => 0,
         }
@@ -89,7 +90,7 @@ impl Store {
     /// The room above the transit's, once the bytes of the present transit are pruned.
     fn room_after_transit(&self) -> u64 {
         let is_pruned = |no: RunNo| {
-            self.schema[self[no].name.kind].policy == Policy::All && !self.is_kept_unread(self[no].name.kind)
+            self.schema[self[no].name.kind].policy == Policy::All && !self.is_piling_up(self[no].name.kind)
         };
         let transit = self.transit().filter(|transit| self.is_agreed(transit) && is_pruned(transit.run));
         let passing = transit.map_or(0, |transit| self.held_bytes(transit.run, 0..transit.end));
@@ -97,9 +98,16 @@ impl Store {
             .saturating_sub(self.least_room() + self.transit_room())
     }
 
-    /// Whether a reader here is so far behind in a type that more of it would stay too.
-    pub(super) fn is_kept_unread(&self, kind: TypeId) -> bool {
-        self.room.obstacles.unread(kind) > self.largest_record() / 2
+    /// Whether a reader here is so far behind in a type, or `keep` has so much of it stay, that more would stay too.
+    pub(super) fn is_piling_up(&self, kind: TypeId) -> bool {
+        self.room.obstacles.unread(kind) + self.room.obstacles.retained(kind) > self.largest_record() / 2
+    }
+
+    /// Whether such a type stops while the others still have room. A modest archive does not yield to a backlog that will drain.
+    pub(super) fn stops_early(&self, kind: TypeId) -> bool {
+        let obstacles = &self.room.obstacles;
+        obstacles.unread(kind) > self.largest_record() / 2
+            || self.is_piling_up(kind) && obstacles.all_retained() > self.disk_bytes() / ARCHIVE_PARTS
     }
 
     /// Whether this node lacks the room for a transit up to `end` even after pruning, as when its budget has been lowered.
@@ -127,7 +135,7 @@ impl Store {
     /// Whether a transit up to `end` would leave its room taken on this node.
     pub fn would_keep_transit(&self, no: RunNo, end: u64) -> bool {
         self[no].prefix() < end
-            && (self.is_kept_unread(self[no].name.kind) || self.readable_end(no) < end)
+            && (self.is_piling_up(self[no].name.kind) || self.readable_end(no) < end)
             && self.log.room() < self.room_kept_from(Class::Key) + self.transit_room()
     }
 }

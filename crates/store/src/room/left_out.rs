@@ -1,13 +1,14 @@
 //! The room that the types take which the team file no longer has.
 //!
-//! The file may be wrong, so nothing goes that a node with the type would keep: no value, nothing that is owed, and
-//! nothing that a record needs which has yet to arrive.
+//! The file may be wrong, so nothing goes that a node with the type would keep: no value, nothing that is owed or kept
+//! always, and nothing that a record needs which has yet to arrive.
 
 use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
 use super::prune::STEP_BYTES;
+use super::retention::was_kept_always;
 use crate::deltas::join::deltas_end;
 use crate::record::Decoded;
 use crate::runs::carry::UNKNOWN_RECIPIENTS;
@@ -75,7 +76,10 @@ impl Store {
             let has_recipients = recipients.is_some_and(|to| to != UNKNOWN_RECIPIENTS);
             if stored.urgent {
                 runs.into_iter().for_each(|no| self.prune_before(no, self.held_end(no)));
-            } else if stored.policy == Policy::All && !has_recipients {
+            } else if stored.policy == Policy::All
+                && !has_recipients
+                && !was_kept_always(&self.log, stored.number)
+            {
                 self.prune_delivered(&runs, &mut left);
             }
         }

@@ -19,6 +19,7 @@ mod overdraft;
 mod parts;
 mod passing;
 pub(super) mod prune;
+mod retention;
 pub(super) mod shares;
 pub(super) mod transit;
 mod unentered;
@@ -40,6 +41,7 @@ use super::{Store, table};
 pub struct Room {
     transit: Option<Transit>,
     obstacles: Obstacles,
+    ages: retention::Ages,
     sweeps: BTreeMap<RunNo, Sweep>,
     unentered: Unentered,
     /// The neighbours, with which a full node takes claim messages in step.
@@ -54,6 +56,8 @@ pub struct Room {
     stranded: BTreeMap<RunNo, Range<u64>>,
     /// The types that a voter or member in range refuses, although it has room for others.
     refused: BTreeSet<TypeId>,
+    /// For each type, the size of the last write that was refused, until there is room for it.
+    unwritten: BTreeMap<TypeId, u64>,
     /// The bytes of the disk that files need to be free.
     wanted_free: u64,
     /// The bytes that pruning is to free.

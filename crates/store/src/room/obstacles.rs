@@ -1,6 +1,7 @@
 //! What keeps pruning from freeing more, and how to say that to an operator.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet, TypeId};
@@ -15,6 +16,8 @@ pub struct Obstacles {
     owed: BTreeMap<NodeId, u64>,
     /// For each type, the bytes that nobody is owed, but that a named cursor or a subscriber has yet to pass.
     unread: BTreeMap<TypeId, u64>,
+    /// For each type, the bytes that nobody is owed and that `keep` has stay, with the observers that lack them.
+    retained: BTreeMap<TypeId, (u64, NodeSet)>,
     /// Where such a reader was last found to stand before a whole record.
     readable_at: BTreeMap<RunNo, u64>,
     /// For each run, the bytes that were last found to stay only for an open [window](Store::is_window_passed).
@@ -26,10 +29,19 @@ impl Obstacles {
     pub fn start_count(&mut self) {
         self.owed.clear();
         self.unread.clear();
+        self.retained.clear();
     }
 
     pub fn unread(&self, kind: TypeId) -> u64 {
         self.unread.get(&kind).copied().unwrap_or(0)
+    }
+
+    pub fn retained(&self, kind: TypeId) -> u64 {
+        self.retained.get(&kind).map_or(0, |(bytes, _)| *bytes)
+    }
+
+    pub fn all_retained(&self) -> u64 {
+        self.retained.values().map(|(bytes, _)| bytes).sum()
     }
 
     pub fn in_windows(&self) -> u64 {
@@ -56,9 +68,23 @@ impl Store {
             let owed = self.held_bytes(no, self[no].ack(node).to..u64::MAX);
             *self.room.obstacles.owed.entry(node).or_default() += owed;
         }
+        let retained_from = self.retained_from(no).min(acked);
+        self.note_retained(no, retained_from..acked);
+        let acked = retained_from;
         if passed < acked && self[no].rooted && self.is_readable_at(no, passed.max(self[no].pruned)) {
             let unread = self.held_bytes(no, passed..acked);
             *self.room.obstacles.unread.entry(self[no].name.kind).or_default() += unread;
+        }
+    }
+
+    fn note_retained(&mut self, no: RunNo, bytes: Range<u64>) {
+        let end = if self.is_carried(no) { bytes.end.min(self.kept(no)) } else { bytes.end };
+        let held = if bytes.start < end { self.held_bytes(no, bytes.start..end) } else { 0 };
+        if held > 0 {
+            let lacking = self.awaited_observers(no).iter().filter(|node| self[no].ack(*node).to < end);
+            let lacking: NodeSet = lacking.collect();
+            let (total, observers) = self.room.obstacles.retained.entry(self[no].name.kind).or_default();
+            (*total, *observers) = (*total + held, *observers | lacking);
         }
     }
 
@@ -113,6 +139,16 @@ impl Store {
                  they are delivered, read or deleted."
             )
         });
-        left_out.chain(causes.into_iter().flatten()).collect::<Vec<_>>().join(" ")
+        let retained = self.room.obstacles.retained.iter().map(|(kind, (bytes, observers))| {
+            let (name, observers) = (&self.schema[*kind].name, self.schema.names(*observers));
+            match self.is_kept_always(*kind) {
+                true => format!("{bytes} bytes of {name:?} are kept \"always\": give this node more room, or another `keep`."),
+                false => format!(
+                    "{bytes} bytes of {name:?} are kept for {observers}, as observers in its `to`: bring them into range, \
+                     make a node with more room the type's custodian, or set `keep = \"while-room\"` to let them miss records."
+                ),
+            }
+        });
+        left_out.chain(retained).chain(causes.into_iter().flatten()).collect::<Vec<_>>().join(" ")
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{Policy, Time};
+use rille_types::{Policy, Time, TypeId};
 
 use crate::deltas::join::Place;
 use crate::record::Content;
@@ -38,7 +38,7 @@ pub struct Sweep {
 pub enum Pruning {
     /// Those of every type, because room is short.
     All,
-    /// Only those that are of no use as history. A file lies outside the log, whose chunks would take the room that the next one
+    /// Only those that have reached the age of their `keep`, or are of no use as history. A file lies outside the log, whose chunks would take the room that the next one
     /// needs. And a node that has lost its disk would have to read all claim messages before it could vote.
     Spent,
 }
@@ -46,11 +46,22 @@ pub enum Pruning {
 impl Store {
     /// Whether [`Pruning::Spent`] has work to do.
     pub fn holds_spent(&self) -> bool {
-        let kinds = self
-            .schema
-            .ids()
-            .filter(|kind| self.schema.team.is_lane(&self.schema[*kind]) || *kind == self.schema.claims);
+        let kinds = self.schema.ids().filter(|kind| self.is_transient(*kind));
         kinds.flat_map(|kind| self.runs_of(kind)).any(|(no, _)| self.is_spent(no))
+    }
+
+    /// Whether it may have, for the age of some history.
+    pub fn holds_aged(&self) -> bool {
+        self.runs().any(|(no, _)| self.is_aged(no))
+    }
+
+    /// Whether a type has chunks or claim messages.
+    pub fn is_transient(&self, kind: TypeId) -> bool {
+        self.schema.team.is_lane(&self.schema[kind]) || kind == self.schema.claims
+    }
+
+    fn is_aged(&self, no: RunNo) -> bool {
+        self.aged_end(no) > self[no].pruned && (!self.is_carried(no) || self.kept(no) > 0)
     }
 
     /// Whether a run of chunks or claim messages has a whole step of bytes that are owed to nobody.
@@ -64,12 +75,14 @@ impl Store {
         !self.is_carried(no) && self.unwanted_end(no, Pruning::Spent) >= self[no].pruned + step
     }
 
-    /// How much of a run no teammate needs from this node. An observer in reach is waited for until room is short.
+    /// How much of a run no teammate needs from this node. An observer in reach is waited for until room is short, and any for as
+    /// long as `keep` says.
     pub(super) fn unwanted_end(&self, no: RunNo, what: Pruning) -> u64 {
         let is_observed = what == Pruning::Spent && self.schema[self[no].name.kind].files;
         let observed = if is_observed { self.acked_by(no, self.targets(no)) } else { u64::MAX };
         self.unowed_end(no)
             .min(observed)
+            .min(self.retained_from(no))
             .min(self[no].durable())
             .min(self[no].recalled_from.unwrap_or(u64::MAX))
     }
@@ -82,6 +95,7 @@ impl Store {
         let is_due = |(no, run): &(RunNo, &Run)| {
             let kind = run.name.kind;
             what == Pruning::All
+                || self.is_aged(*no)
                 || self.schema.team.is_lane(&self.schema[kind])
                 || kind == self.schema.claims && self.is_spent(*no)
         };
@@ -92,13 +106,18 @@ impl Store {
         runs.sort();
         self.room.obstacles.start_count();
         let limit = |store: &Self, no| passed(store, no).min(store.unwanted_end(no, what));
+        let aged = |store: &Self, no| limit(store, no).min(store.aged_end(no));
         for &(shared, no) in &runs {
             let run = &self[no];
+            let is_any_age = what == Pruning::All || self.is_transient(run.name.kind);
+            let due = if is_any_age { self.retained_from(no) } else { self.aged_end(no) };
             let has_freed = match shared {
-                _ if self.has_history(no) => false,
-                _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, &mut left),
-                _ if self.is_carried(no) => self.prune_kept(no, passed(self, no).min(self.unowed_end(no))),
-                false => self.sweep_run(no, passed(self, no).min(run.applied), &mut left),
+                _ if self.has_history(no) => self.is_aged(no) && self.prune_run(no, &aged, &mut left),
+                _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, due, &mut left),
+                _ if self.is_carried(no) => {
+                    self.prune_kept(no, passed(self, no).min(self.unowed_end(no)).min(due))
+                }
+                false => self.sweep_run(no, passed(self, no).min(run.applied).min(due), &mut left),
                 true => self.prune_run(no, &limit, &mut left),
             };
             shortened.extend(has_freed.then_some(no));
@@ -145,7 +164,7 @@ impl Store {
     pub fn most_prunable(&self) -> u64 {
         let staying = |(no, run): (RunNo, &Run)| match self.schema.is_bulk_latest(run.name.kind) {
             true => self.held_bytes(no, 0..u64::MAX),
-            false => self.held_bytes(no, self.acked_by_all(no)..u64::MAX),
+            false => self.held_bytes(no, self.acked_by_all(no).min(self.retained_from(no))..u64::MAX),
         };
         let staying = self.bulk_runs().map(staying).sum::<u64>() + self.spared_bytes();
         self.log.segment_bytes().saturating_sub(staying)
@@ -190,12 +209,12 @@ impl Store {
         has_freed
     }
 
-    /// Drops the records that have expired, and superseded values. Returns whether there were any.
-    fn prune_urgent_run(&mut self, now: Time, no: RunNo, left: &mut u64) -> bool {
-        let expired = self.expired_until(now, no);
+    /// Drops the records before `due` that have expired, and superseded values if all are due. Returns whether there were any.
+    fn prune_urgent_run(&mut self, now: Time, no: RunNo, due: u64, left: &mut u64) -> bool {
+        let expired = self.expired_until(now, no).min(due);
         let has_freed = self.prune_run(no, &|_, _| expired, left);
         let is_latest = self.schema[self[no].name.kind].policy == Policy::Latest;
-        let voided = if is_latest { self.void_superseded(no, *left) } else { 0 };
+        let voided = if is_latest && due == u64::MAX { self.void_superseded(no, *left) } else { 0 };
         *left = left.saturating_sub(voided);
         has_freed || voided > 0
     }

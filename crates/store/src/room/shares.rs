@@ -33,9 +33,9 @@ impl Store {
         }
     }
 
-    /// The same for a bulk type. One that is not being read, here or on a neighbour, stops while the others still have room.
+    /// The same for a bulk type. One that piles up, here or on a neighbour, stops while the others still have room.
     pub fn room_kept_from_type(&self, kind: TypeId) -> u64 {
-        match self.is_kept_unread(kind) || self.room.refused.contains(&kind) {
+        match self.stops_early(kind) || self.room.refused.contains(&kind) {
             true => self.room_to_spare(),
             false => self.room_kept_from(Class::of(&self.schema, kind)),
         }
@@ -44,6 +44,21 @@ impl Store {
     /// Says which types a voter or member in range refuses, although it has room for others.
     pub fn set_refused(&mut self, kinds: BTreeSet<TypeId>) {
         self.room.refused = kinds;
+    }
+
+    /// Notes that a write of this size was refused for want of room.
+    pub fn note_unwritten(&mut self, kind: TypeId, bytes: u64) {
+        self.room.unwritten.insert(kind, bytes);
+    }
+
+    /// The types that have no room, and that pile up here or on a neighbour.
+    pub fn stopped_types(&self) -> impl Iterator<Item = TypeId> {
+        self.schema.ids().filter(|kind| {
+            let piles_up = self.room.obstacles.retained(*kind) > 0 || self.stops_early(*kind);
+            let needed = self.room.unwritten.get(kind).copied().unwrap_or(0);
+            (piles_up || self.room.refused.contains(kind))
+                && self.log.room() <= self.room_kept_from_type(*kind) + needed
+        })
     }
 
     /// The room that time-sensitive records must leave, for claims.
@@ -94,6 +109,9 @@ impl Store {
     /// Without a budget, history is kept until it is in the way.
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.repay_overdraft();
+        let mut unwritten = std::mem::take(&mut self.room.unwritten);
+        unwritten.retain(|kind, bytes| self.log.room() <= self.room_kept_from_type(*kind) + *bytes);
+        self.room.unwritten = unwritten;
         let lacking = self.lacking_for_files();
         let for_files = if lacking > 0 { self.log.room() + lacking } else { 0 };
         let stopped = self.schema.ids().filter(|kind| self.schema.is_bulk(*kind));
@@ -140,8 +158,7 @@ impl Store {
             return self.relayed_limit(no);
         } else if let Some(start) = self.stranded_from(no) {
             return Some(start);
-        } else if self.has_room(class)
-            && (self.has_room_to_spare() || !self.is_kept_unread(self[no].name.kind))
+        } else if self.has_room(class) && (self.has_room_to_spare() || !self.stops_early(self[no].name.kind))
         {
             return None;
         }
