@@ -5,13 +5,12 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{DurationText, Mistake, NodeId, NodeSet, NodeTable, Policy, Role, Team, TypeDef};
 
 /// When history goes: the records that no voter or member is owed, and that every cursor has passed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Keep {
     /// When its room is needed, whatever observers lack.
     WhileRoom,
@@ -52,17 +51,20 @@ impl fmt::Display for Keep {
     }
 }
 
-impl TryFrom<String> for Keep {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
+impl Serialize for Keep {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
     }
 }
 
-impl From<Keep> for String {
-    fn from(keep: Keep) -> Self {
-        keep.to_string()
+impl<'de> Deserialize<'de> for Keep {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer).map_err(|_: D::Error| {
+            de::Error::custom(
+                "expected text in quotes, such as \"7d\", and quotes around a type's name that has a dot",
+            )
+        })?;
+        text.parse().map_err(de::Error::custom)
     }
 }
 

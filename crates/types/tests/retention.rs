@@ -39,6 +39,7 @@ fn a_keep_that_cannot_work_is_refused_with_its_cause() {
             "time-sensitive",
         ),
         (r#"keep = { science = "1h" }"#, r#"policy = "latest", urgency = "key""#, "no history"),
+        (r#"keep = { map.fine = "always" }"#, ADDRESSED, "has a dot"),
         (r#"keep = { sience = "always" }"#, ADDRESSED, "not a type"),
         (r#"role = "relay", keep = { science = "always" }"#, r#"policy = "all", urgency = "key""#, "relay"),
     ] {

@@ -32,7 +32,7 @@ impl Draw {
             }
             for node in case.readers().iter() {
                 if self.chance(0.25) {
-                    of_nodes[node.index()].push(format!("{} = {}", def.name, self.keep(def, has_room)));
+                    of_nodes[node.index()].push(format!("{:?} = {}", def.name, self.keep(def, has_room)));
                 }
             }
         }

@@ -1,0 +1,31 @@
+# Retention
+
+**Problem.** Nobody could say what to keep. History went only for room, so poses took 144 MB a day until the disk was nearly full, and nothing
+but a cursor that never moves made an archive. Worse, an observer that a type's `to` named was not waited for: with Earth between passes and
+budgets of 8 MiB, 184 of 200 records were gone from every node, with no refusal and nothing in status.
+
+**Design.** `keep` gives each run two offsets (`room/retention.rs`): one from which it must stay, and one before which it goes although there is room.
+Both only narrow or hasten the pruning that there was. No wire item is new. What must stay counts like an unread cursor, so the type stops
+early, here and at its writers, and takes no transit's room.
+
+| question | chosen | instead of |
+| --- | --- | --- |
+| The default for an observer in `to` | Every keeper waits for it, unless a custodian is a keeper. | Refusing such a file: that stops 0.7.0's teams at the upgrade, and misses a member that is demoted later. Waiting on every node even with a custodian: each rover's table would need a line, and a retired custodian would leave nobody waiting. |
+| A duration on such a type | It waits for the observer until that age. | "At that age, or earlier for room". Adding `"7d"` would then have made records go after minutes. |
+| The default for poses | For room only. | An hour, which would have emptied exports without anybody asking. |
+| The clock of an age | This disk's running time, with up to 33 marks for each run. | Wall clocks, by which one jump prunes everything. A time in each record, which costs air. |
+| `"always"` for time-sensitive types | Refused. | It would end in refused warnings, and teammates do not even save brief records. |
+| When an archive stops early | Once all that must stay is over a quarter of the budget. | From half a largest record on, as for a cursor. 8 MiB of findings on a disk of any size would then be refused before a backlog of images. |
+
+An observer that is waited for now recalls, as a member does. It used to skip at once what its neighbours had pruned, so a rover between it and the
+custodian made a gap of all that the custodian held.
+
+Not built: carriers hold nothing for an absent observer. A mule between a custodian and its observer must be a recipient.
+
+**Measured** on real nodes, once each. A rover of 8 MiB writes 200 records of 100 kB while Earth is away.
+
+| | lost | refused |
+| --- | --- | --- |
+| 0.7.0 | 184 | none |
+| Nothing stated, lander of 8 MiB | 0 | from the 35th on; status names the type and Earth |
+| A lander of 1 GiB as the custodian | 0 | none |
