@@ -125,7 +125,9 @@ impl Bulk {
         let is_owed = match cx.store.is_carried(no) {
             _ if cx.store.is_for_askers(no) => false,
             true => cx.store.acked_by_all(no) <= run.prefix(),
-            false => cx.store.has_records(no) && (!cx.store.is_guest() || cx.store.is_kept_for_me(no)),
+            false => {
+                cx.store.has_records(no) && (!cx.store.is_guest() || !cx.store.keeping_for_me(no).is_empty())
+            }
         };
         let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);
         let gone = match () {

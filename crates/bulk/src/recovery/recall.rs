@@ -62,8 +62,12 @@ impl Recall {
 
     /// The teammates without whose signatures this node, as the asker, skips nothing.
     fn awaited(&self, store: &Store) -> NodeSet {
-        let others = (self.holders | NodeSet::of(store[self.run].name.origin)) & store.awaited();
-        (store.keepers(self.run) | others) - self.signed
+        let origin = NodeSet::of(store[self.run].name.origin) & store.awaited();
+        let needed = match store.is_guest() && !store.is_carried(self.run) {
+            true => store.awaited_before_skip(self.run, self.signed),
+            false => store.keepers(self.run) | origin,
+        };
+        (needed | (self.holders & store.awaited())) - self.signed
     }
 }
 
@@ -155,8 +159,12 @@ impl Bulk {
             let is_news = |held: &&Range<u64>| {
                 !is_known || self.views[*no as usize].spread.lacking((*held).clone(), asker) > 0
             };
+            // A holder that prunes behind the asker stays one, or each stride would take a round of its own.
+            let is_serving = holders.contains(me) && store.has_carriers(*no);
+            let place = range.start.max(if is_serving { store[*no].ack(asker).to } else { 0 });
+            let is_ahead = place > range.start && place < range.end && store.held(*no).contains(&place);
             match store.held(*no).overlapping(&*range).find(is_news).map_or(range.end, |held| held.start) {
-                first_held if first_held <= range.start => holders.insert(me),
+                first_held if first_held <= range.start || is_ahead => holders.insert(me),
                 first_held => {
                     range.end = first_held;
                     signed.insert(me);

@@ -7,6 +7,7 @@
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::retention;
+use crate::Phase;
 use crate::facts::Facts;
 use crate::history::Entry;
 
@@ -47,9 +48,12 @@ pub fn may_be_pruned(facts: &Facts, at: Time, node: NodeId, entry: &Entry, progr
     let pruned_here = !setup.named_cursors.contains(node)
         && retention::may_prune(facts, at, node, entry)
         && held_unread(node);
+    let pruned_before_run =
+        entry.write.phase == Phase::Backlog && node == entry.origin && facts.has_age(entry.kind);
     let pruned_by_peers = world.last_loss(node).is_some_and(|lost| lost >= written && had_by(node, lost));
     acknowledged
         && (pruned_here
+            || pruned_before_run
             || pruned_by_peers
             || added_later.contains(node)
             || !world.keepers.is_owed(node, entry.origin, written)

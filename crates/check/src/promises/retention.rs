@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
-use crate::{NodeChange, Promise, Record};
+use crate::{NodeChange, Phase, Promise, Record};
 
 /// The fastest clock of a scenario counts an age in this share of the time.
 const LEAST_AGE: f64 = 0.9;
@@ -25,7 +25,9 @@ pub fn may_be_too_old(facts: &Facts, at: Time, entry: &Entry) -> bool {
 }
 
 fn is_too_old_for(facts: &Facts, at: Time, node: NodeId, entry: &Entry) -> bool {
-    let is_reached = |age: Duration| at >= entry.write.called + age.mul_f64(LEAST_AGE);
+    // A backlog is older than it is said to be.
+    let is_reached =
+        |age: Duration| entry.write.phase != Phase::Run || at >= entry.write.called + age.mul_f64(LEAST_AGE);
     facts.def(entry.kind).retention.age(node).is_some_and(is_reached)
 }
 

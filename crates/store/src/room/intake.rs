@@ -21,7 +21,22 @@ impl Store {
         // What is entered has been here, and compaction frees the room that it had.
         let damaged = if self[no].prefix() < self[no].applied { self[no].applied } else { 0 };
         let end = self.transit_end(no).max(self.step_end(no, class)).max(self.spare_end(no));
-        damaged.max(end.min(self.readable_end(no)))
+        damaged.max(self.recalled_end(no)).max(end.min(self.readable_end(no)))
+    }
+
+    /// One window of what a teammate has recalled, once the last has been passed on. No transit is agreed for what every keeper has had.
+    fn recalled_end(&self, no: RunNo) -> u64 {
+        let prefix = self[no].prefix();
+        let has_passed_on =
+            self[no].is_fetching_recalled() && self.held_bytes(no, 0..prefix) < self.step_window();
+        if has_passed_on { prefix + self.step_window() } else { 0 }
+    }
+
+    /// No transit is agreed for an observer's sake. So one that is waited for leaves the room for its holes, once that is short.
+    pub(super) fn observed_limit(&self, no: RunNo) -> Option<u64> {
+        let is_short = self.is_guest() && self.is_tight(0) && !self.keeping_for_me(no).is_empty();
+        let spare = || self.log.room().saturating_sub(self.room_kept_from(self.class_of(no)));
+        is_short.then(|| self[no].prefix() + spare() + self.step_window())
     }
 
     /// The offset from which readers wait for an earlier branch. Those bytes would keep the room that it needs.

@@ -46,7 +46,7 @@ impl Store {
         let is_open = |place: &&u64| {
             let half = **place..self[no].end.min(**place + self.window(no) / 2 + 1);
             let may_come =
-                |gap| self.voids(no).gaps(&gap).next().is_some() || self.recalled(no).overlaps(&gap);
+                |gap| self.voids(no).gaps(&gap).next().is_some() || self.recalled_after(no, 0).overlaps(&gap);
             !half.is_empty() && self.held(no).gaps(&half).any(may_come)
         };
         let open: Vec<_> = places.iter().filter(is_open).collect();

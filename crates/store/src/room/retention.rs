@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::{Log, RunNo};
-use rille_types::{Keep, NodeSet, Time, TypeId};
+use rille_types::{Keep, NodeId, NodeSet, Time, TypeId};
 
 use crate::{Store, table};
 
@@ -27,7 +27,7 @@ const ALWAYS: [u8; 2] = [table::RETENTION, 0];
 const AGES: [u8; 2] = [table::RETENTION, 1];
 
 /// All of a run before an offset had been stored by a running time.
-type Mark = (u64, Duration);
+type AgeMark = (u64, Duration);
 
 #[derive(Default)]
 pub struct Ages {
@@ -35,7 +35,7 @@ pub struct Ages {
     saved: Duration,
     counted_at: Option<Time>,
     /// Oldest first.
-    marks: BTreeMap<RunNo, Vec<Mark>>,
+    marks: BTreeMap<RunNo, Vec<AgeMark>>,
 }
 
 fn marks_key(no: RunNo) -> Vec<u8> {
@@ -152,12 +152,28 @@ impl Store {
         }
     }
 
-    /// Whether this node is an observer for which a keeper may still have what others have pruned of a run.
-    pub fn is_kept_for_me(&self, no: RunNo) -> bool {
-        let kind = self[no].name.kind;
-        let def = &self.schema[kind];
-        self.keeps_history(kind)
-            && def.to.is_some_and(|to| to.contains(self.me))
-            && self.keepers(no).iter().any(|node| def.retention.of(node) != Some(Keep::WhileRoom))
+    /// The keepers that wait for this node, as an observer, and so may have what others have pruned of a run.
+    pub fn keeping_for_me(&self, no: RunNo) -> NodeSet {
+        let (def, keepers) = (&self.schema[self[no].name.kind], self.keepers(no));
+        let is_named =
+            self.keeps_history(self[no].name.kind) && def.to.is_some_and(|to| to.contains(self.me));
+        let waits = |node: &NodeId| match def.retention.of(*node) {
+            Some(Keep::WhileRoom) => false,
+            Some(Keep::Delivered | Keep::Always) => true,
+            Some(Keep::For(_)) | None => (def.custodians() & keepers).is_empty(),
+        };
+        keepers.iter().filter(|_| is_named).filter(waits).collect()
+    }
+
+    /// Those whose word this observer needs before it skips pruned bytes, once `signed` have said that they hold none.
+    ///
+    /// A keeper speaks for those out of reach that have its `keep`. Not so for a named custodian, which may be there in case another loses its disk.
+    pub fn awaited_before_skip(&self, no: RunNo, signed: NodeSet) -> NodeSet {
+        let (keeping, def) = (self.keeping_for_me(no), &self.schema[self[no].name.kind]);
+        let is_spoken_for = |node: &NodeId| {
+            !(def.retention.of_nodes.contains_key(node) && def.custodians().contains(*node))
+                && (keeping & signed).iter().any(|signer| def.retention.of(signer) == def.retention.of(*node))
+        };
+        keeping - self.out_of_reach().iter().filter(is_spoken_for).collect()
     }
 }

@@ -160,7 +160,7 @@ impl Store {
             return Some(start);
         } else if self.has_room(class) && (self.has_room_to_spare() || !self.stops_early(self[no].name.kind))
         {
-            return None;
+            return self.observed_limit(no);
         }
         // The holes before any byte that is taken must still fit.
         let fitting = self[no].prefix() + self.log.room().saturating_sub(self.room_kept_from_run(no));

@@ -33,7 +33,8 @@ impl Store {
         Ack {
             from: run.skipped.max(run.delivered).min(to),
             to,
-            is_rooted: run.rooted,
+            // Neighbours take this to mean that it needs nothing of the earlier runs.
+            is_rooted: run.rooted && !self.is_fetching_before(no),
             // Every role treats claim messages alike.
             as_guest: self.is_guest() && run.name.kind != self.schema.claims,
         }

@@ -68,6 +68,8 @@ pub struct Runs {
     given_up: GivenUpByRun,
     last_records: missing::LastRecords,
     askers: askers::Askers,
+    /// The runs of which bytes are [recalled].
+    recalled: BTreeSet<RunNo>,
 }
 
 impl Runs {
@@ -91,6 +93,7 @@ impl Runs {
             given_up: GivenUpByRun::default(),
             last_records: Default::default(),
             askers: Default::default(),
+            recalled: BTreeSet::new(),
         }
     }
 

@@ -27,17 +27,32 @@ impl Store {
     pub fn set_recalled(&mut self, no: RunNo, kept: u64, needed: u64) {
         let (passed, had_any) = (self.passed_bytes(no), self.has_recalled(no));
         self.runs.get_mut(no).recalled_from = passed.last().filter(|last| needed < last.end).map(|_| needed);
+        match self[no].recalled_from {
+            Some(_) => self.runs.recalled.insert(no),
+            None => self.runs.recalled.remove(&no),
+        };
         passed.into_iter().for_each(|bytes| self.log.discard(no, bytes.start..bytes.end.min(kept)));
         if had_any || self.has_recalled(no) {
             self.recount(no);
         }
     }
 
+    /// Whether this node is fetching recalled bytes that precede a run in its stream.
+    pub(super) fn is_fetching_before(&self, no: RunNo) -> bool {
+        let lacks = |(run, len): (RunNo, u64)| self[run].is_fetching_recalled() && self[run].prefix() < len;
+        !self.runs.recalled.is_empty() && self.ancestors(no).any(lacks)
+    }
+
     /// The bytes of a run that are needed for a teammate, unless they are held.
     pub(crate) fn recalled(&self, no: RunNo) -> RangeSet<u64> {
+        self.recalled_after(no, self[no].delivered)
+    }
+
+    /// The same for a carrier that wants nothing before `first`.
+    pub(crate) fn recalled_after(&self, no: RunNo, first: u64) -> RangeSet<u64> {
         let run = &self[no];
         let Some(start) = run.recalled_from else { return RangeSet::new() };
-        let (pruned, wanted) = (0..run.pruned, start.max(run.delivered)..run.pruned.max(run.durable()));
+        let (pruned, wanted) = (0..run.pruned, start.max(first)..run.pruned.max(run.durable()));
         let unlost = self.voids(no).gaps(&pruned).chain(self.skipped_as_pruned(no));
         let within = |bytes: Range<u64>| bytes.start.max(wanted.start)..bytes.end.min(wanted.end);
         unlost.map(within).filter(|bytes| !bytes.is_empty()).collect()

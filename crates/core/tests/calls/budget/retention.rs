@@ -250,3 +250,40 @@ fn an_archive_that_has_lost_its_disk_is_refilled_from_another() {
     team.run(60);
     assert_eq!(stored(&team, 0, ALL), 20);
 }
+
+#[test]
+fn an_observer_skips_what_is_gone_without_waiting_for_a_writer_that_is_away() {
+    for has_custodian in [false, true] {
+        let mut team = if has_custodian {
+            with_custodian(&[Voter, Member])
+        } else {
+            with_absent_observer(&[Voter, Member])
+        };
+        team.team.disk_budget = BUDGET;
+        team.restart(0);
+        team.group(&[0, 1, 2]);
+        write_plenty(&mut team, 1, ALL);
+        team.run(5);
+        team.group(&[0]);
+        team.run(60);
+        team.replace_disk(2, SimDisk::new(9));
+        let held = stored(&team, 0, ALL);
+        assert_eq!(pass(&mut team, 30), (held, 1));
+    }
+}
+
+#[test]
+fn a_custodians_records_cross_a_node_that_has_pruned_a_stream_with_two_runs() {
+    let mut team = with_custodian(&[Voter, Member]);
+    team.line_up();
+    let backup = team.disks[1].snapshot();
+    (0..10).for_each(|_| drop(team.write(1, ALL, "", &[1; 50_000])));
+    team.run(5);
+    team.replace_disk(1, backup);
+    team.run(15);
+    team.write(1, ALL, "", b"after the fault");
+    team.run(5);
+    team.prune(1);
+    assert_eq!(stored(&team, 1, ALL), 0);
+    assert_eq!(pass(&mut team, 40), (11, 0));
+}
