@@ -20,6 +20,13 @@ early, here and at its writers, and takes no transit's room.
 An observer that is waited for now recalls, as a member does. It used to skip at once what its neighbours had pruned, so a rover between it and the
 custodian made a gap of all that the custodian held.
 
+At first it awaited every keeper and the origin, and an independent test showed that one sleeping rover then stopped the stream of an observer with a new disk.
+Now it awaits those that wait for it, and one speaks for the absent ones that have its `keep`. The swarm found [four stalls of recalls](bugs/room/recall-stalls.md).
+They are still slow through small carriers: 15 MB took 47 s on 20 Mbit/s through one of 8 MiB.
+
+A full archive's teammates fill up with what they owe it, and then refuse other types of that urgency too. Having bystanders refuse what a neighbour refuses
+would not help after an absence, and two of them could keep each other refusing.
+
 Not built: carriers hold nothing for an absent observer. A mule between a custodian and its observer must be a recipient.
 
 **Measured** on real nodes, once each. A rover of 8 MiB writes 200 records of 100 kB while Earth is away.
