@@ -12,3 +12,4 @@ mod network;
 mod requests;
 mod restore;
 mod serial;
+mod transports;

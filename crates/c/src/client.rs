@@ -12,7 +12,7 @@ use crate::error::{Code, Failure, Result};
 use crate::owned::{close, open};
 use crate::process::Process;
 
-/// The turns of the runtime in which a dropped call's reset reaches the socket: one for each task on its way, and a spare.
+/// The turns of the runtime in which a dropped call's cancellation reaches the socket: one for each task on its way, and a spare.
 const CANCELLING_TURNS: usize = 4;
 
 /// A client of one node. It reconnects by itself, and remembers the versions that it has handed over.
@@ -34,12 +34,8 @@ impl Client {
     ) -> Result<T> {
         self.process.check()?;
         self.calls.block_on(async {
-            // Nobody has watched the connection since the last call. If the node has restarted meanwhile, a write must not
-            // be sent on the dead one. The first turn reads the socket's state, and the second acts on it.
-            yield_now().await;
-            yield_now().await;
             let outcome = within(timeout_ms, call).await;
-            // Nor will anybody until the next. The node must hear now of a call that is given up, which may hold its turn.
+            // Nobody watches the connection until the next call. The node must hear now of a call that is given up, which may hold its turn.
             for _ in 0..if outcome.is_err() { CANCELLING_TURNS } else { 0 } {
                 yield_now().await;
             }

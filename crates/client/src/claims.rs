@@ -3,11 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tonic::Streaming;
-use tonic::transport::Channel;
-
 use crate::connection::{Connection, Repeat, check_size, receive, repeated};
-use crate::proto::node_client::NodeClient;
+use crate::plain::{Streaming, Stub};
 use crate::proto::outcome::Kind;
 use crate::proto::{
     self, ChangeTeamRequest, ClaimAnyRequest, ClaimWithinRequest, CloseTasksRequest, Empty, Newcomer,
@@ -386,7 +383,7 @@ impl Client {
     }
 }
 
-type Node = NodeClient<Channel>;
+type Node = Stub;
 
 fn named(task: &str, called_us: Option<u64>, no_wait: bool) -> TaskRequest {
     TaskRequest { task: task.into(), called_us, no_wait }

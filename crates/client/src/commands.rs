@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tonic::{Code, Response, Status, Streaming};
+use tonic::{Code, Response, Status};
 
 use crate::connection::{Repeat, check_size};
+use crate::plain::Streaming;
 use crate::proto::{
     CommandProgress, CommandReply, NewCommand, SentCommand, TakeCommandRequest, TakenCommand,
 };

@@ -1,32 +1,20 @@
 //! The connection to a node, and when a call is tried again.
 
 use std::error::Error as _;
-use std::fs::File;
-use std::io;
-use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
-use hyper_util::rt::TokioIo;
-use rustix::net::sockopt::set_socket_send_buffer_size;
-use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep};
-use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Streaming};
+use tonic::Code;
 
-use crate::proto::node_client::NodeClient;
-use crate::{Error, FRAME_BYTES, MAX_MESSAGE_BYTES, Result, Socket, clock};
+use crate::plain::{NotSent, Streaming, Stub};
+use crate::{Error, MAX_MESSAGE_BYTES, Result, clock};
 
 /// The pause between tries. A try costs one failed `connect`, and urgent records are due a second after a boot.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A try that lasted this long had reached the node, so its failure starts a new outage, if any: the node may
 /// only have given up on a reply that was not being read.
 const WAS_CONNECTED: Duration = Duration::from_secs(1);
-/// The most that a socket's address holds. A deeper directory is reached through a handle.
-const ADDRESS_BYTES: usize = 107;
-/// A large write stops less often for the node to read. The kernel may grant less.
-const SEND_BUFFER_BYTES: usize = 1 << 20;
 /// After this many tries a call goes without its time, or a busy writer of one of its keys could hold it up for ever.
 const TIMED_TRIES: usize = 3;
 
@@ -48,61 +36,44 @@ pub(crate) enum Failure {
 
 impl From<tonic::Status> for Failure {
     fn from(status: tonic::Status) -> Self {
-        let causes = || std::iter::successors(status.source(), |&cause| cause.source());
-        // Only a status without a cause comes from the node. The others are the transport's.
-        let Some(root) = causes().last() else {
-            return Error::refusal(status.code(), status.message())
-                .map_or_else(|| Self::Broken(status.message().to_owned()), Self::Refused);
-        };
-        if causes().any(|cause| cause.is::<tonic::ConnectError>()) {
-            Self::NotSent(root.to_string())
-        } else {
-            Self::Broken(root.to_string())
+        let cause = status.message();
+        if status.source().is_some_and(|source| source.is::<NotSent>()) {
+            return Self::NotSent(cause.to_owned());
         }
+        Error::refusal(status.code(), cause).map_or_else(|| Self::Broken(cause.to_owned()), Self::Refused)
     }
 }
 
-/// One HTTP/2 connection, made when it is needed and again after it breaks. Clones share it.
+/// One connection, made when it is needed and again after it breaks. Clones share it.
 #[derive(Clone, Debug)]
 pub(crate) struct Connection {
-    socket: Arc<PathBuf>,
-    node: NodeClient<Channel>,
+    node: Stub,
     pub patience: Duration,
 }
 
 impl Connection {
     pub fn new(socket: &Path, patience: Duration) -> Self {
         // The program may change its directory before the node next restarts.
-        let socket = Arc::new(std::path::absolute(socket).unwrap_or_else(|_| socket.to_owned()));
-        let target = Arc::clone(&socket);
-        let connector = tower::service_fn(move |_| {
-            let target = Arc::clone(&target);
-            async move { connect(&target).await.and_then(Socket::new).map(TokioIo::new) }
-        });
-        let channel = Endpoint::from_static("http://localhost")
-            .max_frame_size(FRAME_BYTES)
-            .connect_with_connector_lazy(connector);
-        let node = NodeClient::new(channel).max_decoding_message_size(usize::MAX);
-        Self { socket, node, patience }
+        let socket = std::path::absolute(socket).unwrap_or_else(|_| socket.to_owned());
+        Self { node: Stub::new(socket), patience }
     }
 
-    /// Another connection to the same node. A stream that is not read fills its connection's flow-control
-    /// window, so each stream gets its own, and cannot hold up other calls.
+    /// Another connection to the same node. A stream that is not read stops its whole connection, so each stream gets its own.
     pub fn separate(&self) -> Self {
-        Self::new(&self.socket, self.patience)
+        Self::new(self.node.path(), self.patience)
     }
 
     /// Makes a call that carries the time of its sending, and again if a later one has overtaken it.
     pub async fn call_in_order<T, F>(
         &self,
         repeat: Repeat,
-        call: impl Fn(NodeClient<Channel>, Option<u64>) -> F,
+        call: impl Fn(Stub, Option<u64>) -> F,
     ) -> Result<T>
     where
         F: Future<Output = tonic::Result<tonic::Response<T>>>,
     {
         let call = &call;
-        let tries = |node: NodeClient<Channel>| async move {
+        let tries = |node: Stub| async move {
             for _ in 0..TIMED_TRIES {
                 match call(node.clone(), Some(clock::now().as_micros() as u64)).await {
                     Err(status) if status.code() == Code::AlreadyExists => {}
@@ -115,11 +86,7 @@ impl Connection {
     }
 
     /// Makes a call, trying again while the node is down and patience lasts.
-    pub async fn call<T, F>(
-        &self,
-        repeat: Repeat,
-        mut call: impl FnMut(NodeClient<Channel>) -> F,
-    ) -> Result<T>
+    pub async fn call<T, F>(&self, repeat: Repeat, mut call: impl FnMut(Stub) -> F) -> Result<T>
     where
         F: Future<Output = tonic::Result<tonic::Response<T>>>,
     {
@@ -137,7 +104,7 @@ impl Connection {
             if started.elapsed() >= WAS_CONNECTED {
                 down_since = Instant::now();
             } else if down_since.elapsed() >= self.patience {
-                return Err(Error::NodeDown { socket: self.socket.to_path_buf(), cause });
+                return Err(Error::NodeDown { socket: self.node.path().to_owned(), cause });
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -162,23 +129,10 @@ pub(crate) async fn repeated<T, F: Future<Output = Result<T>>>(
     }
 }
 
-async fn connect(path: &Path) -> io::Result<UnixStream> {
-    // A node's directory that was not there at first, as during a restore, could not be told from a socket.
-    let socket = &if path.is_dir() { path.join("rille.sock") } else { path.to_owned() };
-    let stream = match socket.parent().zip(socket.file_name()) {
-        Some((directory, name)) if socket.as_os_str().len() > ADDRESS_BYTES => {
-            let directory = File::open(directory)?;
-            UnixStream::connect(Path::new(&format!("/proc/self/fd/{}", directory.as_raw_fd())).join(name))
-                .await
-        }
-        _ => UnixStream::connect(socket).await,
-    }?;
-    set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-    Ok(stream)
-}
-
 /// The next message of a stream. Gives `None` if the stream has ended, and also empties `slot` if it broke.
-pub(crate) async fn receive<T>(slot: &mut Option<Streaming<T>>) -> Result<Option<T>> {
+pub(crate) async fn receive<T: prost::Message + Default>(
+    slot: &mut Option<Streaming<T>>,
+) -> Result<Option<T>> {
     let Some(stream) = slot else { return Ok(None) };
     let failure = match stream.message().await {
         Ok(message) => return Ok(message),

@@ -1,4 +1,4 @@
-//! The gRPC API of a Rille node, and its Rust client.
+//! The API of a Rille node, and its Rust client.
 //!
 //! ```no_run
 //! use rille_client::{Client, Event, Start};
@@ -24,6 +24,8 @@
 //! - checks expiry as it hands a record over;
 //! - never repeats a write that may have been saved, and says [`Error::OutcomeUnknown`] instead.
 
+include!(concat!(env!("OUT_DIR"), "/calls.rs"));
+
 mod claims;
 mod client;
 pub mod clock;
@@ -33,6 +35,8 @@ mod error;
 mod files;
 mod floors;
 mod given;
+#[doc(hidden)]
+pub mod plain;
 mod read;
 mod record;
 mod saved;
@@ -63,8 +67,5 @@ pub use token::Token;
 pub use wants::{Change, Want};
 pub use write::{Confirmation, Receipts, Replication, Writer};
 
-/// The largest gRPC message, each way: a record of 16 MiB with room to spare.
+/// The largest message, each way: a record of 16 MiB with room to spare.
 pub const MAX_MESSAGE_BYTES: usize = 17 << 20;
-/// The largest HTTP/2 frame, each way. Each costs a system call and a wake-up, and the default is 16 KiB.
-#[doc(hidden)]
-pub const FRAME_BYTES: u32 = 256 << 10;

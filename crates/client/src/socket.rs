@@ -1,13 +1,13 @@
 //! The socket between a node and a client, as both ends use it.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use rustix::net::{SendAncillaryBuffer, SendFlags, Shutdown, sendmsg, shutdown};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::UnixStream;
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown, recv, sendmsg, shutdown};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::unix::pipe;
 
 /// A Unix stream that watches for room to write only while it has none.
@@ -16,25 +16,75 @@ use tokio::net::unix::pipe;
 /// Tokio's pipes are watched in one direction, and to epoll a socket is like a pipe.
 #[derive(Debug)]
 pub struct Socket {
-    incoming: pipe::Receiver,
+    incoming: Arc<pipe::Receiver>,
     /// The same socket, from a write that finds it full until one that is taken whole.
     room: Option<pipe::Sender>,
 }
 
 impl Socket {
-    /// Takes over a connected stream.
-    pub fn new(stream: UnixStream) -> io::Result<Self> {
-        Ok(Self { incoming: pipe::Receiver::from_owned_fd_unchecked(stream.into_std()?.into())?, room: None })
+    /// Takes over a connected stream that does not block.
+    pub fn new(stream: impl Into<OwnedFd>) -> io::Result<Self> {
+        Ok(Self { incoming: Arc::new(pipe::Receiver::from_owned_fd_unchecked(stream.into())?), room: None })
     }
 
-    fn send(&self, parts: &[IoSlice]) -> io::Result<usize> {
+    /// Another handle, which takes no further file. Only one may read.
+    pub fn share(&self) -> Self {
+        Self { incoming: self.incoming.clone(), room: None }
+    }
+
+    /// The next byte, which stays in the socket. Zero if the connection ends without one.
+    pub async fn peek(&self) -> io::Result<u8> {
+        let mut byte = [0];
+        loop {
+            self.incoming.readable().await?;
+            match self.incoming.try_io(|| Ok(recv(&self.incoming, &mut byte, RecvFlags::PEEK).map(drop)?)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                outcome => return outcome.map(|()| byte[0]),
+            }
+        }
+    }
+
+    /// Returns once the other end can send no more, however much of what it has sent is unread.
+    pub async fn closed(&self) {
+        // No such data ever comes, so only the end makes it ready.
+        let _ = self.incoming.ready(Interest::PRIORITY).await;
+    }
+
+    /// Makes the other end's writes fail.
+    pub fn stop_reading(&self) {
+        let _ = shutdown(&self.incoming, Shutdown::Read);
+    }
+
+    pub(crate) fn stop_writing(&self) {
+        let _ = shutdown(&self.incoming, Shutdown::Write);
+    }
+
+    /// Ends the connection for all handles.
+    pub fn close(&self) {
+        let _ = shutdown(&self.incoming, Shutdown::Both);
+    }
+
+    pub(crate) fn send(&self, parts: &[IoSlice]) -> io::Result<usize> {
         Ok(sendmsg(&self.incoming, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
     }
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.incoming).poll_read(cx, buffer)
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (room, mut count) = (buffer.remaining(), 0);
+        while count == 0 {
+            ready!(self.incoming.poll_read_ready(cx))?;
+            let read = self.incoming.try_io(|| {
+                count = self.incoming.try_read_buf(buffer)?;
+                // A short read has emptied the socket. Saying so saves a system call that would find nothing.
+                if (1..room).contains(&count) { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            match read {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                outcome => return Poll::Ready(outcome),
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -88,11 +138,13 @@ impl AsyncWrite for Socket {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
 
     use super::*;
 
     fn pair() -> [Socket; 2] {
-        <[_; 2]>::from(UnixStream::pair().unwrap()).map(|stream| Socket::new(stream).unwrap())
+        <[_; 2]>::from(UnixStream::pair().unwrap())
+            .map(|stream| Socket::new(stream.into_std().unwrap()).unwrap())
     }
 
     #[tokio::test]

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tonic::{Response, Streaming};
+use tonic::Response;
 
 use crate::connection::{Repeat, receive, repeated};
 use crate::floors::KEYS_IN_REQUEST;
 use crate::given::Given;
+use crate::plain::Streaming;
 use crate::proto::{
     self, AcknowledgeRequest, DeleteCursorRequest, Floor, SubscribeRequest, subscribe_request,
 };

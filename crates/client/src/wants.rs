@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rille_types::Version;
-use tonic::{Response, Streaming};
+use tonic::Response;
 
 use crate::connection::{Repeat, check_size, receive};
 use crate::floors::KEYS_IN_REQUEST;
+use crate::plain::Streaming;
 use crate::proto::{self, WantRequest};
 use crate::{Client, Deletion, Event, Record, RecordId, Result};
 

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::Streaming;
 
 use crate::connection::{Failure, Repeat, check_size};
+use crate::plain::Streaming;
 use crate::proto::{self, DeleteRequest, ReceiptGroup, RecordGroup, WriteRequest, WriteStreamReply};
 use crate::{Client, Error, NewRecord, Policy, Receipt, RecordId, Result, clock};
 
@@ -98,8 +98,7 @@ impl Client {
     /// The stream ends with its node. Batches that have no answer by then may or may not be saved.
     pub async fn write_stream(&self) -> Result<(Writer, Receipts)> {
         let mut ends = None;
-        let connection = self.connection.separate();
-        let open = connection.call(Repeat::Safe, |mut node| {
+        let open = self.connection.call(Repeat::Safe, |mut node| {
             let (batches, queued) = mpsc::channel(QUEUED_BATCHES);
             let (awaiting, unanswered) = mpsc::unbounded_channel();
             ends = Some((batches, unanswered));

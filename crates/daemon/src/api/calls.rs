@@ -30,7 +30,7 @@ type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
 
 pub struct Calls {
     shared: Arc<Shared>,
-    writer: Writer,
+    pub writer: Writer,
     subscriber: Arc<Subscriber>,
     /// For reads of bulk types. They have their own, so that stuck subscribers do not hold them up.
     turns: Turns,
@@ -227,7 +227,9 @@ impl node_server::Node for Calls {
     type WatchClaimsStream = streams::Unsent<proto::Tasks>;
 
     async fn write(&self, request: Request<proto::WriteRequest>) -> Reply<proto::WriteReply> {
-        Ok(self.writer.write(inbox_of(&request)).await?.into())
+        let missing = || tonic::Status::invalid_argument("the call has no request");
+        let (request, admission) = inbox_of(&request).next_decoded().await?.ok_or_else(missing)?;
+        Ok(self.writer.write(request, admission).await?.into())
     }
 
     async fn write_stream(

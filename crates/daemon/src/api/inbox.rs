@@ -1,32 +1,32 @@
 //! Reads requests, with a bound on the memory that they take together.
 //!
-//! gRPC puts each message's length before it. A large message is read only once it has a share of the allowance, and
-//! until then HTTP/2's flow control keeps all but its start in the client. Small ones never wait, so poses pass.
+//! Both transports put each message's length before it. A large message is read only once it has a share of the allowance, and
+//! until then flow control keeps all but its start in the client. Small ones never wait, so poses pass.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use prost::Message;
-use rille_client::MAX_MESSAGE_BYTES;
-use tokio::sync::Semaphore;
+use rille_client::plain::{FrameHead, HEAD_BYTES, PROMPT_BYTES, kind};
+use rille_client::{MAX_MESSAGE_BYTES, Socket};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio::sync::{Semaphore, mpsc};
 use tonic::{Result, Status};
 
 use super::allowance::{Allowance, Share};
 use super::census;
 
-/// A flag for compression, and the length.
+/// gRPC's flag for compression, and the length.
 pub const PREFIX_BYTES: usize = 5;
-/// What a client may send ahead on one call. A message up to this size is in the node before it could be held back.
-pub const WINDOW_BYTES: usize = 256 << 10;
 /// One of the largest messages is read while another is saved.
 const LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// A write that is given up is not repeated by its client, so only a client that is surely frozen loses its share.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// What may have been sent ahead by all the calls that wait: a window each for 512 large ones.
-const QUEUED_BYTES: usize = 512 * WINDOW_BYTES;
+/// What may have been sent ahead by all the calls that wait: [`PROMPT_BYTES`] each for 512 large ones.
+const QUEUED_BYTES: usize = 512 * PROMPT_BYTES;
 /// Up to this size a message takes no more than its call does anyway, and is not counted.
 const SLIGHT_BYTES: usize = 4 << 10;
 
@@ -51,12 +51,12 @@ impl Limits {
             return Ok(Admission::default());
         }
         let queued =
-            self.queued.clone().try_acquire_many_owned(length.min(WINDOW_BYTES) as u32).map_err(|_| {
+            self.queued.clone().try_acquire_many_owned(length.min(PROMPT_BYTES) as u32).map_err(|_| {
                 Status::resource_exhausted(
                     "too many large calls wait for the node; make fewer of them at once",
                 )
             })?;
-        let large = if length > WINDOW_BYTES { Some(self.large.take(length).await) } else { None };
+        let large = if length > PROMPT_BYTES { Some(self.large.take(length).await) } else { None };
         Ok(Admission { _queued: Some(queued), large })
     }
 }
@@ -68,12 +68,10 @@ pub struct Admission {
     large: Option<Share>,
 }
 
-/// The messages of one call.
+/// The messages of one gRPC call, of one plain connection, or of one request that has been announced on that.
 pub struct Inbox {
     method: String,
-    body: Incoming,
-    /// Received, and not yet part of a message.
-    unread: Bytes,
+    feed: Feed,
     /// What is still to come of a message that has been refused.
     refused_bytes: usize,
     /// Whether the call itself has failed, and not just one of its messages.
@@ -81,9 +79,33 @@ pub struct Inbox {
     limits: Limits,
 }
 
+enum Feed {
+    /// With what is received, and not yet part of a message.
+    Grpc(Incoming, Bytes),
+    Plain(BufReader<Socket>),
+    Parts(mpsc::Receiver<Bytes>),
+}
+
 impl Inbox {
-    pub fn new(method: &str, body: Incoming, limits: Limits) -> Self {
-        Self { method: method.into(), body, unread: Bytes::new(), refused_bytes: 0, is_broken: false, limits }
+    pub fn grpc(method: &str, body: Incoming, limits: Limits) -> Self {
+        let feed = Feed::Grpc(body, Bytes::new());
+        Self { method: method.into(), feed, refused_bytes: 0, is_broken: false, limits }
+    }
+
+    pub fn plain(socket: Socket, limits: Limits) -> Self {
+        let feed = Feed::Plain(BufReader::new(socket));
+        Self { method: String::new(), feed, refused_bytes: 0, is_broken: false, limits }
+    }
+
+    /// For the request that a plain connection has just announced.
+    pub fn of_parts(&self, parts: mpsc::Receiver<Bytes>) -> Self {
+        let (method, limits) = (self.method.clone(), self.limits.clone());
+        Self { method, feed: Feed::Parts(parts), refused_bytes: 0, is_broken: false, limits }
+    }
+
+    /// The name of the call, or of a plain connection's last.
+    pub fn method(&self) -> &str {
+        &self.method
     }
 
     /// Whether more messages may follow the last error.
@@ -91,76 +113,142 @@ impl Inbox {
         !self.is_broken
     }
 
-    /// The next message, decoded, or `None` at the end.
+    /// The call's next message, decoded, or `None` at the end.
     pub async fn next_decoded<M: Message + Default>(&mut self) -> Result<Option<(M, Admission)>> {
-        let Some((message, admission)) = self.next().await? else { return Ok(None) };
-        let decoded = M::decode(message.slice(PREFIX_BYTES..));
-        Ok(Some((decoded.map_err(|error| Status::invalid_argument(error.to_string()))?, admission)))
+        let (message, admission) = if matches!(self.feed, Feed::Grpc(..)) {
+            let Some((message, admission)) = self.next().await? else { return Ok(None) };
+            (message.slice(PREFIX_BYTES..), admission)
+        } else {
+            match self.next_head().await? {
+                FrameHead { kind: kind::MESSAGE, length, .. } => {
+                    self.content(BytesMut::new(), length as usize, || ()).await?
+                }
+                FrameHead { kind: kind::END, .. } => return Ok(None),
+                _ => {
+                    return Err(Status::invalid_argument(
+                        "a stream of requests needs a connection of its own",
+                    ));
+                }
+            }
+        };
+        Ok(Some((decode(message)?, admission)))
     }
 
-    /// The next message with its prefix, or `None` at the end.
+    /// A gRPC call's next message with its prefix, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<(Bytes, Admission)>> {
-        self.is_broken = true;
-        while self.refused_bytes > 0 {
-            if !self.fill().await? {
-                return Ok(None);
-            }
-            self.refused_bytes -= self.unread.split_to(self.unread.len().min(self.refused_bytes)).len();
-        }
-        let mut message = BytesMut::new();
-        while message.len() < PREFIX_BYTES {
-            if !self.read_towards(PREFIX_BYTES, &mut message).await? {
-                return if message.is_empty() { Ok(None) } else { Err(cut_short()) };
-            }
-        }
-        if message[0] != 0 {
+        let Some(prefix) = self.next_start(PREFIX_BYTES).await? else { return Ok(None) };
+        if prefix[0] != 0 {
             return Err(Status::unimplemented("the node takes no compressed requests"));
         }
-        let length = (&message[1..]).get_u32() as usize;
+        let length = (&prefix[1..]).get_u32() as usize;
+        self.content(prefix, length, || ()).await.map(Some)
+    }
+
+    /// A plain connection's next frame, up to its content.
+    pub async fn next_head(&mut self) -> Result<FrameHead> {
+        let head = FrameHead::decode(&self.next_start(HEAD_BYTES).await?.ok_or_else(closing)?);
+        if matches!(head.kind, kind::CALL | kind::ANNOUNCE) {
+            let name = self.part(head.detail.into()).await?;
+            self.method.replace_range(.., &String::from_utf8_lossy(&name));
+        }
+        Ok(head)
+    }
+
+    /// The next `length` bytes, which do not count against the limits.
+    pub async fn part(&mut self, length: usize) -> Result<Bytes> {
+        Ok(self.next_start(length).await?.ok_or_else(cut_short)?.freeze())
+    }
+
+    /// The next `length` bytes after any refused message, or `None` at the end.
+    async fn next_start(&mut self, length: usize) -> Result<Option<BytesMut>> {
+        self.is_broken = true;
+        let mut start = BytesMut::with_capacity(length);
+        while self.refused_bytes > 0 {
+            let part = self.refused_bytes.min(PROMPT_BYTES);
+            start.reserve(part);
+            if !self.feed.read_towards(part, &mut start).await? {
+                return Ok(None);
+            }
+            self.refused_bytes -= start.len();
+            start.clear();
+        }
+        while start.len() < length {
+            if !self.feed.read_towards(length, &mut start).await? {
+                return if start.is_empty() { Ok(None) } else { Err(cut_short()) };
+            }
+        }
+        Ok(Some(start))
+    }
+
+    /// Adds a message of `length` bytes to `prefix`, once the limits allow it. Then it first calls `proceed`.
+    pub async fn content(
+        &mut self,
+        prefix: BytesMut,
+        length: usize,
+        proceed: impl FnOnce(),
+    ) -> Result<(Bytes, Admission)> {
         let admission = self.limits.admit(length).await.map_err(|refusal| self.refuse(length, refusal))?;
-        let large = self.limits.large.clone();
+        proceed();
+        let (start, end, mut message) = (prefix.len(), prefix.len() + length, prefix);
         message.reserve(length);
-        while message.len() < PREFIX_BYTES + length {
-            let step = self.read_towards(PREFIX_BYTES + length, &mut message);
-            let read =
-                if admission.large.is_some() { large.unless_stalled(step).await } else { Some(step.await) };
+        while message.len() < end {
+            let step = self.feed.read_towards(end, &mut message);
+            let read = match admission.large {
+                Some(_) => self.limits.large.unless_stalled(step).await,
+                None => Some(step.await),
+            };
             let Some(read) = read else {
                 let cause = "the client stopped sending while others waited for the node";
-                return Err(
-                    self.refuse(PREFIX_BYTES + length - message.len(), Status::resource_exhausted(cause))
-                );
+                return Err(self.refuse(end - message.len(), Status::resource_exhausted(cause)));
             };
             if !read? {
                 return Err(cut_short());
             }
         }
         self.is_broken = false;
-        census::check(&self.method, &message[PREFIX_BYTES..])?;
-        Ok(Some((message.freeze(), admission)))
+        census::check(&self.method, &message[start..])?;
+        Ok((message.freeze(), admission))
     }
 
     /// Has the rest of a message passed over.
-    fn refuse(&mut self, rest: usize, refusal: Status) -> Status {
+    pub fn refuse(&mut self, rest: usize, refusal: Status) -> Status {
         (self.refused_bytes, self.is_broken) = (rest, false);
         refusal
     }
+}
 
-    /// Adds to `message` without passing `length`. False at the end of the call.
+impl Feed {
+    /// Adds to `message` without passing `length`. False at the end.
     async fn read_towards(&mut self, length: usize, message: &mut BytesMut) -> Result<bool> {
-        let is_open = self.fill().await?;
-        message.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - message.len())));
-        Ok(is_open)
-    }
-
-    /// Waits for the next frame, if nothing is unread. False at the end of the call.
-    async fn fill(&mut self) -> Result<bool> {
-        if self.unread.is_empty() {
-            let Some(frame) = self.body.frame().await else { return Ok(false) };
-            self.unread =
-                frame.map_err(|error| Status::from_error(error.into()))?.into_data().unwrap_or_default();
+        let lacking = length - message.len();
+        match self {
+            Self::Plain(socket) => Ok(socket.read_buf(&mut message.limit(lacking)).await? > 0),
+            Self::Parts(parts) => {
+                let part = parts.recv().await.ok_or_else(closing)?;
+                message.extend_from_slice(part.get(..lacking).unwrap_or(&part));
+                Ok(true)
+            }
+            Self::Grpc(body, unread) => {
+                if unread.is_empty() {
+                    let Some(frame) = body.frame().await else { return Ok(false) };
+                    *unread = frame
+                        .map_err(|error| Status::from_error(error.into()))?
+                        .into_data()
+                        .unwrap_or_default();
+                }
+                message.extend_from_slice(&unread.split_to(unread.len().min(lacking)));
+                Ok(true)
+            }
         }
-        Ok(true)
     }
+}
+
+pub fn decode<M: Message + Default>(message: Bytes) -> Result<M> {
+    M::decode(message).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+fn closing() -> Status {
+    Status::unavailable("the node is closing the connection")
 }
 
 fn cut_short() -> Status {

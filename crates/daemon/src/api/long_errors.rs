@@ -20,10 +20,14 @@ pub fn shorten(mut response: Response<Body>) -> Response<Body> {
 }
 
 fn cut(headers: &mut HeaderMap) {
-    if let Some(status) =
-        Status::from_header_map(headers).filter(|status| status.message().len() > MOST_BYTES)
-    {
-        let start = &status.message()[..status.message().floor_char_boundary(MOST_BYTES)];
-        Status::new(status.code(), format!("{start}…")).add_header(headers).expect("any text can be escaped");
+    if let Some(status) = Status::from_header_map(headers).as_ref().and_then(shortened) {
+        status.add_header(headers).expect("any text can be escaped");
     }
+}
+
+/// `None` if it is short enough.
+pub fn shortened(status: &Status) -> Option<Status> {
+    let text = status.message();
+    (text.len() > MOST_BYTES)
+        .then(|| Status::new(status.code(), format!("{}…", &text[..text.floor_char_boundary(MOST_BYTES)])))
 }

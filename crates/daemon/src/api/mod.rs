@@ -1,4 +1,4 @@
-//! The gRPC service that applications call.
+//! The service that applications call, over gRPC or the plain transport.
 //!
 //! No client can take the node down or hold up the others for long: `connections` bounds the files that clients take,
 //! and `inbox` and `outbox` the memory of large messages.
@@ -8,6 +8,7 @@ mod calls;
 mod census;
 mod commands;
 mod connections;
+mod grpc;
 mod inbox;
 mod listener;
 mod long_errors;
@@ -15,6 +16,7 @@ mod order;
 mod outbox;
 mod packing;
 mod peer;
+mod plain;
 mod replies;
 mod requests;
 mod roles;

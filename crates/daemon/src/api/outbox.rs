@@ -4,18 +4,15 @@
 //! record, and gives back what it does not need. The reply then leaves in chunks, as its client reads. Tonic's own
 //! encoder would keep a buffer of the largest message's size for as long as a stream lasts.
 
-use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use http_body_util::StreamBody;
-use hyper::HeaderMap;
-use hyper::body::Frame;
 use prost::Message;
-use rille_client::{FRAME_BYTES, MAX_MESSAGE_BYTES};
+use rille_client::MAX_MESSAGE_BYTES;
+use rille_client::plain::{self, FrameSink, kind};
 use tokio::sync::mpsc;
-use tokio_util::task::AbortOnDropHandle;
-use tonic::body::Body;
 use tonic::{Response, Result, Status};
 
 use super::allowance::{Allowance, Share};
@@ -23,7 +20,8 @@ use super::connections::Parcel;
 use super::inbox::PREFIX_BYTES;
 
 /// A message up to this size is left to the connection's buffer, and needs no share.
-const CHUNK_BYTES: usize = FRAME_BYTES as usize;
+/// Each chunk costs a system call and a wake-up.
+pub const CHUNK_BYTES: usize = 256 << 10;
 /// One of the largest replies is read while another leaves.
 const LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// The clients repeat a read and resume a subscription, so giving one up loses nothing.
@@ -35,9 +33,19 @@ pub struct Outbox(Allowance);
 
 /// Where the messages of one call go.
 pub struct Outlet {
-    chunks: mpsc::Sender<Bytes>,
+    way: Way,
     allowance: Allowance,
 }
+
+/// How they get to the client.
+pub enum Way {
+    Grpc(mpsc::Sender<Bytes>),
+    /// With the call's number.
+    Plain(Arc<FrameSink>, u64),
+}
+
+/// The work of sending a call's messages, which its transport finds in the response and runs.
+pub type Producer = Box<dyn FnOnce(Way) -> Pin<Box<dyn Future<Output = Result<()>> + Send>> + Send>;
 
 impl Outbox {
     pub fn new() -> Self {
@@ -58,27 +66,14 @@ impl Outbox {
     }
 
     /// Answers a call with what `produce` sends, in place of `unsent`, which is there to satisfy the generated trait.
-    ///
-    /// It runs as a task of its own, because the body of a reply is not polled while its client does not read.
-    pub fn stream<T, F>(&self, unsent: T, produce: impl FnOnce(Outlet) -> F) -> Response<T>
+    pub fn stream<T, F>(&self, unsent: T, produce: impl FnOnce(Outlet) -> F + Send + 'static) -> Response<T>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let (chunks, mut queued) = mpsc::channel(1);
-        let producer =
-            AbortOnDropHandle::new(tokio::spawn(produce(Outlet { chunks, allowance: self.0.clone() })));
-        let frames = async_stream::stream! {
-            while let Some(chunk) = queued.recv().await {
-                yield Ok::<_, Infallible>(Frame::data(chunk));
-            }
-            let outcome = producer.await.unwrap_or_else(|error| Err(Status::internal(error.to_string())));
-            let mut trailers = HeaderMap::new();
-            // It fails only on details and metadata, which the node does not send.
-            let _ = outcome.err().unwrap_or_else(|| Status::ok("")).add_header(&mut trailers);
-            yield Ok(Frame::trailers(trailers));
-        };
+        let allowance = self.0.clone();
+        let producer: Producer = Box::new(|way| Box::pin(produce(Outlet { way, allowance })));
         let mut response = Response::new(unsent);
-        response.extensions_mut().insert(Parcel::new(Body::new(StreamBody::new(frames))));
+        response.extensions_mut().insert(Parcel::new(producer));
         response
     }
 }
@@ -86,24 +81,25 @@ impl Outbox {
 impl Outlet {
     /// Returns once a small message could be sent without waiting.
     pub async fn ready(&self) {
-        let _ = self.chunks.reserve().await;
+        match &self.way {
+            Way::Grpc(chunks) => drop(chunks.reserve().await),
+            Way::Plain(sink, _) => drop(sink.send(Vec::new()).await),
+        }
     }
 
     /// Returns once the connection has all but the last chunk.
     pub async fn send(&self, message: impl Message, mut share: Option<Share>) -> Result<()> {
-        let encoded = encode(message);
+        let encoded = self.way.encode(message);
         if encoded.len() <= CHUNK_BYTES {
             drop(share);
-            let _ = self.chunks.send(encoded.into()).await;
+            self.way.send(encoded).await;
             return Ok(());
         }
         if let Some(share) = &mut share {
             share.split(share.num_permits().saturating_sub(encoded.len()));
         }
-        for chunk in encoded.chunks(CHUNK_BYTES) {
-            // A copy, so that the last chunks do not keep the whole message in memory.
-            let sent = self.allowance.unless_stalled(self.chunks.send(Bytes::copy_from_slice(chunk))).await;
-            if !matches!(sent, Some(Ok(()))) {
+        for chunk in self.way.chunks(&encoded) {
+            if self.allowance.unless_stalled(self.way.send(chunk)).await != Some(true) {
                 return Err(Status::unavailable(
                     "the client stopped reading while others waited for the node",
                 ));
@@ -113,11 +109,37 @@ impl Outlet {
     }
 }
 
-fn encode(message: impl Message) -> Vec<u8> {
-    let length = message.encoded_len();
-    let mut encoded = Vec::with_capacity(PREFIX_BYTES + length);
-    encoded.put_u8(0);
-    encoded.put_u32(length as u32);
-    message.encode(&mut encoded).expect("a vector grows as needed");
-    encoded
+impl Way {
+    fn encode(&self, message: impl Message) -> Vec<u8> {
+        if let Self::Plain(_, call) = self {
+            return plain::message_frame(*call, &message);
+        }
+        let length = message.encoded_len();
+        let mut encoded = Vec::with_capacity(PREFIX_BYTES + length);
+        encoded.put_u8(0);
+        encoded.put_u32(length as u32);
+        message.encode_raw(&mut encoded);
+        encoded
+    }
+
+    /// Copies, so that the last chunks do not keep the whole message in memory.
+    fn chunks(&self, encoded: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+        let start = if matches!(self, Self::Plain(..)) { plain::HEAD_BYTES } else { 0 };
+        let chunks = encoded[start..].chunks(CHUNK_BYTES);
+        let last = chunks.len() - 1;
+        chunks.enumerate().map(move |(index, chunk)| match self {
+            Self::Grpc(_) => chunk.to_vec(),
+            Self::Plain(_, call) => {
+                plain::frame(if index == last { kind::MESSAGE } else { kind::PART }, *call, chunk)
+            }
+        })
+    }
+
+    /// False if the client has left.
+    async fn send(&self, bytes: Vec<u8>) -> bool {
+        match self {
+            Self::Grpc(chunks) => chunks.send(bytes.into()).await.is_ok(),
+            Self::Plain(sink, _) => sink.send(bytes).await.is_ok(),
+        }
+    }
 }

@@ -51,9 +51,7 @@ impl Writer {
     }
 
     /// Returns once the records are saved.
-    pub async fn write(&self, mut inbox: Inbox) -> Result<WriteReply> {
-        let missing = || Status::invalid_argument("the call has no request");
-        let (request, admission): (WriteRequest, _) = inbox.next_decoded().await?.ok_or_else(missing)?;
+    pub async fn write(&self, request: WriteRequest, admission: Admission) -> Result<WriteReply> {
         heed_cancellation(request.sent_us).await;
         self.saved(self.submit(self.shared.boot_id()?, request, admission, None).await).await
     }
