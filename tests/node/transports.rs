@@ -64,6 +64,19 @@ async fn writes_that_are_given_up_at_a_frozen_node_leave_its_connection_sound() 
 }
 
 #[tokio::test]
+async fn a_frozen_node_for_which_too_many_connections_wait_is_not_down() {
+    let team = Team::pair();
+    let a = team.start("a").await;
+    kill_process(a.pid(), Signal::STOP).unwrap();
+    while tokio::net::UnixStream::connect(&a.socket).await.is_ok() {}
+    let client = Client::new(&a.socket).with_patience(Duration::ZERO);
+    let mut write = tokio::spawn(async move { client.write("finding", "k", "x").await });
+    assert!(timeout(SHORT, &mut write).await.is_err());
+    kill_process(a.pid(), Signal::CONT).unwrap();
+    in_time("the write", write).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_large_write_that_waits_for_its_turn_holds_up_no_small_one_of_its_client() {
     let team = Team::pair();
     let a = team.start("a").await;

@@ -1,6 +1,7 @@
 //! The connection to a node, and when a call is tried again.
 
 use std::error::Error as _;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub(crate) enum Failure {
     Refused(Error),
     /// There was no connection, so the node has seen nothing.
     NotSent(String),
+    /// The same, but the node is there: it has yet to accept as many connections as may wait for it.
+    Crowded,
     /// The node may have acted.
     Broken(String),
 }
@@ -37,8 +40,10 @@ pub(crate) enum Failure {
 impl From<tonic::Status> for Failure {
     fn from(status: tonic::Status) -> Self {
         let cause = status.message();
-        if status.source().is_some_and(|source| source.is::<NotSent>()) {
-            return Self::NotSent(cause.to_owned());
+        match status.source().and_then(|source| source.downcast_ref()) {
+            Some(NotSent(error)) if error.kind() == ErrorKind::WouldBlock => return Self::Crowded,
+            Some(_) => return Self::NotSent(cause.to_owned()),
+            None => {}
         }
         Error::refusal(status.code(), cause).map_or_else(|| Self::Broken(cause.to_owned()), Self::Refused)
     }
@@ -100,6 +105,11 @@ impl Connection {
                     return Err(Error::gone(cause));
                 }
                 Err(Failure::Broken(cause) | Failure::NotSent(cause)) => cause,
+                Err(Failure::Crowded) => {
+                    sleep(RETRY_PAUSE).await;
+                    down_since = Instant::now();
+                    continue;
+                }
             };
             if started.elapsed() >= WAS_CONNECTED {
                 down_since = Instant::now();

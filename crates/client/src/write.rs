@@ -272,6 +272,7 @@ impl Receipts {
             }
             Err(Failure::Refused(error)) => Err(Error::OutcomeUnknown(error.to_string())),
             Err(Failure::Broken(cause) | Failure::NotSent(cause)) => Err(Error::gone(cause)),
+            Err(Failure::Crowded) => unreachable!("the stream is connected"),
         })
     }
 }

@@ -156,7 +156,7 @@ fn lock<T>(slot: &Mutex<T>) -> MutexGuard<'_, T> {
     slot.lock().expect("no holder panics")
 }
 
-/// It never waits: a node that is too busy to accept one more is as good as down.
+/// It never waits, but fails with `WouldBlock` if too many connections wait for the node.
 fn connect(path: &Path) -> io::Result<Socket> {
     // A node's directory that was not there at first, as during a restore, could not be told from a socket.
     let mut address = if path.is_dir() { path.join("rille.sock") } else { path.to_owned() };
