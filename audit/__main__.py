@@ -12,7 +12,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from . import beacons, load, mesh, people, report, team
+from . import beacons, grpc_bridge, load, mesh, people, report, team
 from .conductor import EVENTS, Conductor, Settings
 from .load.application import Application
 from .machine import DISK_ACTIONS, Machine
@@ -93,6 +93,9 @@ def parse() -> argparse.Namespace:
     for each in (run, check):
         each.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
     arguments = parser.parse_args()
+    grpc_bridge.use_if_inherited()
+    if getattr(arguments, "upgrade_from", None):
+        grpc_bridge.use()
     if arguments.command == "run" and arguments.mixed and arguments.deadline:
         parser.error("--deadline cannot tell who was a neighbour in a --mixed team")
     return arguments

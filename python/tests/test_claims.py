@@ -11,7 +11,7 @@ from conftest import BINARY, LONG, Node, eventually
 
 import rille
 from rille import rille_pb2 as proto
-from rille._transport import BlockingTransport
+from rille._blocking_transport import BlockingTransport
 
 
 def test_a_task_from_first_claim_to_completion(team: list[Node]) -> None:

@@ -5,13 +5,13 @@ import gc
 import shutil
 from pathlib import Path
 
-import grpc
 import pytest
 from conftest import LONG, Node, eventually
 
 import rille
-from rille import _transport
 from rille import rille_pb2 as proto
+from rille._blocking_transport import BlockingTransport
+from rille._wire import Broken
 
 TILES = "map.coarse"
 KEYS = [f"{number:04}" for number in range(2500)]
@@ -112,13 +112,13 @@ def test_an_abandoned_asyncio_subscription_frees_its_connection(alone: Node) -> 
 def test_a_read_that_has_lost_its_turn_is_repeated_without_patience(
     alone: Node, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def lose_turn(transport: _transport.BlockingTransport, *_: object) -> bytes:
+    async def lose_turn(transport: BlockingTransport, *_: object) -> bytes:
         monkeypatch.undo()
         await transport.sleep(1)
-        raise grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, grpc.aio.Metadata(), grpc.aio.Metadata())
+        raise Broken("the client stopped reading")
 
     with rille.Client(alone.directory, patience=0) as client:
-        monkeypatch.setattr(_transport.BlockingTransport, "call", lose_turn)
+        monkeypatch.setattr(BlockingTransport, "call", lose_turn)
         assert client.get(TILES, "k").record is None
 
 

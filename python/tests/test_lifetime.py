@@ -61,36 +61,30 @@ assert findings.next().key == "last"
     assert run(alone, program) == ["first", "last"]
 
 
-def test_a_program_exits_while_grpc_still_handles_its_calls(alone: Node) -> None:
-    """gRPC's thread is held up with a call's lock, as on a busy host."""
-    program = """
-import contextlib, grpc, threading, time
-def stall(frame, event, _):
-    if event == "return" and frame.f_code.co_name == "_handle_event" and frame.f_locals["state"].code == code:
-        time.sleep(10)
-# With the program's globals, the thread would keep the client alive.
-threading.setprofile(type(stall)(stall.__code__, dict(time=time, code=grpc.StatusCode.OK)))
-findings = client.subscribe("finding")
-with contextlib.suppress(TimeoutError):
-    findings.next(), findings.next(0.5)
-"""
-    assert run(alone, program) == ["first"]
+def test_a_program_exits_with_an_open_subscription(alone: Node) -> None:
+    assert run(alone, 'findings = client.subscribe("finding")\nfindings.next()') == ["first"]
 
 
-@pytest.mark.parametrize("kind", ["Client", "AsyncClient"])
-def test_a_child_of_fork_destroys_none_of_its_parents_channels(alone: Node, kind: str) -> None:
+@pytest.mark.parametrize(
+    "end", ["del client, other, findings; gc.collect()", "client.close(); wait(other.close())"]
+)
+def test_a_child_of_fork_writes_and_ends_none_of_its_parents_connections(alone: Node, end: str) -> None:
     program = f"""
-import gc, grpc, inspect, weakref
-other = rille.{kind}(sys.argv[1])
-if inspect.iscoroutine(call := other.status()):
-    asyncio.new_event_loop().run_until_complete(call)
-channels = [weakref.ref(it) for it in gc.get_objects() if isinstance(it, grpc.Channel | grpc.aio.Channel)]
-assert len(channels) == 2
+import gc
+from rille import _wire
+wait, other = asyncio.new_event_loop().run_until_complete, rille.AsyncClient(sys.argv[1])
+findings = client.subscribe("finding")
+findings.next(), wait(other.status())
 if not (child := os.fork()):
     signal.alarm(20)
-    del client, other
-    gc.collect()
-    sys.exit(not all(it() for it in channels))
+    client.write("finding", "child", b"")
+    asyncio.run(other.write("finding", "asyncio", b""))
+    wait = asyncio.run
+    {end}
+    sys.exit()
 assert os.waitpid(child, 0)[1] == 0
+_wire.connect = None
+client.write("finding", "last", b""), wait(other.status())
+assert [findings.next().key for _ in range(3)] == ["child", "asyncio", "last"]
 """
-    assert run(alone, program) == ["first"]
+    assert run(alone, program) == ["first", "child", "asyncio", "last"]

@@ -6,13 +6,13 @@ import weakref
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
+from ._blocking_transport import BlockingTransport
 from ._client import AsyncClient
 from ._commands import AsyncRequests, Request
 from ._records import Deletion, Gap, Receipt, Record
 from ._scan import AsyncScan
 from ._streams import AsyncSubscription, ResumingStream
 from ._tasks import Task
-from ._transport import BlockingTransport
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -43,7 +43,7 @@ def _block(method: Callable[Concatenate[Any, P], Coroutine[Any, Any, R]]) -> Cal
 class _Stream(Generic[Item]):
     def __init__(self, inner: ResumingStream[Item]) -> None:
         self._inner = inner
-        # The reading thread would keep an abandoned stream open for ever.
+        # A child of `fork` would keep an abandoned stream open.
         weakref.finalize(self, inner._drop_stream)
 
     def next(self, timeout: float | None = None) -> Item | None:

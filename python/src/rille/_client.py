@@ -9,6 +9,7 @@ from weakref import WeakSet
 
 from . import _commands, _files
 from . import rille_pb2 as proto
+from ._asyncio_transport import AsyncioTransport
 from ._commands import AsyncRequests
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
@@ -41,7 +42,7 @@ from ._tasks import (
     tasks_from,
     within_us,
 )
-from ._transport import AsyncioTransport, Transport
+from ._transport import Transport
 from ._wants import AsyncWant
 from ._writes import Payload, Write, now_us
 

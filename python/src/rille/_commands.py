@@ -9,14 +9,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-import grpc
-
 from . import _clock
 from . import rille_pb2 as proto
+from ._blocking_transport import BlockingTransport
 from ._connection import Connection, Deadline, in_order
 from ._errors import Error, Invalid, NodeDown, NotRun, OutcomeUnknown, Overtaken
 from ._records import Receipt
-from ._transport import BlockingTransport, Stream
+from ._transport import Stream
+from ._wire import Broken
 from ._writes import Payload, now_us
 
 # How many seconds the node keeps one request for a command open.
@@ -113,7 +113,7 @@ async def _await_reply(
     def left() -> float:
         return max(0, sent.deadline_us - now_us()) / 1e6
 
-    with suppress(grpc.RpcError):
+    with suppress(Broken, Error):
         if last := await progress.read(Deadline(left() + _VERDICT).left()):
             return proto.CommandProgress.FromString(last).reply
     while left():
@@ -145,7 +145,7 @@ class AsyncRequests:
             left = deadline.left()
             try:
                 taken = await self._take(_WAIT if left is None else min(max(left, 0.001), _WAIT), deadline)
-            except (Invalid, ValueError):
+            except Invalid:
                 if self._connection.closed:  # By another thread or task.
                     return None
                 raise
@@ -170,7 +170,7 @@ class AsyncRequests:
         self._connection.patience = math.inf
 
     async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
-        """The node ends the wait, unless it is frozen. gRPC could drop a command that is on its way."""
+        """The node ends the wait, unless it is frozen. A timeout could drop a command on its way."""
         try:
             ticket = self._unanswered.pop()
         except IndexError:

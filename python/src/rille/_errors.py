@@ -1,7 +1,5 @@
 """Why a call failed."""
 
-import grpc
-
 
 class Error(Exception):
     """A failed call. Except after `OutcomeUnknown`, a failed write has changed nothing."""
@@ -47,15 +45,15 @@ class Overtaken(Error):
     """A later call has come first. The client sends this one again, so applications never see it."""
 
 
-# As the `.proto` lists them.
-REFUSALS: dict[grpc.StatusCode, type[Error]] = {
-    grpc.StatusCode.INVALID_ARGUMENT: Invalid,
-    grpc.StatusCode.UNIMPLEMENTED: Invalid,
-    grpc.StatusCode.OUT_OF_RANGE: TooLarge,
-    grpc.StatusCode.RESOURCE_EXHAUSTED: OverRate,
-    grpc.StatusCode.FAILED_PRECONDITION: DiskFull,
-    grpc.StatusCode.ABORTED: CatchingUp,
-    grpc.StatusCode.PERMISSION_DENIED: Retired,
-    grpc.StatusCode.ALREADY_EXISTS: Overtaken,
-    grpc.StatusCode.DATA_LOSS: OutcomeUnknown,
+# By gRPC's status codes, as the `.proto` lists them.
+REFUSALS: dict[int, type[Error]] = {
+    3: Invalid,  # INVALID_ARGUMENT
+    6: Overtaken,  # ALREADY_EXISTS
+    7: Retired,  # PERMISSION_DENIED
+    8: OverRate,  # RESOURCE_EXHAUSTED
+    9: DiskFull,  # FAILED_PRECONDITION
+    10: CatchingUp,  # ABORTED
+    11: TooLarge,  # OUT_OF_RANGE
+    12: Invalid,  # UNIMPLEMENTED
+    15: OutcomeUnknown,  # DATA_LOSS
 }

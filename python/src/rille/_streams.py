@@ -5,17 +5,17 @@ from abc import ABC, abstractmethod
 from collections import deque
 from typing import Any, Generic, TypeVar
 
-import grpc
-from google.protobuf.message import DecodeError, Message
+from google.protobuf.message import Message
 
 from . import _clock
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
-from ._errors import CatchingUp, Invalid
+from ._errors import CatchingUp, Error, Invalid
 from ._progress import KEYS_IN_REQUEST, Floors, Given, Token
 from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
+from ._wire import Broken
 
 Item = TypeVar("Item")
 S = TypeVar("S", bound="ResumingStream[Any]")
@@ -83,7 +83,7 @@ class ResumingStream(ABC, Generic[Item]):
             raise Invalid("this stream is from before a fork")
         try:
             message = await self._connection.retry(lambda: self._read(deadline), deadline)
-        except (Invalid, ValueError):
+        except Invalid:
             if self._connection.closed:  # By another thread or task.
                 return False
             raise
@@ -105,7 +105,7 @@ class ResumingStream(ABC, Generic[Item]):
         )
         try:
             message = await stream.read(deadline.left())
-        except grpc.RpcError:
+        except (Broken, Error):
             self._drop_stream()
             raise
         if message is None:
@@ -244,19 +244,16 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         return request
 
     def _take(self, message: bytes) -> None:
-        # gRPC loses bytes to a child of `fork` that has started its threads again.
-        try:
-            events = proto.Events.FromString(message)
-        except DecodeError:
-            return self._drop_stream()
+        events = proto.Events.FromString(message)
+        # A signal's exception may have lost one on its way here.
         if events.HasField("number") and events.number != self._messages:
             return self._drop_stream()
         self._messages += 1
         if events.HasField("start"):
             self._token = Token(events.start)
         self._received.extend(events.events)
-        if events.HasField("checkpoint") and not self._connection.closed:
-            self._connection.transport.tell("PassCheckpoint", events.checkpoint.SerializeToString())
+        if events.HasField("checkpoint") and (stream := self._stream):
+            stream.tell("PassCheckpoint", events.checkpoint.SerializeToString())
 
 
 def _stage(task: Task) -> tuple[int, bool]:

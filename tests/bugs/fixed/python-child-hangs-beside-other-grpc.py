@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""In a child of `fork`, calls fail with `Invalid` if the parent has made any. Import `rille` before any other use of gRPC (api.md).
+"""A child of `fork` can call a node (api.md), and `rille` leaves a program's own gRPC alone.
 
-A program imports rille first, as told, and calls a gRPC service of its own. It makes no call to a node. Its `multiprocessing` child then
+A program imports rille first, and calls a gRPC service of its own. It makes no call to a node. Its `multiprocessing` child then
 calls the node, and hangs for good, whatever its patience. --own: the child calls only that other service, and hangs too.
 --control: the parent does not call the other service.
 """
-# Open variants: --own
+# Variants: --own
 
 import multiprocessing
 import subprocess

@@ -1,9 +1,9 @@
-"""Threads may share `rille.Client`, and in a child of `fork` its calls fail at once (api.md).
+"""Threads may share `rille.Client`, and in a child of `fork` it connects anew (api.md).
 
 A thread scans 2,000 values again and again, while the program forks 40 workers in turn that each read one value. Expected: each ends.
 --control: there is no such thread. --reads: each worker must get its value, as on 0.6.0.
 """
-# Open variants: --reads
+# Variants: --reads
 
 import faulthandler
 import os

@@ -1,0 +1,1 @@
+../../../audit/grpc_bridge.py
