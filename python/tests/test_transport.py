@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from conftest import LONG, Node
 
 import rille
-from rille._wire import Wire
+from rille._wire import Crowded, Wire
 
 VALUES = "diagnostics"
 # Around the size above which requests are announced and replies come in parts.
@@ -64,6 +66,45 @@ def test_writes_that_are_given_up_at_a_frozen_node_leave_the_connection_sound(al
     asyncio.run(asyncio.wait_for(give_up(), LONG))
     keys = keys_of(alone, "image")
     assert keys.count("later") == 1 and "large" not in keys and keys.count("small") < 50
+
+
+def sockets() -> int:
+    return sum(path.is_socket() for path in Path("/proc/self/fd").iterdir())
+
+
+def test_a_crowd_of_waiting_threads_takes_few_connections(stopped: list[Node]) -> None:
+    stopped[0].start()
+    client, before = stopped[0].client, sockets()
+    receipt = client.write("finding", "k", b"")
+    with ThreadPoolExecutor(200) as threads:
+        waits = [threads.submit(client.wait_replicated, receipt, timeout=LONG) for _ in range(200)]
+        time.sleep(0.5)
+        taken = sockets() - before
+        stopped[1].start()
+        assert all(wait.result() for wait in waits) and taken < 50
+
+
+def test_calls_that_time_out_keep_their_connection_and_get_no_stale_reply(
+    alone: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    alone.client.write(VALUES, "new", b"new")
+    alone.pause()
+    monkeypatch.setattr("rille._wire.connect", None)
+    for _ in range(20):
+        with pytest.raises(TimeoutError):
+            alone.client.claim("pit", timeout=0.001)
+    alone.resume()
+    assert (record := alone.client.get(VALUES, "new").record) and record.payload == b"new"
+
+
+def test_a_frozen_node_for_which_too_many_connections_wait_is_not_down(alone: Node) -> None:
+    alone.pause()
+    with pytest.raises(Crowded):
+        while True:
+            Wire(alone.directory)
+    threading.Timer(0.3, alone.resume).start()
+    with rille.Client(alone.directory, patience=0) as client:
+        client.write("finding", "k", b"")
 
 
 def test_a_write_after_a_restart_that_the_event_loop_has_missed_succeeds(alone: Node) -> None:

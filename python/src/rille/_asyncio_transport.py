@@ -1,7 +1,6 @@
 """A transport for asyncio, whose calls share a connection."""
 
 import asyncio
-import itertools
 import weakref
 from collections import OrderedDict, deque
 from contextlib import ExitStack, suppress
@@ -12,14 +11,12 @@ from google.protobuf.message import Message
 
 from ._errors import Invalid
 from ._transport import CLOSED, LATE, Stream
-from ._wire import ANNOUNCE, CANCEL, HEAD, PART, PROMPT_BYTES, Broken, NotSent, Reply, Wire, call_frame
+from ._wire import ANNOUNCE, HEAD, PART, PROMPT_BYTES, Broken, NotSent, Reply, Wire, call_frame, cancel_frame
 
 # So much of a stream is read ahead of the program. Then its connection is read no further.
 _AHEAD_BYTES = 256 << 10
 # What a message that is read ahead takes beside its content, roughly.
 _OVERHEAD_BYTES = 128
-# The number of the frames that nobody waits for.
-_BESIDE = 0
 
 
 class _Channel:
@@ -29,7 +26,6 @@ class _Channel:
         self.wire, self.loop = Wire(node), asyncio.get_running_loop()
         self.calls: dict[int, _Call] = {}
         self.is_open = True
-        self._numbers = itertools.count(_BESIDE + 1)
         # The frames that wait for room in the socket, by the numbers of the calls that they start.
         self._queue: OrderedDict[int, bytes] = OrderedDict()
         # Large requests that wait for their turn, and what is left of those that have it.
@@ -41,26 +37,27 @@ class _Channel:
         self.loop.add_reader(self.wire.socket.fileno(), self._receive)
 
     def start(self, method: str, request: bytes, is_stream: bool) -> "_Call":
-        number = next(self._numbers)
+        number = next(self.wire.numbers)
         if len(request) <= PROMPT_BYTES:
             self._send(number, call_frame(number, method, request))
         else:
             self._send(number, HEAD.pack(ANNOUNCE, len(method), number, len(request)) + method.encode())
             self._announced[number] = request
+        self.wire.parts[number] = []
         call = self.calls[number] = _Call(self, number, is_stream)
         return call
 
     def post(self, frame: bytes) -> None:
         if self.is_open:
             with suppress(NotSent):
-                self._send(next(self._numbers), frame)
+                self._send(next(self.wire.numbers), frame)
 
     def cancel(self, number: int) -> None:
         if self._end(number) and not self._queue.pop(number, None):
-            self.wire.forget(number)
-            self.post(HEAD.pack(CANCEL, 0, number, 0))
+            self.post(cancel_frame(number))
 
     def _end(self, number: int) -> "_Call | None":
+        self.wire.parts.pop(number, None)
         self._announced.pop(number, None)
         self._uploads.pop(number, None)
         return self.calls.pop(number, None)
@@ -177,7 +174,7 @@ class _Call:
         return message
 
     def tell(self, method: str, request: bytes) -> None:
-        self.channel.post(call_frame(_BESIDE, method, request))
+        self.channel.post(call_frame(0, method, request))
 
     def close(self) -> None:
         if not self.channel.wire.is_inherited() and not self.channel.loop.is_closed():

@@ -13,7 +13,7 @@ from google.protobuf.message import Message
 
 from ._errors import Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, TooLarge
 from ._transport import Stream, Transport
-from ._wire import Broken, NotSent, socket_of
+from ._wire import Broken, Crowded, NotSent, socket_of
 from ._writes import now_us
 
 _MAX_REQUEST_BYTES = 17 << 20
@@ -119,6 +119,7 @@ class Connection:
                 return await attempt()
             except Broken as failure:
                 cause, was_sent = str(failure), not isinstance(failure, NotSent)
+                is_there = isinstance(failure, Crowded)
             if once and was_sent:
                 raise OutcomeUnknown(
                     f"the node went away, so the call may or may not have taken effect: {cause}"
@@ -126,7 +127,7 @@ class Connection:
             if self.closed:
                 break
             now = time.monotonic()
-            if now - started >= _WAS_CONNECTED:
+            if is_there or now - started >= _WAS_CONNECTED:
                 down_since = now
             elif now - down_since >= self.patience:
                 raise NodeDown(f"no node answers at {socket_of(self._node)}: {cause}")

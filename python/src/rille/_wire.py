@@ -1,6 +1,7 @@
 """One connection of the plain transport, which `crates/client/src/plain` defines. Nothing here waits."""
 
 import _socket
+import itertools
 import os
 import socket
 import struct
@@ -34,6 +35,10 @@ class NotSent(Broken):
     """There was no connection, so the node has seen nothing."""
 
 
+class Crowded(NotSent):
+    """The node is there, but has yet to accept as many connections as may wait for it."""
+
+
 class Reply(NamedTuple):
     """A whole message, or the end of a call."""
 
@@ -53,7 +58,6 @@ def socket_of(node: Path) -> Path:
 
 
 def connect(node: Path) -> socket.socket:
-    """A node that is too busy to accept one more is as good as down."""
     address = socket_of(node)
     connection = _Socket(socket.AF_UNIX, socket.SOCK_STREAM)
     connection.setblocking(False)
@@ -70,6 +74,10 @@ def call_frame(call: int, method: str, request: bytes) -> bytes:
     return HEAD.pack(CALL, len(method), call, len(request)) + method.encode() + request
 
 
+def cancel_frame(call: int) -> bytes:
+    return HEAD.pack(CANCEL, 0, call, 0)
+
+
 def _error(code: int, text: bytes) -> Exception | None:
     if not code:
         return None
@@ -84,16 +92,21 @@ class Wire:
     def __init__(self, node: Path) -> None:
         try:
             self.socket = connect(node)
+        except BlockingIOError as error:
+            raise Crowded(error.strerror) from None
         except OSError as error:
             raise NotSent(error.strerror) from None
         self._process = os.getpid()
+        self.numbers = itertools.count(1)
+        """For its calls. Zero is for those whose reply nobody waits for."""
         self.unsent = memoryview(b"")
         """The rest of a frame that has begun to leave."""
         self.replies: deque[Reply] = deque()
         self.turns: deque[int] = deque()
         """The calls whose announced requests may be sent."""
         self._unread = bytearray()
-        self._parts: dict[int, list[bytearray]] = {}
+        self.parts: dict[int, list[bytearray]] = {}
+        """What has come of a reply, for each call that still waits for one."""
 
     def send(self, frame: bytes) -> None:
         """Begins to send a frame, if nothing is unsent."""
@@ -138,11 +151,12 @@ class Wire:
                 break
             content, start = unread[end - length : end], end
             if kind == PART:
-                self._parts.setdefault(call, []).append(content)
+                self.parts.get(call, []).append(content)
             elif kind == PROCEED:
                 self.turns.append(call)
             elif kind != OPENED:
-                whole = [*self._parts.pop(call, ()), content]
+                whole = [*(parts := self.parts.get(call, [])), content]
+                parts.clear()
                 self.replies.append(
                     Reply(call, b"".join(whole))
                     if kind == MESSAGE
@@ -151,11 +165,7 @@ class Wire:
         del unread[:start]
 
     def is_within_message(self) -> bool:
-        return bool(self._unread or self._parts)
-
-    def forget(self, call: int) -> None:
-        """Drops what has come of a reply that will never be whole."""
-        self._parts.pop(call, None)
+        return bool(self._unread) or any(self.parts.values())
 
     def is_inherited(self) -> bool:
         """Whether this is a child of `fork`, which must leave its parent's connections alone."""

@@ -1,5 +1,5 @@
 //! The plain transport: the `.proto`'s calls on the node's socket without HTTP/2, which takes more processor time than the calls
-//! themselves. It is for this project's clients, and may change with each release.
+//! themselves. It is for this project's clients, and a node must go on serving those of the release before its own.
 //!
 //! Each way, a connection is a sequence of frames: a [`FrameHead`], then a call's name if it starts one, and then its content. Calls
 //! have numbers, so they share a connection. Only the socket controls the flow. So a stream that the program may leave unread needs a
