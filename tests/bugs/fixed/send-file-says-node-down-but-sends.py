@@ -40,15 +40,13 @@ else:
 
 
 def proxy(near: socket.socket) -> None:
-    """Passes all but the answer. That is the first HEADERS frame."""
+    """Passes all but the answer. That is the first thing that the node sends."""
     far = socket.socket(socket.AF_UNIX)
     far.connect(str(rover.dir / "rille.sock"))
     threading.Thread(
         target=lambda: [far.sendall(it) for it in iter(lambda: near.recv(1 << 16), b"")], daemon=True
     ).start()
-    frames = far.makefile("rb")
-    while (head := frames.read(9))[3] != 1:
-        near.sendall(head + frames.read(int.from_bytes(head[:3])))
+    far.recv(1)
     rover.kill(), server.close(), near.shutdown(socket.SHUT_RDWR)
 
 
