@@ -883,3 +883,8 @@ A model that had written none of them read these.
 - `interrupted-python-call-runs` lets an interrupted call end in `RuntimeError`. **As strict:** the verdict is what the server gets first, and the last call needs the same client to work.
 - The bridge logs the messages that it sets aside before it syncs them (cc788194). **Sound:** it forgets them only after the sync, and a failed one is an error.
 - A frame's second copy could show that interfaces overlap (184c17e8). The reader **missed** that a replay on the other interface trips that. 2d3687bc has taken it out.
+
+## The clients leave gRPC
+
+Two tests in `test_lifetime.py` looked into grpcio's threads and channels, which [are gone](plain-transport.md). Their replacements demand that a program exits with an open subscription, and that a child of `fork` writes and leaves its parent's connections whole.
+A model that had not written them found them **as strict**. The proxy of `send-file-says-node-down-but-sends` waited for an HTTP/2 frame, and now kills the node at the first byte of its answer. That one was not read.
