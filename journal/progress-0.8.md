@@ -9,7 +9,6 @@ Work on speed began when the table had been empty for a moment. Later finds were
 | --- | --- |
 | `third-fault-hides-late-mark` | `patches/late-marks.patch` cures it. |
 | A lagging image's late mark | Each node needs an origin's whole chain of boots: [breaks](breaks.md). |
-| `stale-close-ends-held-task` | Test for held tasks again while nothing has been accepted. |
 | `serve-misjudges-pipes --closed` | A reply that says that a process could still print. |
 | `dd conv=notrunc` after a power cut | Only a second sync of each commit shows it: [tail-room](tail-room.md). |
 | The deaf bridge | ROS shows neither a program's lease nor its transports, so the bridge cannot prove the cause. |

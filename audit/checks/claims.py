@@ -244,24 +244,21 @@ class _Task:
         for call in self._history.all["mine"]:
             if "tasks" in call.get("answer", {}):
                 fence, tenure = call["answer"]["tasks"].get(self._name), self._tenure_throughout(call)
-                if not fence and self._history.may_be_closed(self._name, answered(call)):
-                    continue
                 if (tenure and fence != tenure.fence and not self._is_renewed(tenure, fence, call)) or (
                     fence and not self._may_have_held(call["node"], call)
                 ):
                     yield f"{call['node']}'s own tasks at {call['t']:.3f} list it with fence {fence}"
 
     def _closings(self) -> Iterator[str]:
-        """Only a grant that races with a closing is cut short, and none follows it."""
+        """A closing cuts no grant short, and none follows it."""
         for call in self._history.all["close"]:
             answer = call.get("answer", {})
             if answer.get("task") == self._name and not self._may_have_held(answer["holder"], call):
                 yield _describe(call)
         closings = self._history.closings(self._name)
-        asked = min((each["t"] for each in closings), default=math.inf) - self._error
         done = min((answered(it) for it in closings if _outcome(it)), default=math.inf) + self._error
         for tenure in self._tenures:
-            if tenure.start < asked and done < tenure.end:
+            if done < tenure.end:
                 yield f"it was closed during {tenure}"
         for call, _ in self._told:
             if done < call["t"]:
@@ -292,7 +289,7 @@ class _Task:
         is_closed = self._history.may_be_closed(self._name, answered(call))
         match answer["outcome"]:
             case "Closed":
-                return is_closed
+                return is_closed and not self._tenure_throughout(call)
             case "Granted":
                 if self._revoked_by(answer["fence"]) + self._error < call["t"]:
                     return False

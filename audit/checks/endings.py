@@ -35,9 +35,8 @@ def _outcome(call: Event) -> object:
 
 
 def _may_be_taken(history: History, grant: Event, until: float) -> bool:
-    """Whether an operator may have taken or closed the task since that call."""
-    is_over = history.is_retired(grant["node"], until) or history.may_be_closed(grant["task"], until)
-    return is_over or any(
+    """Whether an operator may have taken the task since that call."""
+    return history.is_retired(grant["node"], until) or any(
         each["task"] == grant["task"]
         and each["t"] < until + history.clock_error
         and (_outcome(each) is None or grant["t"] < answered(each) + history.clock_error)
@@ -51,7 +50,11 @@ def _follows(history: History, before: Event, call: Event) -> Iterator[Finding]:
     if (_outcome(before), before["request"], call["request"]) != ("Saved", "complete", "claim"):
         return
     is_excused = may_be_dropped(history, before, t) or _may_be_taken(history, before.get("after", before), t)
-    if _outcome(call) not in (None, "AlreadyCompleted") and not is_excused:
+    if (
+        _outcome(call) not in (None, "AlreadyCompleted")
+        and not is_excused
+        and not history.may_be_closed(task, t)
+    ):
         yield Finding("saved", f"{node}'s completion of {task} at {before['t']:.3f} was not carried out")
 
 

@@ -1,7 +1,7 @@
 //! The open calls, and the work that answers them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem::take;
+use std::mem::{replace, take};
 
 use rille_types::{NodeId, NodeSet, Role, Time};
 
@@ -159,7 +159,7 @@ impl Claims {
     }
 
     fn run_jobs(&mut self, task: &str) {
-        let votes = self.votes();
+        let (votes, may_soon_close) = (self.votes(), self.may_soon_close(task));
         while let Some(queue) = self.calls.jobs.get_mut(task) {
             let Some(job) = queue.front_mut() else {
                 self.calls.jobs.remove(task);
@@ -172,6 +172,7 @@ impl Claims {
                 proposal: self.succession.proposal.as_ref(),
                 votes,
                 may_hold: self.barriers.has_passed(self.fingerprint_barrier),
+                may_soon_close,
                 shared_fence: self.shared_fences.of(task),
                 retired: self.retired,
                 leaving: self.retirements.leaving(&self.roster),
@@ -180,6 +181,10 @@ impl Claims {
             };
             match job.step(&self.tasks.get(task), &mut context) {
                 Step::Wait(Time::NEVER) => return,
+                Step::AwaitRoster => {
+                    self.woken |= !replace(&mut self.succession.is_awaited, true);
+                    return;
+                }
                 Step::Wait(until) => {
                     self.calls.timers.insert((until, task.into()));
                     return;

@@ -11,6 +11,7 @@ use crate::copies::Generations;
 use crate::endings::Endings;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
+use crate::notices::Notices;
 use crate::own_grants::OwnGrants;
 use crate::peers::Peers;
 use crate::recovery::Past;
@@ -62,6 +63,7 @@ pub struct Claims {
     hears_copy: bool,
     pub(crate) roster: Roster,
     pub(crate) succession: Succession,
+    pub(crate) notices: Notices,
     pub(crate) retired: NodeSet,
     pub(crate) tasks: Tasks,
     pub(crate) peers: Peers,
@@ -102,6 +104,7 @@ impl Claims {
         }
         claims.sent_before = claims.sent;
         claims.peers.enter(&claims.roster);
+        claims.notices.enter(claims.roster.number);
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.forget_closed(&claims.roster.closed.clone());
         claims.examine_disk();
@@ -131,6 +134,7 @@ impl Claims {
             hears_copy: false,
             roster: Roster::first(&config),
             succession: Succession::default(),
+            notices: Notices::default(),
             retired: NodeSet::EMPTY,
             tasks: Tasks::default(),
             peers: Peers::new(&config),

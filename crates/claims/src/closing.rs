@@ -3,14 +3,16 @@
 //! Invariants:
 //! - A node whose roster closes a name keeps nothing about it, takes no fact about it, and grants it to nobody.
 //! - The list only grows. No majority answers a call under an earlier roster once it is chosen, so nobody waits for a sleeper.
-//! - No prefix is proposed while a majority shows a task there as held. A grant that races with the proposal stays its holder's alone.
+//! - No task is held when its name is closed. The closer finds none, and its [notice](crate::notices) rules out new grants.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Included, Unbounded};
 
 use serde::{Deserialize, Serialize};
 
+use crate::job::{Goal, Job};
 use crate::saved::Key;
+use crate::succession::ChangeCall;
 use crate::value::Owner;
 use crate::{Claims, Outcome, Output, TaskState, TaskView};
 
@@ -48,12 +50,12 @@ impl Closed {
     }
 }
 
-/// What keeps a prefix from being closed.
-pub enum Hindrance {
-    /// The answer that names a task.
-    Held(Outcome),
-    /// This node's own calls may be about to end the grants.
-    OwnCalls,
+/// Whether a call may propose its roster, as far as tasks go.
+pub enum Clearance {
+    Clear,
+    Awaited,
+    /// The answer that names a held task.
+    Refused(Outcome),
 }
 
 impl Claims {
@@ -66,30 +68,61 @@ impl Claims {
         self.roster.closed.covers(task)
     }
 
-    /// After a barrier, the accepted values show each grant that had been made by then and that nobody has asked to end.
-    pub(crate) fn hindrance(&self, prefix: &str) -> Option<Hindrance> {
+    /// Whether a notice rules out a new grant of this task.
+    pub(crate) fn may_soon_close(&self, task: &str) -> bool {
+        #[cfg(test)]
+        if self.mistake == Some(crate::tests::Mistake::IgnoreNotices) {
+            return false;
+        }
+        self.notices.cover(task)
+    }
+
+    /// Takes the next step of a call whose barrier has passed. A notice can cost a roster, so it follows a barrier that has found nothing.
+    pub(crate) fn clear_prefix(&mut self, call: &mut ChangeCall) -> Clearance {
+        let Some(prefix) = &call.change.close else { return Clearance::Clear };
+        match self.look_for_holders(prefix) {
+            Clearance::Clear if !call.notice.is_given => {
+                if call.notice.take_turn() {
+                    self.notices.give(prefix);
+                }
+                call.barrier = self.barriers.request();
+                Clearance::Awaited
+            }
+            clearance => clearance,
+        }
+    }
+
+    /// After a barrier, each grant that had a majority's promises by then shows as chosen or as an open round, which this settles.
+    fn look_for_holders(&mut self, prefix: &str) -> Clearance {
         #[cfg(test)]
         if self.mistake == Some(crate::tests::Mistake::CloseHeldTasks) {
-            return None;
+            return Clearance::Clear;
         }
-        let mut hindrance = None;
+        let mut clearance = Clearance::Clear;
         for (task, register) in self.tasks.beginning_with(prefix) {
-            let value = register.accepted_value();
+            let (value, has_job) = (register.chosen_value(), self.calls.jobs.contains_key(task));
             match value.owner {
-                Owner::Holder(holder) if holder == self.config.me && self.calls.jobs.contains_key(task) => {
-                    hindrance = Some(Hindrance::OwnCalls)
+                _ if register.open_ballot().is_some() => {
+                    if !has_job {
+                        self.calls.push(task.clone(), Job::new(Goal::Confirm, None));
+                    }
+                    clearance = Clearance::Awaited;
+                }
+                // This node's own calls may be about to end the grant.
+                Owner::Holder(holder) if holder == self.config.me && has_job => {
+                    clearance = Clearance::Awaited
                 }
                 Owner::Holder(holder) if !self.retired.contains(holder) => {
-                    return Some(Hindrance::Held(Outcome::StillHeld {
+                    return Clearance::Refused(Outcome::StillHeld {
                         task: task.clone(),
                         holder,
                         fence: value.fence,
-                    }));
+                    });
                 }
                 _ => {}
             }
         }
-        hindrance
+        clearance
     }
 
     /// Drops all that the node knows of closed names, and tells watchers of the prefixes that `known` lacks.

@@ -87,6 +87,7 @@ impl Claims {
                 Item::Present((asker, asked, number)) if (asker, asked) == (me, self.config.boot) => {
                     self.hear_presence(from, number)
                 }
+                Item::Notice(roster, prefix) => self.notices.hear(roster, &prefix),
                 Item::Ack(..)
                 | Item::Hail(..)
                 | Item::Present(_)
@@ -165,6 +166,7 @@ impl Claims {
         self.generations.say(snapshot, told, &mut items);
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
+        self.notices.say(snapshot, &mut items);
         self.witness.say(&mut items);
         items.extend(self.succession.unsaid_hails.drain(..).map(|(node, number)| Item::Hail(node, number)));
         if is_voter {
@@ -212,6 +214,7 @@ impl Claims {
         self.generations.save(&mut self.outputs);
         // A disk that has a roster also has what the rosters before it decided.
         self.save_roster();
+        self.notices.save(&mut self.outputs);
         self.peers.save(&mut self.outputs);
         self.outputs.extend(bytes.map(Output::Broadcast));
     }

@@ -67,6 +67,7 @@ impl Claims {
             // that it has not seen comes after the news of that next boot, and then the intent is dropped here.
             if self.votes()
                 && self.is_open()
+                && !self.may_soon_close(&task)
                 && ballot.roster() == self.roster.number
                 && self.peers.newest(ballot.node).is_some_and(|head| head.position.boot == ballot.boot)
                 && promises.voters(&self.peers).len() + 1 >= self.roster.majority()

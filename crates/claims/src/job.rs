@@ -44,6 +44,8 @@ pub struct Context<'a> {
     pub votes: bool,
     /// Whether a copy of this node would hear of this boot's fingerprint.
     pub may_hold: bool,
+    /// Whether the next roster may close the task's name.
+    pub may_soon_close: bool,
     /// The highest fencing number with which a copy of this node may hold the task, or 0.
     pub shared_fence: u64,
     pub retired: NodeSet,
@@ -56,6 +58,8 @@ pub struct Context<'a> {
 pub enum Step {
     /// Until a message comes, or this time.
     Wait(Time),
+    /// Until the next roster, which this node must see to.
+    AwaitRoster,
     /// Merge and broadcast this, then step again.
     Say(Fact),
     Finish(Outcome),
@@ -263,6 +267,9 @@ impl Job {
             None if !highest => None,
             None if !intent_taken && round.intent.is_some_and(|fence| base != Value::free(fence)) => {
                 Some(self.start_round(register, context))
+            }
+            None if self.goal == Goal::Claim && next != base && context.may_soon_close => {
+                Some(Step::AwaitRoster)
             }
             None => {
                 round.value = Some(next.clone());

@@ -29,6 +29,7 @@ mod exchange;
 mod fingerprint;
 mod intents;
 mod job;
+mod notices;
 mod own_grants;
 mod peers;
 mod recovery;

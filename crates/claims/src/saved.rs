@@ -43,6 +43,8 @@ pub enum Key {
     SharedFences,
     /// The rounds of a claim that has been given up, until a majority has that.
     Withdrawal(String),
+    /// The number of a roster, and the prefixes that the next may close.
+    Notices,
 }
 
 impl Key {
@@ -111,6 +113,7 @@ impl Claims {
             Key::Ending(task) => self.endings.restore(task, decode(value)?),
             Key::Withdrawal(task) => drop(self.withdrawals.open.insert(task, decode(value)?)),
             Key::SharedFences => self.shared_fences = decode(value)?,
+            Key::Notices => self.notices.restore(decode(value)?),
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,
         }

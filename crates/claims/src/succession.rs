@@ -11,8 +11,9 @@
 
 use rille_types::{NodeId, NodeSet, Role, Time};
 
-use crate::closing::Hindrance;
+use crate::closing::Clearance;
 use crate::job::{Goal, Job};
+use crate::notices::OwnNotice;
 use crate::roster::{Change, Newcomer, Roster};
 use crate::saved::Key;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub struct ChangeCall {
     pub barrier: u32,
     /// The change has been found to be due, so a later roster that has it is an answer.
     pub is_due: bool,
+    pub notice: OwnNotice,
     /// The future voters that it has hailed, and those that have answered.
     hailed: NodeSet,
     pub present: NodeSet,
@@ -38,12 +40,21 @@ pub struct ChangeCall {
 
 impl ChangeCall {
     pub fn new(call: u64, change: Change, barrier: u32) -> Self {
-        Self { call, change, barrier, is_due: false, hailed: NodeSet::EMPTY, present: NodeSet::EMPTY }
+        Self {
+            call,
+            change,
+            barrier,
+            is_due: false,
+            notice: OwnNotice::default(),
+            hailed: NodeSet::EMPTY,
+            present: NodeSet::EMPTY,
+        }
     }
 
     /// Forgets who has been heard.
     pub fn start_over(&mut self, barrier: u32) {
         (self.barrier, self.hailed, self.present) = (barrier, NodeSet::EMPTY, NodeSet::EMPTY);
+        self.notice.start_over();
     }
 }
 
@@ -52,6 +63,8 @@ impl ChangeCall {
 pub struct Succession {
     /// What this node proposes, unless it finds another's proposal.
     pub proposal: Option<Roster>,
+    /// A notice holds up a claim of this node, and any next roster will do.
+    pub is_awaited: bool,
     /// The barrier that it has raised since it closed.
     pub collection: Option<u32>,
     /// The present roster has yet to be saved, and to be said in a snapshot.
@@ -77,7 +90,8 @@ impl Claims {
     /// Starts a round for the next roster if one is due. Every voter does so for a retirement, and for a proposal that
     /// it has overheard, so that neither waits for a caller that has died.
     pub(crate) fn propose_roster(&mut self) {
-        let asked = self.review_changes();
+        let any = self.succession.is_awaited.then(|| self.roster.without(self.retired));
+        let asked = self.review_changes().or(any);
         if self.succession.proposal.is_some() || asked.is_none() && self.role() != Role::Voter {
             return;
         }
@@ -114,20 +128,16 @@ impl Claims {
                     self.calls.changes.push(call)
                 }
                 Ok(_) => {
-                    match call.change.close.as_ref().and_then(|prefix| self.hindrance(prefix)) {
-                        Some(Hindrance::Held(refusal)) if !is_unsettled => {
-                            self.calls.answer(call.call, refusal);
-                            continue;
-                        }
-                        Some(hindrance) => {
-                            // The open round may be that of an earlier try, and may yet close the prefix.
-                            if let Hindrance::Held(_) = hindrance {
-                                asked.get_or_insert_with(|| self.roster.without(self.retired));
-                            }
+                    match self.clear_prefix(&mut call) {
+                        Clearance::Clear => {}
+                        Clearance::Awaited => {
                             self.calls.changes.push(call);
                             continue;
                         }
-                        None => {}
+                        Clearance::Refused(refusal) => {
+                            self.calls.answer(call.call, refusal);
+                            continue;
+                        }
                     }
                     call.is_due = true;
                     let change =
@@ -235,6 +245,7 @@ impl Claims {
         // Version 0.4.0 let a roster survive more disk faults than the one before.
         self.recovered_while_open &= roster.faults(&self.config) <= self.disk_faults();
         self.peers.enter(&roster);
+        self.notices.enter(roster.number);
         let before = std::mem::replace(&mut self.roster, roster);
         if before.closed != self.roster.closed {
             self.forget_closed(&before.closed);

@@ -131,6 +131,8 @@ pub enum Item {
     Hail(NodeId, u32),
     /// The answer to that: the sender is running, and could vote.
     Present(Question),
+    /// The roster that follows the one with this number may close this prefix.
+    Notice(u32, String),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -201,7 +203,7 @@ impl Message {
             | Item::RollCall(node, _)
             | Item::Testimony(node, ..)
             | Item::Excused(node, _) => node.is_valid(),
-            Item::Resend(_) | Item::Capacity(_) | Item::Present(_) => true,
+            Item::Resend(_) | Item::Capacity(_) | Item::Present(_) | Item::Notice(..) => true,
             Item::Roster(roster) => roster.fits(config),
         };
         (roster.size >= known.size && message.items.iter().all(fits)).then_some(message)

@@ -245,12 +245,10 @@ impl Claims {
         let mut objections = self.answer_parts(facts, index);
         match (request, outcome) {
             (_, Outcome::GivenUp) if is_limited => {}
-            (request, Outcome::Closed) if request.task().is_some_and(|title| self.is_closing(title)) => {}
+            (request, Outcome::Closed) if request.task().is_some_and(|title| self.may_be_closed(title)) => {}
             (Request::Change(Change { close: Some(prefix), .. }), Outcome::Done) => {
                 let tasks = self.tasks.iter().filter(|(title, _)| title.starts_with(&prefix));
                 let held = tasks.filter_map(|(title, task)| Some((title, task.holder?)));
-                let held =
-                    held.filter(|(title, grant)| self.closings_of(title).all(|call| grant.at < call.called));
                 objections.extend(held.map(|(title, grant)| {
                     format!("closed {title:?}, which {} holds", facts.name(grant.node))
                 }));
@@ -355,7 +353,6 @@ impl Claims {
             };
             self.tasks[*title].holder.is_some_and(|grant| grant.node == node)
                 && !self.calls_of(title).any(has_ended)
-                && !self.is_closing(title)
         })
     }
 
@@ -451,8 +448,8 @@ impl Claims {
         })
     }
 
-    fn is_closing(&self, title: &str) -> bool {
-        self.closings_of(title).next().is_some()
+    fn may_be_closed(&self, title: &str) -> bool {
+        self.closings_of(title).next().is_some() && self.tasks[title].holder.is_none()
     }
 
     fn calls_of(&self, title: &str) -> impl Iterator<Item = &Call> + Clone {

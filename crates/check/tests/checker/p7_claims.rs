@@ -392,6 +392,12 @@ fn a_name_is_closed_only_when_asked_and_not_held_and_is_then_never_granted() {
     story.breaks(Promise::P7, "closed \"crater\", which a holds");
 
     let mut story = Story::new();
+    let call = story.at(1.0).ask(B, close());
+    story.at(2.0).exchange(A, claim(), Outcome::Granted { fence: 1 });
+    story.at(3.0).answer(call, Outcome::Done);
+    story.breaks(Promise::P7, "closed \"crater\", which a holds");
+
+    let mut story = Story::new();
     story.at(1.0).exchange(B, close(), Outcome::Done);
     story.at(2.0).exchange(A, claim(), Outcome::Granted { fence: 1 });
     story.breaks(Promise::P7, "which had been closed");

@@ -59,3 +59,27 @@ fn a_shorter_prefix_takes_the_place_of_those_that_it_covers() {
     }
     assert!(world.claims(A).roster().closed.prefixes().eq(["2031/", "2032/1/"]));
 }
+
+#[test]
+fn a_close_that_is_cut_off_ends_no_grant_and_holds_up_no_claim() {
+    let (mut granted, mut closed) = (0, 0);
+    for (trips, claimant) in (0..10).flat_map(|trips| [(trips, B), (trips, C)]) {
+        let world = &mut World::settled(3, 1, None);
+        world.ask(A, close("day-1/"));
+        (0..trips).for_each(|_| _ = world.trip(NodeSet::of(A) | NodeSet::of(B)));
+        world.ask(claimant, Request::Claim("day-1/a".into()));
+        world.demand_answers(NodeSet::of(B) | NodeSet::of(C), false);
+        world.settle_all(false);
+        if world.answers[claimant.index()] == Some(Outcome::Closed) {
+            assert_eq!(world.answers[A.index()], Some(Outcome::Done), "{trips}");
+            closed += 1;
+        } else {
+            let refusal = Outcome::StillHeld { task: "day-1/a".into(), holder: claimant, fence: 1 };
+            assert_eq!(world.answers[A.index()], Some(refusal), "{trips}");
+            assert_eq!(call(world, claimant, Request::Complete("day-1/a".into())), Outcome::Done);
+            granted += 1;
+        }
+        assert_eq!(world.verdict, Ok(()), "{trips}");
+    }
+    assert!(granted > 0 && closed > 0, "{granted} granted, {closed} closed");
+}

@@ -78,7 +78,6 @@ struct State {
     /// The request that the rover has called saved, unless a later move may have undone it.
     saved: Option<Request>,
     has_lost_disk: bool,
-    /// Or its name may have been closed.
     is_revoked: bool,
     calls: u8,
     boots: u32,
@@ -135,7 +134,7 @@ impl State {
                 world.lose_past(ROVER, world.team());
             }
         }
-        *is_revoked |= matches!(step, Revoke | Close);
+        *is_revoked |= step == Revoke;
         let pending = world.claims(ROVER).pending();
         let is_claiming = pending.iter().any(|it| it.request.is_claim());
         // A withdrawal comes first, and stands for no request.
@@ -185,7 +184,11 @@ impl State {
         if held.len() > 1 {
             return Err("choices have made two grants".into());
         }
-        let is_completed = world.answers[RIVAL.index()] == Some(Outcome::AlreadyCompleted { by: ROVER });
+        // A closed name cannot show whether its last grant was completed.
+        let is_completed = matches!(
+            world.answers[RIVAL.index()],
+            Some(Outcome::AlreadyCompleted { by: ROVER } | Outcome::Closed)
+        );
         if self.saved.as_ref().is_some_and(|it| !held.is_empty() || *it == complete() && !is_completed) {
             return Err("a saved request is lost".into());
         }
@@ -284,12 +287,19 @@ fn closing(opening: &[Move], depth: usize) -> Model {
 
 const COMPLETED: [Move; 5] = [Claim, Settle(0b111), Backup, Complete, Settle(0b011)];
 
-/// Of a task that is held, one that is completed, and one that is being claimed.
-fn closings(depth: usize) -> [Model; 3] {
+/// The closer has made so many trips with the rival, and has found no task held.
+fn close_under_way(trips: usize) -> Vec<Move> {
+    [vec![Close], vec![Trip(0b110); trips]].concat()
+}
+
+/// Of a task that is held, one that is completed, and one that is claimed at each stage of the close.
+fn closings(depth: usize) -> [Model; 5] {
     [
         closing(&[Claim, Settle(0b011), Backup], depth),
         closing(&[&COMPLETED[..], &[Close, Trip(0b011), Trip(0b011)]].concat(), depth),
-        closing(&[Close, Trip(0b110), Trip(0b110), Attempt], depth),
+        closing(&[close_under_way(2), vec![Attempt]].concat(), depth),
+        closing(&[close_under_way(4), vec![Claim]].concat(), depth),
+        closing(&[close_under_way(6), vec![Claim]].concat(), depth),
     ]
 }
 
@@ -344,6 +354,7 @@ fn the_search_finds_each_mistake_in_closings() {
     assert_caught([
         (Mistake::ReuseClosedNames, closing(&COMPLETED, 2), "double grant"),
         (Mistake::CloseHeldTasks, closing(&[Claim, Settle(0b011)], 2), "a held task was closed"),
+        (Mistake::IgnoreNotices, closing(&close_under_way(4), 2), "a held task was closed"),
     ]);
 }
 

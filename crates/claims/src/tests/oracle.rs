@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rille_types::{NodeId, NodeSet};
 
-use crate::{Change, Outcome, Request, Revocation};
+use crate::{Change, Closed, Outcome, Request, Revocation};
 
 /// The evidence of a broken promise.
 pub type Verdict = Result<(), String>;
@@ -72,8 +72,8 @@ pub struct Oracle {
     pub relays: NodeSet,
     /// The nodes that have had a disk fault, which may cost them their withdrawals.
     faulted: NodeSet,
-    /// The prefixes that somebody has asked to close, each with the fencing numbers at the first such call. And those that are closed.
-    closing: BTreeMap<String, BTreeMap<String, (u64, u64)>>,
+    /// The prefixes that somebody has asked to close, and those that are closed.
+    closing: BTreeSet<String>,
     closed: BTreeSet<String>,
 }
 
@@ -141,7 +141,7 @@ impl Oracle {
         let fences_at_start: BTreeMap<_, _> =
             self.tasks.iter().map(|(name, task)| (name.clone(), task.fences())).collect();
         if let Request::Change(Change { close: Some(prefix), .. }) = &request {
-            self.closing.entry(prefix.clone()).or_insert_with(|| BTreeMap::clone(&fences_at_start));
+            self.closing.insert(prefix.clone());
         }
         let (has_turn, held_at_turn) = (false, false);
         let call = Call {
@@ -268,12 +268,7 @@ impl Oracle {
             }
             (Request::Change(Change { close: Some(prefix), .. }), Outcome::Done) => {
                 self.closed.insert(prefix.clone());
-                let was_held = |(name, fences): (&String, &(u64, u64))| {
-                    let task = &self.tasks[name];
-                    let is_held = task.certain.is_some_and(|holder| !self.leaving.contains(holder));
-                    name.starts_with(prefix) && is_held && task.fences().0 == fences.0
-                };
-                require(!self.closing[prefix].iter().any(was_held), "a held task was closed")
+                Ok(())
             }
             (Request::Change(Change { close: Some(prefix), .. }), Outcome::StillHeld { task, .. }) => {
                 require(
@@ -301,7 +296,6 @@ impl Oracle {
                             return Err("left held".into());
                         }
                         Some(&(_, fence)) => task.grant(call, name, fence, self.leaving)?,
-                        None if self.closing.keys().any(|prefix| name.starts_with(prefix)) => {}
                         None => task.deny(node)?,
                     }
                 }
@@ -327,8 +321,17 @@ impl Oracle {
         }
     }
 
+    /// A node runs under a roster that has closed these names.
+    pub fn entered(&self, closed: &Closed) -> Verdict {
+        let is_held = |task: &Task| task.certain.is_some_and(|holder| !self.leaving.contains(holder));
+        require(
+            !self.tasks.iter().any(|(name, task)| closed.covers(name) && is_held(task)),
+            "a held task was closed",
+        )
+    }
+
     fn is_closing(&self, name: &str) -> bool {
-        self.closing.keys().any(|prefix| name.starts_with(prefix))
+        self.closing.iter().any(|prefix| name.starts_with(prefix))
     }
 
     /// What a choice says about the tasks that it has not picked.

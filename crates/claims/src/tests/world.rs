@@ -46,6 +46,8 @@ pub enum Mistake {
     /// Forgotten names can be claimed again.
     ReuseClosedNames,
     CloseHeldTasks,
+    /// Tasks are granted while their prefix is being closed.
+    IgnoreNotices,
 }
 
 pub const MISTAKES: [Mistake; 6] = [
@@ -427,6 +429,7 @@ impl World {
         if claims.roster().number > self.roster.number {
             self.roster = claims.roster().clone();
         }
+        self.verdict = self.verdict.clone().and(self.oracle.entered(&claims.roster().closed));
         if claims.role() == Role::Relay {
             self.oracle.relays.insert(node);
         }

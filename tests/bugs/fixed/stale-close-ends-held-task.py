@@ -1,7 +1,7 @@
 """A close does not end a task that was granted after its caller had left.
 
 A node is cut off some frames into `close`, and the call times out. A teammate is then granted a task with that prefix, and the node returns.
-Expected: the teammate can complete it. The node goes on with what its barrier had shown before the cut, so the task is closed under its holder.
+Expected: the teammate can complete it.
 --control: the node is cut off before the call.
 """
 
@@ -25,7 +25,7 @@ def cut_after(frames: int) -> None:
 
 
 endings = []
-for frames in range(1, 5):
+for frames in range(1, 8):
     cut_after(-1 if CONTROL else frames)
     closer.ask("close", f"day-{frames}/", timeout=2)
     radio.split([holder, third])
