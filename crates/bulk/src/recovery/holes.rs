@@ -96,6 +96,13 @@ impl Bulk {
         }
     }
 
+    /// Calls wait for claim messages, and a snapshot makes up for any that are skipped. So those that are pruned get no patience.
+    pub(crate) fn skip_pruned_claims(&mut self, cx: &mut Context, no: RunNo) {
+        if cx.store[no].name.kind == cx.store.schema.claims {
+            self.skip_pruned(cx, no);
+        }
+    }
+
     /// Whether the first hole of a run moves, a neighbour has its bytes to send, or only this node's room holds it up.
     fn is_being_filled(&self, cx: &Context, no: RunNo) -> bool {
         let (view, prefix) = (&self.views[no as usize], cx.store[no].prefix());

@@ -252,6 +252,7 @@ impl Bulk {
         } else if is_first {
             self.ask_about_parent(cx, no, from);
         }
+        self.skip_pruned_claims(cx, no);
     }
 
     /// Notes that `from` has fsynced all that precedes a run.

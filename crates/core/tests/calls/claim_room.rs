@@ -208,7 +208,8 @@ fn new_tasks_are_refused_before_they_fill_a_teammates_smaller_disk() {
 }
 
 /// The bytes of claim messages on the air for a change of a team of eight, and for adding a node up to its first grant.
-fn costs_after(tasks: usize, closes: bool) -> [u64; 2] {
+/// Then the milliseconds until that grant.
+fn costs_after(tasks: usize, closes: bool) -> [u64; 3] {
     let mut team = Script::new(8, None);
     team.run(3);
     for first in (0..tasks).step_by(1000) {
@@ -247,13 +248,13 @@ fn costs_after(tasks: usize, closes: bool) -> [u64; 2] {
         "{tasks} tasks, closed: {closes}: a role {role} B, an addition {addition} B, a first grant {until_grant} B and {time:?}, {} B 20 s later",
         air(&team)
     );
-    [role, addition + air(&team)]
+    [role, addition + air(&team), time.as_millis() as u64]
 }
 
 #[test]
 fn closed_tasks_cost_a_change_of_the_team_and_a_newcomer_nothing() {
     let (none, closed) = (costs_after(0, false), costs_after(10_000, true));
-    assert!(closed[0] < 2 * none[0] && closed[1] < 2 * none[1], "{closed:?} bytes against {none:?}");
+    assert!(closed.iter().zip(none).all(|(closed, none)| *closed < 2 * none), "{closed:?} against {none:?}");
 }
 
 #[test]
