@@ -16,10 +16,10 @@ use crate::{Run, Store};
 pub(super) const STEP_BYTES: u64 = 4 << 20;
 /// The most of that for the search for fragments, which mostly frees nothing.
 const FRAGMENT_STEP_BYTES: u64 = 256 << 10;
-/// Up to this much of each node's claim messages stays. At 1 Mbps, eight of them are read sooner than the gap is noticed.
+/// Up to this much of each node's claim messages stays, since a gap costs a snapshot from its node.
 const FIRST_CLAIMS_STEP_BYTES: u64 = 32 << 10;
 /// Once there is a gap anyway, this much does.
-const CLAIMS_STEP_BYTES: u64 = 4 << 10;
+const CLAIMS_STEP_BYTES: u64 = 1 << 10;
 /// And this much of offered files, all of which the next asker is sent.
 const OFFERED_STEP_BYTES: u64 = 64 << 10;
 /// Finding that a value is current takes about as long as reading this much.
