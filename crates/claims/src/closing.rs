@@ -14,7 +14,7 @@ use crate::job::{Goal, Job};
 use crate::saved::Key;
 use crate::succession::ChangeCall;
 use crate::value::Owner;
-use crate::{Claims, Outcome, Output, TaskState, TaskView};
+use crate::{Claims, Outcome, Output, Roster, TaskState, TaskView};
 
 /// Every roster repeats them all.
 pub const MOST_CLOSED: usize = 256;
@@ -89,6 +89,19 @@ impl Claims {
                 Clearance::Awaited
             }
             clearance => clearance,
+        }
+    }
+
+    /// Has the calls whose notices have ended with `before` give new ones: at once, unless a claim has asked for this roster.
+    pub(crate) fn renew_notices(&mut self, before: &Roster) {
+        for call in &mut self.calls.changes {
+            match &call.change.close {
+                _ if !before.differs_from(&self.roster) => call.notice.lose(),
+                Some(prefix) if call.notice.is_given && !self.roster.closed.covers(prefix) => {
+                    self.notices.give(prefix)
+                }
+                _ => {}
+            }
         }
     }
 

@@ -18,14 +18,14 @@ use crate::wire::Item;
 #[derive(Clone, Debug, Default, Hash)]
 pub struct OwnNotice {
     pub is_given: bool,
-    /// How many of its notices a roster has ended, and how many barriers it still leaves to the claims that did so.
+    /// How many of its notices claims have ended, and how many barriers it still leaves to those.
     lost: u32,
     barriers_left: u32,
 }
 
 impl OwnNotice {
-    /// Each lost notice adds a barrier, so a claim and a close cannot undo each other for ever.
-    pub fn start_over(&mut self) {
+    /// Takes note of a roster that has changed nothing. Each such loss adds a barrier, so a claim and a close cannot undo each other for ever.
+    pub fn lose(&mut self) {
         self.lost += u32::from(take(&mut self.is_given));
         self.barriers_left = self.lost;
     }

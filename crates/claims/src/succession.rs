@@ -54,7 +54,6 @@ impl ChangeCall {
     /// Forgets who has been heard.
     pub fn start_over(&mut self, barrier: u32) {
         (self.barrier, self.hailed, self.present) = (barrier, NodeSet::EMPTY, NodeSet::EMPTY);
-        self.notice.start_over();
     }
 }
 
@@ -104,9 +103,9 @@ impl Claims {
     }
 
     /// Answers the changes that need no round, and gives the roster for the first of the others that is safe to make.
-    /// It also has the roles of as many later ones as it safely can, since each roster costs a snapshot from every node.
+    /// It also has the roles and prefixes of as many later ones as it safely can, since each roster costs a snapshot from every node.
     fn review_changes(&mut self) -> Option<Roster> {
-        let (mut asked, mut joint) = (None, None::<Change>);
+        let (mut asked, mut joint, mut cleared) = (None, None::<Change>, Vec::new());
         // An ended call's proposal may yet be chosen in such a round. Only the next roster rules that out.
         let is_unsettled =
             self.tasks.get(ROSTER).open_ballot().is_some_and(|open| open.roster() == self.roster.number);
@@ -129,7 +128,7 @@ impl Claims {
                 }
                 Ok(_) => {
                     match self.clear_prefix(&mut call) {
-                        Clearance::Clear => {}
+                        Clearance::Clear => cleared.extend(call.change.close.clone()),
                         Clearance::Awaited => {
                             self.calls.changes.push(call);
                             continue;
@@ -151,7 +150,11 @@ impl Claims {
                 }
             }
         }
-        asked
+        let with_prefix = |next: Roster, prefix: String| {
+            let mut closed = next.closed.clone();
+            if closed.insert(&prefix).is_ok() { Roster { closed, ..next } } else { next }
+        };
+        asked.map(|next| cleared.into_iter().fold(next, with_prefix))
     }
 
     /// Whether enough of the voters of `next` have been heard since the call. Hails those that acknowledge no barriers yet.
@@ -266,6 +269,7 @@ impl Claims {
         };
         let made: Vec<_> = self.calls.changes.extract_if(.., is_made).collect();
         made.into_iter().for_each(|made| self.calls.answer(made.call, Outcome::Done));
+        self.renew_notices(&before);
     }
 
     /// A node that the roster has dropped is retired in every answer that anybody gives to a later call.

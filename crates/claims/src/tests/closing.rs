@@ -1,6 +1,6 @@
 //! What closing a prefix answers.
 
-use rille_types::NodeSet;
+use rille_types::{NodeId, NodeSet};
 
 use super::scripts::{A, B, C, call};
 use super::world::World;
@@ -82,4 +82,19 @@ fn a_close_that_is_cut_off_ends_no_grant_and_holds_up_no_claim() {
         assert_eq!(world.verdict, Ok(()), "{trips}");
     }
     assert!(granted > 0 && closed > 0, "{granted} granted, {closed} closed");
+}
+
+#[test]
+fn closes_that_queue_share_their_rosters() {
+    let trips = |callers: &[NodeId], days: usize| {
+        let world = &mut World::settled(3, 1, None);
+        for (day, caller) in callers.iter().cycle().take(days).enumerate() {
+            world.ask(*caller, close(&format!("day-{day}/")));
+        }
+        let trips = (0..).take_while(|_| world.trip(world.team())).count();
+        assert_eq!((world.oracle.open_calls().count(), &world.verdict), (0, &Ok(())));
+        trips
+    };
+    let (one, many) = (trips(&[A], 1), trips(&[A, B, C], 30));
+    assert!(many <= 4 * one, "{many} trips, against {one} for one close");
 }
