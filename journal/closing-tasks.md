@@ -14,11 +14,29 @@ Each change of the team costs a snapshot from every node, and a snapshot had eve
 
 I added three things to that design.
 
-- **A refusal is final.** A call that finds a task held while a round for the next roster is open first has a roster chosen. That round may be an earlier try's, which would close the prefix after the refusal.
+- **No task is held when its name is closed**, by [a notice](#a-close-and-a-grant-that-race). That also makes a refusal final.
 - **A shorter prefix replaces those that it covers**, so a full list is no dead end.
 - **Watchers are told.** A watch may miss changes, and then starts again from the whole list, which no longer has the tasks. So that list has the prefixes, and each client reports the tasks that it had told of.
 
-A task counts as held by its *accepted* value. After a barrier a node may not know that a completion was chosen, and would refuse a close that follows it at once.
+## A close and a grant that race
+
+At first the closer looked for held tasks once, and then proposed its roster. One that was cut off went on whenever it returned, and closed a task that had been granted since.
+
+| option | why not |
+| --- | --- |
+| Look again before proposing | The cut can come just after that. The proposal is then accepted on one disk, and Paxos must carry it through. |
+| Spare the held tasks when the roster is entered | Nodes collect from different majorities, so they would spare different ones. A sleeper could not tell its revoked grant from a spared one. |
+| One roster that seals the prefix, and one that closes it | The first costs a snapshot with every task: 3 MB for 10,000. |
+| No grant while any round for a roster is open | It needs no new item. But claims would have to end such rounds, so a busy team would starve a distant operator's change of role. |
+| **A notice of the prefix, before the barrier** | Chosen. It holds up only claims under that prefix, and costs a close two more trips. |
+
+Only the last was built. It adds an item and a saved key, since a register keeps only its highest ballot, which does not say what its owner will propose.
+The closer now goes by chosen values, and settles open rounds, because a promise may yet become a grant. The rule that made a refusal wait for an open roster is gone.
+
+Two faults of my first build:
+
+- A member's claim and a close undid each other for 679 rosters, in a random run. The closer now waits one more barrier for each notice that a claim has ended.
+- An independent test then found queues of closes slower than before, since each counted every roster as such a loss. Now only a roster that changes nothing counts, and a node's queued closes share one roster.
 
 ## What it meets
 
@@ -33,7 +51,7 @@ A task counts as held by its *accepted* value. After a barrier a node may not kn
 | A newcomer | It is sent none of the names. | `closed_tasks_cost_a_change_of_the_team_and_a_newcomer_nothing` |
 | A full budget | Closing needs no room for a name, and frees theirs. | swarm |
 
-The deep search visits 445,396 states within five moves. It objects if closed names can be claimed, and if held tasks are closed.
+The deep search has five openings, and five moves from each. It objects if closed names can be claimed, if held tasks are closed, and if notices are ignored.
 
 ## The cost
 
@@ -41,16 +59,29 @@ Bytes of claim messages on the air, for eight nodes on a lossless link:
 
 | | no tasks | 10,000 closed |
 | --- | --- | --- |
-| A change of role | 4,398 | 4,966 |
-| An addition | 4,082 | 4,423 |
-| The restart for it, until the newcomer's first grant | 16,118, in 0.5 s | 31,319, in 5.1 s |
+| A change of role | 4,398 | 5,267 |
+| An addition | 4,082 | 4,574 |
+| The restart for it, until the newcomer's first grant | 16,118, in 0.55 s | 9,645, in 0.67 s |
 
-The air is within twice, narrowly. The time is not. The old claim messages have been pruned, so the newcomer waits 4 s at the hole, as at any other, and then asks everybody for a snapshot.
-`patches/skip-pruned-claim-messages-at-once.patch` drops that wait, and gave 1.5 s with the same air. It came too late for an independent test, and is not in the product.
+The old claim messages have been pruned, so the newcomer finds a hole in each stream. These are the steps, each with those above it:
+
+| | air until the first grant | time |
+| --- | --- | --- |
+| It waits 4 s at the hole, as at any other | 31 kB | 5.1 s |
+| It skips pruned claim messages at the next tick | 33 kB | 1.1 to 1.5 s |
+| It skips them when the last neighbour has told of them | 33 kB | 0.78 s |
+| Nodes prune them in steps of 1 KiB, not 4 | 9.6 kB | 0.67 s |
+
+The last step matters more than one count shows. With 1,000 to 12,300 tasks, the air was 22 to 38 kB before it, and 9 to 12 kB after.
 
 ## An independent test
 
 A model that had not written it closed prefixes on real nodes, with a sleeper, kills, wiped and restored disks, roles, a newcomer, directories of 0.7.0, and 256 prefixes of 255 bytes. No closed name was granted.
-The race with a grant has no bound: a closer that is cut off after its barrier goes on whenever it returns (`stale-close-ends-held-task`).
+It found the race with a grant, which has since been mended.
 
 In one audit with closings, an application recorded nothing more after it had been paused and resumed, while its node went on. All of that run's objections follow from that. The cause is not known, and 426 pauses of another program did not repeat it.
+
+## A close without an answer for 166 s
+
+That was seed 160007 of the swarm's `networks`. It is no fault of closing: without any close, claims wait as long. Every radio of its mesh repeats each broadcast, its rate falls to a third of the declared one,
+and headers and reports take two thirds of the air. Without the mesh, or without the fall, nothing is late. With the true rate declared, the first answer takes 69 s. It is the open case `networks-160007`.

@@ -26,7 +26,6 @@ Each is in `patches/`, with its figures and faults in the journal's entry. None 
 | `long-rounds` | [long-rounds](long-rounds.md) | It was later in 12 of 40 drawn teams. |
 | `gathering-and-guided-build` | [hundred-fifty-teams](hundred-fifty-teams.md) | Gathering costs lossy radios some of the picture. The guided build has never run to its end. |
 | `late-marks` | [breaks](breaks.md) | It came too late to be tested. |
-| `skip-pruned-claim-messages-at-once` | [closing-tasks](closing-tasks.md) | It still misses the goal for a newcomer's first claim. |
 
 ## What the checks lack
 

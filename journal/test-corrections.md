@@ -888,3 +888,7 @@ A model that had written none of them read these.
 
 Two tests in `test_lifetime.py` looked into grpcio's threads and channels, which [are gone](plain-transport.md). Their replacements demand that a program exits with an open subscription, and that a child of `fork` writes and leaves its parent's connections whole.
 A model that had not written them found them **as strict**. The proxy of `send-file-says-node-down-but-sends` waited for an HTTP/2 frame, and now kills the node at the first byte of its answer. That one was not read.
+## A close that races with a grant
+
+The claims' oracle, the simulator's checker and the record check excused a task that was closed under its holder if the grant came after the call. They no longer do, which is stricter.
+The search of endings had stopped judging saved requests and `held()` after any close. It now goes on, and takes `Closed` for a saved completion, since a closed name cannot show more. Another model has read these.

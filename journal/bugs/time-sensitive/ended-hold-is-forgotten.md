@@ -26,3 +26,7 @@ But the list has no bound. Each fault adds one name on every node for good, and 
 `an_image_of_a_new_log_with_many_boots_stays_below_its_successor` passed without this change, and failed with it. So a new log now keeps one name, from its first boot that wrote, and asks only about that.
 
 **Test.** `an_image_stays_below_its_successor_after_any_number_of_later_faults`.
+
+**Why the list stays without a bound.** An image of any age may be put back, and its hold's name is all that it can show. A new hold has begun before its node met anybody, so its name is random too.
+A team that forgets an ended name must then give both the same answer: the old value is raised above its successor, or the new one loses to a lost past. Age cannot decide, since the image's clock may have stood still.
+So a bound would be a wrong answer for 6 bytes a fault. Each fault is also a boot, which the claims keep for good at a higher cost. [The limits](../../../docs/reference/limits.md) now list it. That is reasoned, and not measured.
