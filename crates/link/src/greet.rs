@@ -16,7 +16,9 @@ pub(super) const PRESSED_TIME: Duration = ms(500);
 /// Where a round of echoes takes longer than this, the others then wait.
 const LONG_ROUND: Duration = ms(60);
 /// How long frames wait in the radios while 32 nodes meet at 1 Mbps.
-const THRONG_QUEUE: Duration = ms(50);
+const THRONG_QUEUE: Duration = ms(30);
+/// So many nodes that meet are a throng in any team. The echoes for fewer take little air.
+const THRONG: usize = 8;
 /// A neighbour is new for this long.
 const NEW_TIME: Duration = ms(1000);
 /// Where a loss is followed by another this often, a silence of up to this length may be a burst of them.
@@ -118,23 +120,34 @@ impl Links {
         if now < greeted_at + PRESSED_TIME { nodes - self.session(listener).hears } else { NodeSet::EMPTY }
     }
 
-    /// Whether a node has just been heard that is not known to hear this one.
-    pub fn is_greeting(&self, now: Time) -> bool {
+    /// The nodes that have just been heard, and are not known to hear this one.
+    fn callers(&self, now: Time) -> impl Iterator<Item = NodeId> {
         let others = self.schema.team.everyone() - self.neighbours;
-        others.iter().any(|node| self.last_heard(node).is_some_and(|at| now < at + PRESSED_TIME))
+        others.iter().filter(move |node| self.last_heard(*node).is_some_and(|at| now < at + PRESSED_TIME))
     }
 
-    /// Whether most of a large team are meeting on a broadcast radio, and write time-sensitive records.
+    /// Whether there is any.
+    pub fn is_greeting(&self, now: Time) -> bool {
+        self.callers(now).next().is_some()
+    }
+
+    /// Whether there are so many that greetings keep to home slots. The frames of their own would be made before the last had been heard.
+    pub fn greets_at_home(&self, now: Time) -> bool {
+        self.intervals.broadcast && self.callers(now).nth(THRONG).is_some()
+    }
+
+    /// Whether many nodes or most of the team are meeting on a broadcast radio, and as many write time-sensitive records.
     pub fn is_thronged(&self, now: Time) -> bool {
         let team = &self.schema.team;
+        let many = THRONG.min(team.nodes.len() / 2 + 1);
         let is_new = |node: &NodeId| {
             self.last_heard(*node).is_some_and(|at| now < at + PRESSED_TIME)
                 && !(self.neighbours.contains(*node) && now >= self.session(*node).since + NEW_TIME)
         };
         self.intervals.broadcast
             && self.intervals.echo_round > LONG_ROUND
-            && self.writers * 2 > team.nodes.len()
-            && team.everyone().iter().filter(is_new).count() * 2 > team.nodes.len()
+            && self.writers >= many
+            && team.everyone().iter().filter(is_new).count() >= many
     }
 
     /// When a greeting is worth a frame for `audience`. A greeting is given `gap` to be answered.
@@ -165,7 +178,10 @@ impl Links {
         for node in audience.iter() {
             let sent = self.peer(node).echo_sent;
             let echo_at = match () {
-                // A throng has air only for the echoes that have been shown to be lost.
+                // A throng has air only for the echoes that have been shown to be lost, and for the last few.
+                () if is_thronged && sent > Time::ZERO && self.unanswered.len() < THRONG => {
+                    sent + THRONG_QUEUE
+                }
                 () if is_thronged && self.peer(node).deaf_at > sent + THRONG_QUEUE => now,
                 () if is_thronged && sent > Time::ZERO => sent + gap * 2,
                 () if pressed.contains(node) => self.pressed_at(node).min(sent + gap),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_link::Session;
+use rille_link::{Links, Session};
 use rille_types::{Team, Time};
 use rille_wire::Part;
 use rille_wire::bucket::Bucket;
@@ -15,6 +15,8 @@ use super::pick::Purpose;
 const HELP_SHARE: f64 = 0.03;
 const SPARE_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.5;
+/// The share that a crowd's help takes if all its home frames have as much as they may. At a meeting, each has help for every origin.
+const MOST_HELP_SHARE: f64 = 0.25;
 /// The share for repeating holdings, beyond the bytes that any frame may have: these, and so many for each node. Those are
 /// enough for three busy types of every node.
 const HOLDINGS_SHARE: f64 = 0.1;
@@ -236,6 +238,12 @@ impl Budget {
             2 => self.help.solvent_at() - CREDIT,
             _ => Time::ZERO,
         }
+    }
+
+    /// The bytes of help that a frame may have, unless they are of one part.
+    pub fn help_room(&self, links: &Links) -> usize {
+        let bytes = self.intervals.base_rate.bytes_in(self.channel.round.mul_f64(MOST_HELP_SHARE));
+        links.crowd().map_or(usize::MAX, |_| bytes / (links.heard.len() + 1))
     }
 
     /// Whether this node has used its equal part of the air for relayed parts and old values.

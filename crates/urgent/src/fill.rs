@@ -90,6 +90,7 @@ impl Urgent {
             || self.is_bursting(now, links);
         let (mut sent, mut asked, mut left) = (Vec::new(), NodeSet::EMPTY, None);
         let (mut crowded_out, mut has_late, mut spare_room, mut passed_over) = (0, false, 0, None);
+        let (mut helped, help_room) = (0, self.budgets[links.radio].help_room(links));
         let ask_bytes = ASK_BYTES + links.intervals.extra_set_bytes;
         for Pick { reason, feed, part, worth_at, asks, guessers, .. } in picks {
             let pressed = worth_at <= now;
@@ -110,6 +111,9 @@ impl Urgent {
             let is_long =
                 draft.bytes.urgent as usize + size > links.intervals.frame_bytes / 4 && !sent.is_empty();
             if guessers > 0 && is_long && self.budgets[links.radio].guess_at() > now {
+                continue;
+            }
+            if reason == Purpose::Help && helped > 0 && helped + size > help_room {
                 continue;
             }
             if !sent.contains(&(feed, part)) {
@@ -141,6 +145,7 @@ impl Urgent {
                     continue;
                 }
                 sent.push((feed, part));
+                helped += if reason == Purpose::Help { size } else { 0 };
                 has_late |= reason == Purpose::Late;
                 let origins = self.origins();
                 self.budgets[links.radio].pay(
@@ -196,7 +201,9 @@ impl Urgent {
         }
         self.fill_bases(links, audience, draft);
         self.lateness.fill(audience, draft);
-        self.reports.fill_relayed(now, links, audience, draft);
+        if !links.is_thronged(now) {
+            self.reports.fill_relayed(now, links, audience, draft);
+        }
         Filled { has_more: left.is_some(), crowded_out, spare_room, needs_way }
     }
 }

@@ -26,6 +26,13 @@ use super::{DEADLINE, LAST_CALL, Urgent};
 
 /// Help starts this many rounds before the last call: one for the neighbour to speak, and the rest for the helpers.
 const HELP_ROUNDS: f64 = 2.5;
+/// While a throng meets, most of what a neighbour lacks is about to come with an echo. Help then answers only its last word.
+const LAST_WORD_ROUNDS: f64 = 1.5;
+/// Among so many neighbours, about so many of the next to speak answer a last word too. The turns of the others may come too late.
+const MANY_NEIGHBOURS: usize = 12;
+const NEXT_SPEAKERS: u32 = 3;
+/// A crowd's node that has told nothing of a feed for this many rounds before a part is taken to have that. Or all would rank first at a meeting.
+const UNTOLD_ROUNDS: u32 = 2;
 /// This many help a neighbour for each try that it has missed, and no more than this. More would only cross each other.
 const HELPERS_A_MISS: usize = 2;
 const MOST_HELPERS: usize = 6;
@@ -63,6 +70,7 @@ impl Urgent {
         audience: NodeSet,
         pick: &mut impl FnMut(Pick),
     ) {
+        let is_thronged = links.is_thronged(now);
         for (index, feed) in self.feeds_on(links).filter(|(_, feed)| !feed.is_own) {
             let listeners = (audience & links.neighbours).iter().filter(|node| feed.is_for(links, *node));
             for node in listeners.filter(|node| feed.acks[node.index()].frontier < feed.top()) {
@@ -83,7 +91,7 @@ impl Urgent {
                 if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
                 } else if links.intervals.broadcast && ![node, self.me].contains(&feed.origin) {
-                    self.pick_help(now, links, index, node, pick);
+                    self.pick_help(now, links, (index, node), is_thronged, pick);
                     // An origin that does not hear the listener never learns what it has missed.
                     let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);
                     // One that hears it faintly leaves it to the relays.
@@ -128,7 +136,14 @@ impl Urgent {
     }
 
     /// For a node that hears the origin. Only with broadcast can others see what it lacks.
-    fn pick_help(&self, now: Time, links: &Links, index: usize, node: NodeId, pick: &mut impl FnMut(Pick)) {
+    fn pick_help(
+        &self,
+        now: Time,
+        links: &Links,
+        (index, node): (usize, NodeId),
+        is_thronged: bool,
+        pick: &mut impl FnMut(Pick),
+    ) {
         let (feed, session, Channel { round, latency, .. }) = (
             &self.feeds[index],
             links.session(node),
@@ -154,7 +169,7 @@ impl Urgent {
             pick(Pick::new(Purpose::Help, index, feed.position(part.seq), now));
         }
         let Some(oldest) = oldest.filter(|oldest| oldest.arrived < covers + latency / 2) else { return };
-        let mut lead = round.mul_f64(HELP_ROUNDS);
+        let mut lead = round.mul_f64(if is_thronged { LAST_WORD_ROUNDS } else { HELP_ROUNDS });
         let is_faint = links.delivery(feed.origin, node) < GOOD_DELIVERY;
         // A copy over another faint link would most likely be lost too.
         if is_faint && feed.is_latest && !links.well_heard(node).contains(self.me) {
@@ -175,9 +190,13 @@ impl Urgent {
         let (most, gap_share) =
             if is_faint { (FAINT_HELPERS, FAINT_HELP_GAP) } else { (MOST_HELPERS, HELP_GAP) };
         let rank = self.rank(links, feed, oldest.seq..=oldest.seq, node);
+        let is_next = links.neighbours.len() >= MANY_NEIGHBOURS
+            && session.heard_at + round.mul_f64(LAST_WORD_ROUNDS) > last_call(oldest)
+            && now < session.heard_at + round * NEXT_SPEAKERS / links.neighbours.len() as u32;
         // The origin's last tries come too close together to leave a gap, and one burst of loss can take them all.
-        let gap_share = if rank == 0 && !is_faint && misses >= VAIN_MISSES { 0.0 } else { gap_share };
-        if rank >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most) {
+        let gap_share =
+            if is_next || rank == 0 && !is_faint && misses >= VAIN_MISSES { 0.0 } else { gap_share };
+        if !is_next && rank >= (misses as usize).saturating_mul(HELPERS_A_MISS).min(most) {
             return;
         }
         let open_at = self.budgets[links.radio].help_at(misses);
@@ -292,6 +311,15 @@ impl Urgent {
         let good = links.good_senders(listener);
         let place =
             |node: NodeId| (!good.contains(node), (u64::from(node.0) + first) % feed.acks.len() as u64);
-        others.filter(|node| !feed.is_needed(last, *node) && place(*node) < place(self.me)).count()
+        let arrived = feed.parts.get(feed.position(last)).map_or(Time::ZERO, |part| part.arrived);
+        let told_from = arrived - self.budgets[links.radio].channel.round * UNTOLD_ROUNDS;
+        let is_untold = |node: NodeId| {
+            links.crowd().is_some()
+                && feed.covers[links.link_to(node)] < told_from
+                && links.heard.contains(feed.origin)
+                && links.session(node).hears.contains(feed.origin)
+        };
+        let has_it = |node: NodeId| !feed.is_needed(last, node) || is_untold(node);
+        others.filter(|node| place(*node) < place(self.me) && has_it(*node)).count()
     }
 }

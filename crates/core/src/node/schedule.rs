@@ -223,6 +223,8 @@ impl Node {
         let urgent = self.urgent.due(now, links, waiting.audience);
         let to = waiting.audience.iter().next().filter(|_| !links.intervals.broadcast);
         let greeting = links.due(now, waiting.audience, self.greeting_gap(now, radio));
+        let (greeting, home_greeting) =
+            if links.greets_at_home(now) { (Time::NEVER, greeting) } else { (greeting, Time::NEVER) };
         let answer =
             if urgent.is_asked { medium.after(index, links.intervals.answer_gap) } else { Time::NEVER };
         let (mut report, mut bulk) = (Time::NEVER, Time::NEVER);
@@ -247,7 +249,7 @@ impl Node {
             record: urgent.fresh,
             last_call: urgent.hasty,
             repeat: urgent.repeat.min(greeting).min(answer).min(handshake),
-            value: urgent.soon,
+            value: urgent.soon.min(home_greeting),
             report,
             bulk: if is_prompting { Time::ZERO } else { bulk },
             is_prompting,

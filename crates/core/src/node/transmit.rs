@@ -179,7 +179,8 @@ impl Node {
         // No part is of use to a listener that lacks the table, so parts must not keep it out.
         self.links[radio].fill_types(grant.audience, REPORT_BYTES, draft);
         self.commands.courier.fill(now, &self.links, radio, grant.audience, draft);
-        if grant.is_guarded {
+        // A throng's slots are guarded by way of caution, and have no room for acknowledgements or help beside its echoes.
+        if grant.is_guarded && (!self.links[radio].is_thronged(now) || self.links[radio].has_hidden(now)) {
             let room = grant.bytes.saturating_sub(draft.bytes.total() as usize);
             let is_pressing = grant.is_home || grant.reason != Reason::Bulk;
             let needed =

@@ -65,7 +65,10 @@ impl Scheduler {
         }
         let count = self.medium.count(grant.outlet);
         self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(count, draft));
-        self.medium.fill_lag(now, links, grant.audience, draft);
+        // While a throng meets, every lag is still falling.
+        if !links.is_thronged(now) {
+            self.medium.fill_lag(now, links, grant.audience, draft);
+        }
         self.medium.fill_speed(now, links, grant.audience, draft);
         self.medium.fill_receipt(now, links, grant, draft);
     }

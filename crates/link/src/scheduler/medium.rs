@@ -24,6 +24,9 @@ const QUEUE_UNIT: [f64; 2] = [0.012, 0.014];
 /// Bulk stays back this long after a backlog of warnings has left, while its losses are denied and repeated.
 const WAY_MARGIN: Duration = ms(80);
 
+/// When links return, a crowd's nodes begin their bulk this many full frames apart.
+const TURN_FRAMES: u32 = 2;
+
 /// Frames that are shorter than this are taken to arrive in groups, on a grid of so many microseconds. A summary covers 250 ms.
 const GROUPED_FRAME: Duration = ms(1);
 const GROUP_MICROS: u64 = 16_000;
@@ -132,6 +135,11 @@ impl Medium {
             // When links return, everybody has greetings and warnings to send at once.
             self.pacer.pauses.forgive();
             self.pacer.pauses.pause(now, self.intervals.greeting_gap + self.latency());
+            if let Some(crowd) = links.crowd() {
+                // Each knows few bids yet, and hears of a queue only a round later. A first frame from all would jam the channel.
+                let turn = self.intervals.full_frame * TURN_FRAMES * (self.me.index() % crowd) as u32;
+                self.pacer.start_at(now + self.intervals.greeting_gap + turn);
+            }
         }
         self.pacer.pauses.note_poll(now);
         let (mut bids, mut known) = (PerNode::filled(Bid::default()), NodeSet::of(self.me));

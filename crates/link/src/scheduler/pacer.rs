@@ -72,6 +72,8 @@ pub struct Pacer {
     /// The share of the air that this node's other frames have taken in the last second or so.
     plain_share: f64,
     updated: Time,
+    /// No bulk leaves before this, not even the ration.
+    starts_at: Time,
     pub pauses: Pauses,
     ration: Ration,
     /// When the queue was last near its target.
@@ -94,6 +96,7 @@ impl Pacer {
             credit: 0.0,
             plain_share: 0.0,
             updated: now,
+            starts_at: now,
             pauses: Pauses::new(now),
             ration: Ration::new(full_frame),
             queued_at: Time::ZERO,
@@ -170,6 +173,9 @@ impl Pacer {
         };
         let (wanted, safe) = (around.share * total, 0.8 / around.team_size as f64);
         self.slow_start = (self.slow_start * doublings.exp2()).min(wanted.min(1.0) * 2.0).max(safe);
+        if now < self.starts_at {
+            (self.slow_start, self.credit) = (safe, self.credit.min(0.0));
+        }
         self.rate = wanted.min(self.slow_start).max(1e-4);
         self.ration.advance(elapsed, around.share.min(1.0) * known * around.capacity * self.tuning.ration);
         if total < STARVED { learnt } else { 0.0 }
@@ -191,6 +197,11 @@ impl Pacer {
         }
     }
 
+    /// Has bulk begin anew at `time`, slowly and without savings.
+    pub fn start_at(&mut self, time: Time) {
+        self.starts_at = time;
+    }
+
     /// Whether the load is within half a doubling of its least.
     pub fn is_least(&self) -> bool {
         self.load < LEAST_LOAD + 0.5
@@ -200,7 +211,7 @@ impl Pacer {
     pub fn ready_at(&self, debt: f64) -> Time {
         let paid_at = self.updated.max(self.pauses.until())
             + Duration::from_secs_f64((-self.credit - debt).max(0.0) / self.rate);
-        paid_at.min((self.updated + self.ration.wait()).max(self.pauses.strict_until()))
+        paid_at.min((self.updated + self.ration.wait()).max(self.pauses.strict_until())).max(self.starts_at)
     }
 
     /// Notes a frame that has left. Of its `airtime`, time-sensitive records take `urgent` and others `bulk`.

@@ -37,7 +37,7 @@ fn few_poses_are_late_when_32_writers_start_together() {
         rille_sim::simulate(&scenario).unwrap().report.urgent.late
     };
     let late: u64 = (1..=8).map(late).sum();
-    assert!(late < 320, "{late}");
+    assert!(late < 16, "{late}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod channel;
 mod clients;
 mod clocks;
 mod common;
+mod crowds;
 mod deadline;
 mod drain;
 mod faded;

@@ -18,6 +18,10 @@ const TRIES_A_ROUND: u32 = 6;
 const USUAL_ROUND: Duration = ms(100);
 /// They come in this last part of the deadline at most.
 const SPAN: Duration = ms(400);
+/// A crowd's lone record with this many helpers gets them in a shorter part, and this far apart until it is missed twice.
+const ENOUGH_HELPERS: usize = 2;
+const HELPED_SPAN: Duration = ms(150);
+const HELPED_GAP: Duration = ms(30);
 /// After this many rounds a listener has had its turn to acknowledge a part.
 const ANSWER_ROUNDS: f64 = 1.25;
 /// Copies that may not be needed wait for this many times the air that they take.
@@ -99,6 +103,18 @@ impl Need<'_> {
         self.now < self.since + DEADLINE
     }
 
+    /// Whether a crowd waits for one record of this feed alone. Nearly each such is half as old as it may get before all have
+    /// acknowledged it, so its age is no sign of danger.
+    fn is_lone(&self) -> bool {
+        self.links.crowd().is_some()
+            && self.feed.parts.iter().nth_back(1).is_none_or(|part| !part.is_young(self.now))
+    }
+
+    /// Whether it also has helpers, whose tries are lost independently.
+    fn is_helped(&self) -> bool {
+        self.is_lone() && self.helpers.len() >= ENOUGH_HELPERS && !self.is_meeting()
+    }
+
     pub(super) fn has_long_round(&self) -> bool {
         self.channel.round > USUAL_ROUND * 11 / 10
     }
@@ -163,7 +179,10 @@ impl Retry<'_> {
         match self.ride {
             Ride::None if part.count >= MANY_PARTS || need.is_backlog || need.is_meeting() => self.sent(),
             Ride::None => race.last_call - DEADLINE / 2,
-            _ => race.last_call - self.usual_gap().mul_f64(self.missing.safe).min(SPAN),
+            _ => {
+                let span = if need.is_helped() { HELPED_SPAN } else { SPAN };
+                race.last_call - self.usual_gap().mul_f64(self.missing.safe).min(span)
+            }
         }
     }
 
@@ -181,6 +200,7 @@ impl Retry<'_> {
         let (air, answer) =
             (need.links.rate(listener).bytes_time(self.bytes), latency + intervals.answer_gap + round / 4);
         let patience = (air * need.sharers * PATIENCE * 2).min(answer).max(air * (PATIENCE - 1));
+        let wanted = if need.is_helped() && !race.has_missed() { wanted.max(HELPED_GAP) } else { wanted };
         wanted.max(need.links.airtime(listener, part.bytes.len()) * PATIENCE).max(patience)
     }
 
@@ -220,8 +240,10 @@ impl Retry<'_> {
         let Self { need, part, race, .. } = *self;
         let is_in_the_way = need.channel.is_bulk_in_the_way;
         let keeps_missing = race.has_missed() && self.missing.likely > ASK_TRIES && is_in_the_way;
-        let is_poor =
-            self.ride != Ride::None && self.needs_many() && (is_in_the_way || need.risk > POOR_RISK);
+        let is_poor = !need.is_lone()
+            && self.ride != Ride::None
+            && self.needs_many()
+            && (is_in_the_way || need.risk > POOR_RISK);
         need.is_at_risk(part, &race) && (keeps_missing || need.is_neighbour && is_poor)
     }
 }

@@ -26,8 +26,8 @@ const REPORT_PATIENCE: Duration = ms(2000);
 /// Home frames are this many times a lasting queue apart, but the next slot is sought after this many rounds at most.
 const QUEUES_A_HOME: f64 = 1.5;
 const MOST_HOME_ROUNDS: f64 = 2.5;
-/// While a throng meets, they give way to its echoes at a far shorter queue.
-const THRONGED_QUEUES_A_HOME: f64 = 5.0;
+/// While a throng meets, they give way to its echoes at a shorter queue.
+const THRONGED_QUEUES_A_HOME: f64 = 3.0;
 /// Where a try fails this often, nothing is held for the home slot.
 const POOR_RISK: f64 = 0.3;
 /// A frame that is cut shorter than this is mostly headers.

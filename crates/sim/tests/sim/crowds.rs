@@ -1,0 +1,67 @@
+//! Teams of 9 to 32 are in time when they meet, and leave air for their bulk.
+
+use std::ops::RangeInclusive;
+
+use rille_check::{Promise, Report};
+use rille_scenario::Scenario;
+
+/// A team whose nodes all write poses `every` so often, a few warnings, and more maps than the air carries. `stages` gives the size of
+/// its groups from each time on.
+fn crowd(size: usize, radio: &str, every: &str, stages: &[(&str, usize)], duration: &str) -> Scenario {
+    let names: Vec<_> = (0..size).map(|place| format!("n{place}")).collect();
+    let nodes: Vec<_> = names.iter().map(|name| format!("{{ name = {name:?} }}")).collect();
+    let stage = |(at, group): &(&str, usize)| {
+        format!("{{ at = {at:?}, groups = {:?} }}", names.chunks(*group).collect::<Vec<_>>())
+    };
+    let (nodes, stages) = (nodes.join(", "), stages.iter().map(stage).collect::<Vec<_>>().join(", "));
+    let text = format!(
+        r#"
+        name = "crowd"
+        duration = "{duration}"
+        settle = "0s"
+        node = [{nodes}]
+        radio = {{ {radio} }}
+        topology = [{stages}]
+        type = [
+          {{ name = "pose", policy = "latest", urgency = "time-sensitive", expiry = "2s" }},
+          {{ name = "warning", policy = "all", urgency = "time-sensitive", expiry = "2s", priority = 1 }},
+          {{ name = "map", policy = "all", urgency = "key" }},
+        ]
+        load = [
+          {{ type = "pose", nodes = {names:?}, every = "{every}", arrivals = "periodic", bytes = 56, from = "1500ms" }},
+          {{ type = "warning", nodes = {names:?}, every = "30s", bytes = 96, from = "1500ms" }},
+          {{ type = "map", nodes = {names:?}, every = "4s", bytes = 8000 }},
+        ]"#
+    );
+    Scenario::parse(&text).unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// Plays some seeds, which may break no promise but P6.
+fn play_seeds(mut scenario: Scenario, seeds: RangeInclusive<u64>) -> Vec<Report> {
+    let play = |seed| {
+        scenario.seed = seed;
+        let report = rille_sim::simulate(&scenario).unwrap().report;
+        assert!(report.violations.iter().all(|it| it.promise == Promise::P6), "{report}");
+        report
+    };
+    seeds.map(play).collect()
+}
+
+fn late(reports: &[Report]) -> u64 {
+    assert!(reports.iter().all(|report| report.urgent.count > 0));
+    reports.iter().map(|report| report.urgent.late).sum()
+}
+
+#[test]
+fn two_crowds_that_join_do_not_drown_in_their_help() {
+    let scenario = crowd(24, r#"access = "carrier-sense""#, "100ms", &[("0s", 12), ("3s", 24)], "4500ms");
+    let late = late(&play_seeds(scenario, 1..=4));
+    assert!(late < 10, "{late}");
+}
+
+#[test]
+fn a_crowd_whose_links_all_return_at_once_is_in_time() {
+    let scenario = crowd(28, "", "100ms", &[("0s", 28), ("2500ms", 1), ("5500ms", 28)], "7s");
+    let late = late(&play_seeds(scenario, 1..=3));
+    assert!(late < 10, "{late}");
+}
