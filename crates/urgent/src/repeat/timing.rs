@@ -104,9 +104,10 @@ impl Need<'_> {
     }
 
     /// Whether a crowd waits for one record of this feed alone. Nearly each such is half as old as it may get before all have
-    /// acknowledged it, so its age is no sign of danger.
+    /// acknowledged it, so its age is no sign of danger. Where losses come in long bursts, it is.
     fn is_lone(&self) -> bool {
         self.links.crowd().is_some()
+            && self.risk <= BURST_RISK
             && self.feed.parts.iter().nth_back(1).is_none_or(|part| !part.is_young(self.now))
     }
 
