@@ -63,6 +63,8 @@ pub const WRITTEN: u8 = b'n';
 pub const FIRST_WRITER: u8 = b'[';
 /// Type number, origin and boot: the same three, and the boot's [rank](super::Store::rank_at).
 pub const RANK: u8 = b']';
+/// Type number, origin, a boot and an earlier one: the same four, as a [`Succession`](super::Succession).
+pub const SUCCESSION: u8 = b'{';
 /// Run number: where its last whole write ended when the log was found damaged.
 pub const WRITTEN_BEFORE_DAMAGE: u8 = b'm';
 /// Run number: how much of it was durable before damage was found, until that much is again.

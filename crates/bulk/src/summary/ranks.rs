@@ -1,18 +1,20 @@
-//! Spreads the [ranks](rille_store::Store::rank_at) of boots, ahead of the summaries and bytes that they order.
+//! Spreads the [ranks](rille_store::Store::rank_at) and [successions](rille_store::Succession) of boots, ahead of the summaries and bytes that they order.
 //!
 //! A node tells each until every neighbour's present boot has told it too.
 
 use std::collections::BTreeMap;
 
-use rille_types::{NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet};
 use rille_wire::{Boots, Draft, Item, RunName};
 
 use crate::Context;
 
-#[derive(Default)]
-pub struct Ranks(BTreeMap<RunName, Spreading>);
+/// A boot, and for a succession the earlier one. The rank of that is 0.
+type RankKey = (RunName, Option<BootId>);
 
 #[derive(Default)]
+pub struct Ranks(BTreeMap<RankKey, Spreading>);
+
 struct Spreading {
     rank: u8,
     aware: NodeSet,
@@ -20,18 +22,18 @@ struct Spreading {
 }
 
 impl Ranks {
-    fn raise(&mut self, name: RunName, rank: u8) -> &mut Spreading {
-        let known = self.0.entry(name).or_default();
+    fn raise(&mut self, key: RankKey, rank: u8) -> &mut Spreading {
+        let news = || Spreading { rank, aware: NodeSet::EMPTY, untold: NodeSet::ANYBODY };
+        let known = self.0.entry(key).or_insert_with(news);
         if known.rank < rank {
-            *known = Spreading { rank, aware: NodeSet::EMPTY, untold: NodeSet::ANYBODY };
+            *known = news();
         }
         known
     }
 
     /// `asked`: the listeners from which `from` has yet to hear it.
-    pub fn take(&mut self, cx: &mut Context, from: NodeId, name: RunName, rank: u8, asked: NodeSet) {
-        cx.store.raise_rank(name, rank);
-        let known = self.raise(name, rank);
+    pub fn take(&mut self, cx: &Context, from: NodeId, key: RankKey, rank: u8, asked: NodeSet) {
+        let known = self.raise(key, rank);
         if known.rank == rank {
             known.aware.insert(from);
         }
@@ -51,19 +53,30 @@ impl Ranks {
     /// Ranks this node's boots, and has those told again that a neighbour may have missed.
     pub fn tend(&mut self, cx: &mut Context) {
         cx.store.rank_own_boots();
-        for (name, rank) in cx.store.ranks() {
-            let known = self.raise(name, rank);
-            known.untold |= cx.links.sharing(name.kind) - known.aware;
+        let ranks = cx.store.ranks().map(|(name, rank)| ((name, None), rank));
+        for (key, rank) in ranks.chain(successions(cx)) {
+            let known = self.raise(key, rank);
+            known.untold |= cx.links.sharing(key.0.kind) - known.aware;
         }
     }
 
     pub fn fill(&mut self, cx: &Context, listeners: NodeSet, draft: &mut Draft) {
-        for (&name, &mut Spreading { rank, aware, ref mut untold }) in &mut self.0 {
+        // A boot's first write states them, and they must leave with it.
+        successions(cx).for_each(|(key, rank)| _ = self.raise(key, rank));
+        for (&(name, earlier), &mut Spreading { rank, aware, ref mut untold }) in &mut self.0 {
             let listeners = listeners & cx.links.sharing(name.kind);
-            let item = Boots::Rank { name, rank, asked: listeners - aware };
+            let asked = listeners - aware;
+            let item = match earlier {
+                Some(earlier) => Boots::Succession { name, earlier, asked },
+                None => Boots::Rank { name, rank, asked },
+            };
             if !(*untold & listeners).is_empty() && draft.push(&Item::Boots(item)) {
                 *untold -= listeners;
             }
         }
     }
+}
+
+fn successions(cx: &Context) -> impl Iterator<Item = (RankKey, u8)> {
+    cx.store.successions().map(|(name, earlier)| ((name, Some(earlier)), 0))
 }

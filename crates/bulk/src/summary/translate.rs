@@ -184,7 +184,14 @@ impl Bulk {
         match *item {
             Boots::Ask { node, most, .. } if node == cx.store.me => self.lineage.asked(from, name, most),
             Boots::Ask { .. } => {}
-            Boots::Rank { rank, asked, .. } => self.ranks.take(cx, from, name, rank, asked),
+            Boots::Rank { rank, asked, .. } => {
+                cx.store.raise_rank(name, rank);
+                self.ranks.take(cx, from, (name, None), rank, asked);
+            }
+            Boots::Succession { earlier, asked, .. } => {
+                cx.store.add_succession((name, earlier));
+                self.ranks.take(cx, from, (name, Some(earlier)), 0, asked);
+            }
             Boots::List { ref ancestries, .. } => {
                 for no in self.lineage.take_list(cx.store, from, name, ancestries) {
                     self.follow_boots(cx, no);
@@ -195,6 +202,7 @@ impl Bulk {
             }
             Boots::Query { seq, asked_in, signed, .. } => {
                 let RunName { kind, origin, boot } = name;
+                cx.store.note_sought(name);
                 self.take_query(cx, (RecordId { kind, origin, boot, seq }, asked_in), signed);
             }
         }

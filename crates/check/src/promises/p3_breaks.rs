@@ -1,8 +1,8 @@
 //! P3 across a disk fault: a subscriber is told of the break by the time of the first record after it, and a record that comes
 //! after later ones is marked as late.
 //!
-//! A stream that has had one fault, which its origin has noticed, gets just those marks. After one that it has not, or two that it has,
-//! a node may be in doubt, and mark too much as late. After more it may take the wrong disk for the later.
+//! That holds after any number of faults. A stream that has had one, which its origin has noticed, gets no record as late that is not.
+//! Both marks say that the order is unknown, which is true after any fault: the next may be one that the origin has missed.
 
 use rille_types::{NodeId, NodeSet, Policy, Time};
 use rustc_hash::FxHashMap;
@@ -75,7 +75,8 @@ impl Breaks {
         };
         let Some(faults) = self.faults.get(&id.origin) else {
             // A false alarm is a break too.
-            if is_late || is_after_break && !facts.history.has_epochs() && !self.misled.contains(id.origin) {
+            let may_be_alarmed = facts.history.has_epochs() || self.misled.contains(id.origin);
+            if is_after_break && !may_be_alarmed || is_late && !is_after_break {
                 object("with the mark of a disk fault that has not been");
             }
             return;
@@ -90,12 +91,11 @@ impl Breaks {
             let moments = facts.world.during(entry.write.called, at);
             life > 0 && facts.expiry(id.kind).is_some() && moments.iter().any(|it| !it.awake.contains(node))
         };
-        let is_ordered = matches!(faults[..], [_] | [true, true]);
-        if is_ordered && life < reader.read && !is_late {
+        if life < reader.read && !is_late {
             object("after records of a later disk, and was not told that it is late");
         } else if is_plain && life > reader.reached && !is_after_break {
             object("from a new disk, and was not told of the break");
-        } else if is_plain && is_late && life >= reader.reached && !is_undated() {
+        } else if is_plain && is_late && !is_after_break && life >= reader.reached && !is_undated() {
             object("as late, though it has had nothing later");
         }
         *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life) };

@@ -2,8 +2,9 @@
 //!
 //! A later branch cannot wait for an absent teammate that may have more of an earlier one. So its first record says that it follows
 //! a break, and what then comes of the earlier branch says that it is late. Where the node cannot tell, the record says that.
+//!
+//! Invariant: a record lacks those last two marks only with [proof](Store::is_proved_after) that it follows each boot that has been passed.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use rille_log::RunNo;
@@ -26,7 +27,8 @@ pub(super) fn order(
     let before = if start > 0 { Some(place) } else { store[no].parent };
     let places = store.other_branches(no).map(|other| (other, passed(other)));
     for other in places.filter(|other| other.1 > 0 && !store.precedes(*other, place)) {
-        match follows_branch(store, place, other) {
+        let (name, rank) = (store[other.0].span_before(other.1).name, store.rank_at(other.0, other.1 - 1));
+        match follows(store, place, name, rank > 0) {
             Some(false) => return Order::Late,
             Some(true) => is_break |= before.is_none_or(|before| store.precedes(before, other)),
             None => is_unknown = true,
@@ -40,7 +42,7 @@ pub(super) fn order(
             && store.find(name).is_none_or(|other| !store.precedes((other, 0), place))
     };
     for (&name, &link) in strange.iter().filter(is_apart) {
-        match follows_strange_boot(store, place, name, link) {
+        match follows(store, place, name, link.follows_fault == Some(true)) {
             Some(false) => return Order::Late,
             Some(true) => is_break |= before.is_none(),
             None => is_unknown = true,
@@ -53,38 +55,15 @@ pub(super) fn order(
     }
 }
 
-/// Whether a record was written after the bytes before a place on another branch. `None` if the node cannot tell.
-fn follows_branch(
+/// Whether a record was written after a boot of another branch, which may know of a fault. `None` if the node cannot tell.
+fn follows(
     store: &Store,
     place @ (no, start): (RunNo, u64),
-    (other, end): (RunNo, u64),
+    other: RunName,
+    knows_of_fault: bool,
 ) -> Option<bool> {
-    let (rank, has_run_since) = (store.rank_at(no, start), store.has_run_since(place, other));
-    match rank.cmp(&store.rank_at(other, end - 1)) {
-        Ordering::Greater => Some(true),
-        // Ranks are no longer told for pruned branches, so that doubt would never end.
-        Ordering::Equal => (has_run_since || end <= store[other].pruned).then_some(true),
-        // A disk that follows a fault may have yet to hear of the other.
-        Ordering::Less => (rank == 0 && !has_run_since).then_some(false),
+    if store.is_of_this_boot(no, start + 1) || store.is_proved_after(place, other) {
+        return Some(true);
     }
-}
-
-/// The same for a boot of which only its mark tells.
-fn follows_strange_boot(
-    store: &Store,
-    (no, start): (RunNo, u64),
-    name: RunName,
-    link: BootLink,
-) -> Option<bool> {
-    let rank = store.rank_at(no, start);
-    let is_higher = |other: RunNo| store.rank_at(other, store[other].end.saturating_sub(1)) > rank;
-    match link.follows_fault {
-        _ if store.is_of_this_boot(no, start + 1) => Some(true),
-        Some(follows_fault) if follows_fault != (rank > 0) => Some(rank > 0),
-        // Once all have denied the boot, it is not of its origin's present disk.
-        _ => (!store.is_sought(name)
-            && store.find(&name).is_none()
-            && !store.other_branches(no).any(is_higher))
-        .then_some(true),
-    }
+    (knows_of_fault && store.rank_at(no, start) == 0).then_some(false)
 }

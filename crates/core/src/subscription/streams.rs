@@ -164,9 +164,9 @@ impl StreamCursor {
             let expiry = self.expiries.get(&last.boot_key()).copied().or_else(held);
             match (disk.follows(post.disk), expiry.map(|other| post.likely_expiry < other)) {
                 (Some(true), Some(true) | None) | (None, Some(true)) => return Order::Late,
-                (Some(false), Some(false) | None) | (None, Some(false)) => {}
+                (Some(false) | None, Some(false)) => {}
                 // Otherwise an image of the disk has been put back.
-                (None, None) if disk == post.disk && version_of(mark) <= first => {}
+                (_, None) if post.disk.may_have_left(disk) && version_of(mark) <= first => {}
                 _ => order = Order::Unknown,
             }
         }

@@ -80,7 +80,13 @@ fn a_new_disks_first_record_follows_a_break_and_the_old_ones_come_late() {
         team.run(5);
         assert_eq!(read(&mut team, ALL, &mut token, resumes), ["new 3"], "case {case}");
         let replay = read(&mut team, ALL, &mut Token::default(), resumes);
-        let whole = ["old 1", "old 2", "new 1 AfterBreak", "new 2", "new 3"];
+        // A boot that has not heard of the old one may have run before it, with an image put back between.
+        let new = if origin_stays || has_shared {
+            ["new 1 AfterBreak", "new 2"]
+        } else {
+            ["new 1 Unknown", "new 2 Unknown"]
+        };
+        let whole = ["old 1", "old 2", new[0], new[1], "new 3"];
         assert_eq!(replay[usize::from(has_shared)..], whole, "case {case}");
     }
 }
@@ -217,6 +223,71 @@ fn after_a_second_fault_new_records_are_never_called_late() {
             lines.extend(read(&mut team, ALL, &mut token, false));
         }
         assert_eq!(lines, expected);
+    }
+}
+
+#[test]
+fn a_lost_disks_records_have_a_mark_after_a_third_disk_that_has_heard_of_fewer() {
+    let (mut team, mut token) = (Script::new(3, None), Token::default());
+    team.run(3);
+    for (seed, teammate, payload) in [(7, 2, "first"), (8, 2, "second"), (9, 1, "third")] {
+        team.group(&[0, teammate]);
+        team.replace_disk(0, SimDisk::new(seed));
+        team.write(0, ALL, "", payload.as_bytes());
+        team.run(10);
+    }
+    assert_eq!(read(&mut team, ALL, &mut token, false), ["third AfterBreak"]);
+    team.group(&[1, 2]);
+    team.run(10);
+    assert_eq!(read(&mut team, ALL, &mut token, false), ["first Unknown", "second Unknown"]);
+}
+
+#[test]
+fn a_second_disks_record_has_a_mark_after_an_unnoticed_image_of_the_first() {
+    for is_urgent in [false, true] {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        let kind = if is_urgent { team.add_urgent_type(Policy::All, Duration::from_secs(600)) } else { ALL };
+        team.run(3);
+        let image = team.disks[0].snapshot();
+        team.replace_disk(0, SimDisk::new(9));
+        team.run(3);
+        team.write(0, kind, "", b"second");
+        team.run(3);
+        team.group(&[1, 2]);
+        team.replace_disk(0, image);
+        team.write(0, kind, "", b"image");
+        assert_eq!(read_on(&mut team, 0, kind, &mut token, false), ["image"]);
+        let lines = read(&mut team, kind, &mut token, false);
+        assert_eq!(lines.last().unwrap(), "second Unknown", "urgent: {is_urgent}");
+    }
+}
+
+#[test]
+fn a_node_that_never_meets_the_new_disk_has_its_word_for_the_order() {
+    // The lost record has reached the team, or only the token.
+    for is_shared in [true, false] {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        team.run(3);
+        team.group(if is_shared { &[0, 1, 2] } else { &[1, 2] });
+        team.write(0, ALL, "", b"old");
+        team.run(3);
+        assert_eq!(read_on(&mut team, 0, ALL, &mut token, false), ["old"]);
+        team.group(&[1, 2]);
+        assert!(read(&mut team, ALL, &mut token, false).is_empty());
+        team.run(3);
+        team.replace_disk(0, SimDisk::new(9));
+        team.group(&[0, 2]);
+        team.run(10);
+        for (payload, expected) in [("new 1", "new 1 AfterBreak"), ("new 2", "new 2")] {
+            team.group(&[0, 2]);
+            team.restart(0);
+            team.write(0, ALL, "", payload.as_bytes());
+            team.run(10);
+            team.group(&[1, 2]);
+            team.run(10);
+            team.restart(1);
+            assert_eq!(read(&mut team, ALL, &mut token, false), [expected], "shared: {is_shared}");
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rille_log::RunNo;
-use rille_types::{BootId, NodeId, TypeId};
+use rille_types::{BootId, TypeId};
 use rille_wire::RunName;
 
 use crate::{Store, table};
@@ -19,8 +19,6 @@ pub struct Branches {
     ranks: BTreeMap<RunName, u8>,
     /// The runs with a hole that neighbours are not filling.
     halted: BTreeSet<RunNo>,
-    /// The last boot that has been met of each teammate, and how many runs were known by then.
-    met: BTreeMap<NodeId, (BootId, usize)>,
 }
 
 impl Store {
@@ -31,11 +29,8 @@ impl Store {
                 Some((RunName { kind: self.kind_of(type_number)?, origin, boot }, rank))
             },
         );
-        self.runs.branches = Branches {
-            ranks: ranks.collect(),
-            halted: self.runs().map(|(no, _)| no).collect(),
-            met: BTreeMap::new(),
-        };
+        self.runs.branches =
+            Branches { ranks: ranks.collect(), halted: self.runs().map(|(no, _)| no).collect() };
         for no in self.runs.branches.halted.clone() {
             self.note_released(no, self[no].durable());
         }
@@ -50,6 +45,7 @@ impl Store {
         if self.log.get(&key).is_none() {
             table::save(&mut self.log, &key, &self.boot);
         }
+        self.state_successions(kind);
     }
 
     /// Whether this disk knows of a fault, and has written nothing of an `all` type since.
@@ -57,18 +53,6 @@ impl Store {
         self.is_of_records(kind)
             && self.incarnation() != 0
             && self.log.get(&self.type_key(table::FIRST_WRITER, kind)).is_none()
-    }
-
-    /// Notes that a teammate's boot has just proved to be running.
-    pub fn note_running(&mut self, node: NodeId, boot: BootId) {
-        let count = self.run_count();
-        self.runs.branches.met.insert(node, (boot, count));
-    }
-
-    /// Whether the boot that wrote the byte at `offset` has been met running since `other`, a run of another branch, became known.
-    pub fn has_run_since(&self, (no, offset): (RunNo, u64), other: RunNo) -> bool {
-        let RunName { origin, boot, .. } = self[no].span_at(offset).name;
-        self.runs.branches.met.get(&origin).is_some_and(|met| met.0 == boot && (other as usize) < met.1)
     }
 
     /// The other runs of an `all` stream.
@@ -136,6 +120,7 @@ impl Store {
             if let Some((name, rank)) = self.due_rank(kind) {
                 self.raise_rank(name, rank);
             }
+            self.state_successions(kind);
         }
     }
 

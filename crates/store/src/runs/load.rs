@@ -108,6 +108,7 @@ impl Store {
 
     /// Fixes what this boot's records of each type are to follow.
     pub(crate) fn note_own_ancestry(&mut self) {
+        self.load_successions();
         self.load_branches(self.first_stage() == Some(Stage::Behind));
         self.runs.own_ancestry = self.schema.ids().map(|kind| self.ancestry_of_next_run(kind)).collect();
     }

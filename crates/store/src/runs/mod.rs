@@ -26,6 +26,7 @@ pub(super) mod run;
 pub(super) mod seek;
 pub(super) mod spans;
 pub(super) mod staging;
+pub(super) mod succession;
 pub(super) mod unfinished;
 pub(super) mod written;
 
@@ -64,6 +65,7 @@ pub struct Runs {
     sought: BTreeMap<RunName, (RecordId, BootId)>,
     spare_witness: seek::SpareWitness,
     branches: branches::Branches,
+    successions: succession::Successions,
     pledges: Pledges,
     given_up: GivenUpByRun,
     last_records: missing::LastRecords,
@@ -89,6 +91,7 @@ impl Runs {
             sought: BTreeMap::new(),
             spare_witness: Default::default(),
             branches: Default::default(),
+            successions: Default::default(),
             pledges: Pledges::load(log),
             given_up: GivenUpByRun::default(),
             last_records: Default::default(),

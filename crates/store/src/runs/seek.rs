@@ -89,6 +89,7 @@ impl Store {
             return Presence::Here(no, position);
         }
         let (name, key) = (place.into(), self.query_key(place.into()));
+        self.note_sought(name);
         let beyond = |(no, span): (RunNo, Span)| span.offset_at(span.end.min(self[no].end)) + 1;
         let seq = self.nearest(name, place.seq).map_or(0, beyond);
         let (stored, is_unsure): (Option<StoredQuery>, _) = table::load_extended(&self.log, &key).unzip();

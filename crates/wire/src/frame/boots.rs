@@ -18,6 +18,8 @@ pub enum Boots {
     Query { name: RunName, seq: u64, asked_in: BootId, signed: NodeSet },
     /// The boot came after all of its stream that have a lower rank. The `asked` are to say that they have heard.
     Rank { name: RunName, rank: u8, asked: NodeSet },
+    /// The boot began after `earlier` had ended. It is sent as a rank of 0.
+    Succession { name: RunName, earlier: BootId, asked: NodeSet },
 }
 
 impl Boots {
@@ -29,7 +31,8 @@ impl Boots {
         let (Self::Ask { name, .. }
         | Self::List { name, .. }
         | Self::Query { name, .. }
-        | Self::Rank { name, .. }) = self;
+        | Self::Rank { name, .. }
+        | Self::Succession { name, .. }) = self;
         *name
     }
 
@@ -38,7 +41,7 @@ impl Boots {
             Self::Ask { .. } => ItemKind::AskBoots,
             Self::List { .. } => ItemKind::Boots,
             Self::Query { .. } => ItemKind::Query,
-            Self::Rank { .. } => ItemKind::Rank,
+            Self::Rank { .. } | Self::Succession { .. } => ItemKind::Rank,
         };
         let RunName { kind, origin, boot } = self.name();
         out.extend([item.tag(&[]), kind.0, origin.0]);
@@ -47,6 +50,11 @@ impl Boots {
             Self::Ask { node, most, .. } => out.extend([node.0, *most]),
             Self::Rank { rank, asked, .. } => {
                 out.push(*rank);
+                put_nodes(out, *asked);
+            }
+            Self::Succession { earlier, asked, .. } => {
+                out.push(0);
+                out.extend(earlier.0);
                 put_nodes(out, *asked);
             }
             Self::List { ancestries, .. } => {
@@ -70,7 +78,10 @@ impl Boots {
         Some(if item == ItemKind::AskBoots {
             Self::Ask { name, node: take_node(input)?, most: input.byte()? }
         } else if item == ItemKind::Rank {
-            Self::Rank { name, rank: input.byte()?, asked: take_nodes(input)? }
+            match input.byte()? {
+                0 => Self::Succession { name, earlier: input.boot()?, asked: take_nodes(input)? },
+                rank => Self::Rank { name, rank, asked: take_nodes(input)? },
+            }
         } else if item == ItemKind::Boots {
             let count = input.byte()?;
             let row = |_| {
@@ -106,7 +117,11 @@ mod tests {
             [Ancestry::Unknown, Ancestry::First, Ancestry::Lost, Ancestry::Proxy, ancestries[0]].map(list);
         let ask = Boots::Ask { node: NodeId(3), name, most: 200 };
         let query = Boots::Query { name, seq: len, asked_in: boot, signed: NodeSet::ANYBODY };
-        for item in lists.into_iter().chain(faults.map(list)).chain([ask, query]).map(Item::Boots) {
+        let rank = Boots::Rank { name, rank: 1, asked: NodeSet::ANYBODY };
+        let succession = Boots::Succession { name, earlier: boot, asked: NodeSet::ANYBODY };
+        for item in
+            lists.into_iter().chain(faults.map(list)).chain([ask, query, rank, succession]).map(Item::Boots)
+        {
             let mut out = Vec::new();
             item.encode(&mut out, &mut Said::default());
             assert!(out.len() <= Boots::LIST_BYTES + 3 * Boots::ROW_BYTES);
