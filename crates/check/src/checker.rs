@@ -152,10 +152,11 @@ impl Checker {
             Observation::Lives(node, id, left) => self.logged.lives(node, id, left),
             Observation::Rewound(node) => self.breaks.rewind(node),
             Observation::Repeated { node, record } => {
-                let entry = self.handed_over(at, node, &record);
-                if let Some(entry) = entry.filter(|entry| !self.order.has_passed(&self.facts, node, entry)) {
+                if let Some(entry) = self.handed_over(at, node, &record) {
                     self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
-                    self.delivered(at, node, &entry, record.version);
+                    if !self.order.has_passed(&self.facts, node, &entry) {
+                        self.delivered(at, node, &entry, record.version);
+                    }
                 }
             }
             Observation::Gap { node, place } => {

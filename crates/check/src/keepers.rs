@@ -18,6 +18,9 @@ pub struct Keepers {
     promoted: NodeSet,
     /// The nodes that somebody has asked to make observers or relays.
     demoted: NodeSet,
+    /// Those that may be relays, and when somebody asked to give one another role.
+    relays: NodeSet,
+    admissions: Vec<(Time, NodeId)>,
     /// For a record's origin, type, run and number: the nodes that read it as observers, and are keepers at another time.
     passed: BTreeMap<(NodeId, TypeId, usize, u64), NodeSet>,
 }
@@ -31,6 +34,8 @@ impl Keepers {
             promotions: Vec::new(),
             promoted: NodeSet::EMPTY,
             demoted: NodeSet::EMPTY,
+            relays: team.everyone() - team.roles.readers(),
+            admissions: Vec::new(),
             passed: BTreeMap::new(),
         }
     }
@@ -38,6 +43,10 @@ impl Keepers {
     /// A change can take effect without its caller ever hearing of that.
     pub fn asked(&mut self, at: Time, change: &Change) {
         for &(node, role) in &change.roles {
+            match role {
+                Role::Relay => self.relays.insert(node),
+                _ => self.admissions.extend(self.relays.contains(node).then_some((at, node))),
+            }
             match role {
                 Role::Voter | Role::Member => self.promotions.push((at, node)),
                 Role::Observer | Role::Relay => {
@@ -50,6 +59,9 @@ impl Keepers {
 
     pub fn changed(&mut self, change: &Change) {
         for &(node, role) in &change.roles {
+            if role != Role::Relay {
+                self.relays.remove(node);
+            }
             match role {
                 Role::Voter | Role::Member => self.promoted.insert(node),
                 Role::Observer | Role::Relay => self.promoted.remove(node),
@@ -59,6 +71,15 @@ impl Keepers {
 
     pub fn promoted(&self) -> NodeSet {
         self.promoted
+    }
+
+    /// From when `node`'s application is no relay's, which gets nothing: it has heard of its promotion, or else that has been asked for.
+    pub fn reads_since(&self, node: NodeId) -> Time {
+        let Some(&(asked, _)) = self.admissions.iter().rfind(|(_, who)| *who == node) else {
+            return Time::ZERO;
+        };
+        let mut views = self.views.iter().filter(|(at, who, _)| *who == node && *at >= asked);
+        views.find(|(.., keepers)| keepers.contains(node)).map_or(asked, |(at, ..)| *at)
     }
 
     /// Whether a record must be kept for `node`: it has always been a keeper, or its writer had heard that it is one.

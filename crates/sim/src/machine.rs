@@ -593,6 +593,7 @@ impl Machine {
             Trouble::Drained => self.storage.demand_room(self.team.disk_budget),
             Trouble::FullDisk(free) => self.storage.fill(free),
             Trouble::Damage => {
+                self.record_logged(now);
                 self.storage.damage();
                 self.application.disk_went_back();
                 self.tell(NodeChange::Damage, now);

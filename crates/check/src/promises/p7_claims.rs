@@ -26,8 +26,8 @@ pub struct Call {
     /// When it was answered or cut off. [`Time::NEVER`] while it is open.
     pub ended: Time,
     pub outcome: Option<Outcome>,
-    /// The tasks that it is about and that its node held for certain when it called.
-    held: Vec<String>,
+    /// The tasks that it is about and that its node held for certain when it called, with their fencing numbers.
+    held: Vec<(String, u64)>,
     /// For a claim: how its task stood when it called.
     before: Standing,
     /// It stands for one task of a [`Request::ClaimAny`], whose call it follows.
@@ -152,15 +152,18 @@ impl Claims {
     }
 
     fn add(&mut self, at: Time, node: NodeId, request: Request) -> &mut Call {
-        let holds = |task: &Task| task.holder.is_some_and(|grant| grant.node == node);
+        let holding = |title: &String, task: &Task| {
+            task.holder.filter(|grant| grant.node == node).map(|grant| (title.clone(), grant.fence))
+        };
         let (mut held, mut before) = (Vec::new(), Standing::default());
         match &request {
             Request::Claim(title) | Request::Release(title) | Request::Complete(title) => {
                 let task = self.tasks.entry(title.clone()).or_default();
                 task.calls.push(self.calls.len());
                 before = task.standing;
-                if holds(task) && !matches!(request, Request::Claim(_)) {
-                    held.push(title.clone());
+                if let Some(holding) = holding(title, task).filter(|_| !matches!(request, Request::Claim(_)))
+                {
+                    held.push(holding);
                     task.holder = None;
                 }
             }
@@ -174,11 +177,9 @@ impl Claims {
             Request::Change(change) => self.closings.extend(change.close.as_ref().map(|_| self.calls.len())),
             Request::ClaimWithin(..) => {}
             Request::ClaimAny(titles, _) => {
-                held.extend(titles.iter().filter(|title| self.tasks.get(*title).is_some_and(holds)).cloned())
+                held.extend(titles.iter().filter_map(|title| holding(title, self.tasks.get(title)?)))
             }
-            Request::Mine => {
-                held.extend(self.tasks.iter().filter(|(_, task)| holds(task)).map(|(title, _)| title.clone()))
-            }
+            Request::Mine => held.extend(self.tasks.iter().filter_map(|(title, task)| holding(title, task))),
             Request::Retire(dead) => self.retire(*dead),
         }
         let (ended, is_part, is_limited) = (Time::NEVER, false, false);
@@ -346,14 +347,14 @@ impl Claims {
     /// The tasks that a call is about and that its node has held for certain all the while.
     fn held_throughout(&self, index: usize) -> impl Iterator<Item = &String> {
         let Call { node, called, ref held, .. } = self.calls[index];
-        held.iter().filter(move |title| {
-            let has_ended = |call: &Call| match call.request {
-                Request::Revoke(..) => call.called >= called,
-                _ => call.node == node && call.gives_up() && call.called >= called,
+        let is_kept = move |(title, fence): &&(String, u64)| {
+            let has_ended = |call: &Call| {
+                call.called >= called && (call.may_revoke(*fence) || call.node == node && call.gives_up())
             };
-            self.tasks[*title].holder.is_some_and(|grant| grant.node == node)
+            self.tasks[title].holder.is_some_and(|grant| grant.node == node)
                 && !self.calls_of(title).any(has_ended)
-        })
+        };
+        held.iter().filter(is_kept).map(|(title, _)| title)
     }
 
     /// The claims but `claim` by which its node may have held a task since then.

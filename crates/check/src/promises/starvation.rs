@@ -51,8 +51,9 @@ impl Starvation {
         }
         let (Facts { setup, world, .. }, class) = (facts, self.class(facts, entry));
         let since = std::mem::replace(&mut class.last_delivery, at).max(entry.write.called);
-        // A node that has lost its disk gets records again, which it did not lack before.
-        let since = since.max(world.last_loss(node).unwrap_or(Time::ZERO));
+        // A node that has lost its disk gets records again, which it did not lack before. Nor did a relay.
+        let since =
+            since.max(world.last_loss(node).unwrap_or(Time::ZERO)).max(world.keepers.reads_since(node));
         // Every origin may be sending its largest record at once, to each teammate in turn.
         let copies = if setup.team.radio.broadcast { 1 } else { facts.team_size() };
         let bits = f64::from(class.largest_bytes) * (8 * facts.team_size() * copies) as f64;

@@ -157,3 +157,23 @@ fn a_voter_logs_a_record_to_which_it_gives_another_second() {
         given(is_rebooted, 900).keeps_all();
     }
 }
+
+#[test]
+fn damage_excuses_only_a_record_that_was_logged_by_then_and_is_given_in_that_boot() {
+    for (was_logged, restarts) in [(true, false), (false, false), (true, true)] {
+        let mut story = long_lived();
+        let record = story.write(A, WARNING);
+        story.deliver(&record, &[A, C]);
+        story.observe(Observation::Logged(B, Vec::from_iter(was_logged.then(|| record.clone()))));
+        story.change(B, rille_check::NodeChange::Damage);
+        if restarts {
+            story.restart(B, None);
+        }
+        story.deliver(&record, &[B]);
+        story.at(40.0).observe(Observation::Logged(B, Vec::new()));
+        match was_logged && !restarts {
+            true => story.keeps_all(),
+            false => drop(story.breaks(Promise::P2, "has not logged it")),
+        }
+    }
+}

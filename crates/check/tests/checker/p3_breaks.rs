@@ -46,3 +46,26 @@ fn objects_to_needless_marks() {
     story.deliver(&record, &[B]);
     story.breaks(Promise::P3, "a disk fault that has not been");
 }
+
+#[test]
+fn a_repeat_is_judged_by_its_own_mark_and_leaves_that_to_no_later_delivery() {
+    for is_marked in [true, false] {
+        let (mut story, [first, second]) = across_a_fault();
+        story.observe(Observation::AfterBreak(C, second.id));
+        story.deliver(&second, &[C]);
+        story.restart(C, None);
+        story.observe(Observation::Rewound(C));
+        story.repeat(&second, C);
+        if is_marked {
+            story.observe(Observation::Late(C, first.id));
+        }
+        story.repeat(&first, C);
+        story.at(3.0).wipe(C);
+        story.deliver(&first, &[C]);
+        if is_marked {
+            story.keeps_all()
+        } else {
+            drop(story.breaks(Promise::P3, "not told that it is late"))
+        }
+    }
+}

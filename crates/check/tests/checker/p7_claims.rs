@@ -406,3 +406,24 @@ fn a_name_is_closed_only_when_asked_and_not_held_and_is_then_never_granted() {
     story.at(1.0).exchange(A, claim(), Outcome::Closed);
     story.breaks(Promise::P7, "was answered Closed");
 }
+
+#[test]
+fn a_list_may_leave_a_task_out_only_beside_a_revocation_of_its_grant() {
+    let close = || Request::Change(Change { close: Some("cra".to_owned()), ..Change::default() });
+    let refused = Outcome::StillHeld { task: "crater".to_owned(), holder: A, fence: 5 };
+    let cases = [
+        (revoke(Some(5), false), None, true),
+        (revoke(Some(4), false), None, false),
+        (close(), None, false),
+        (close(), Some(refused), false),
+    ];
+    for (request, outcome, is_right) in cases {
+        let mut story = Story::unsettled();
+        story.at(1.0).exchange(A, claim(), Outcome::Granted { fence: 5 });
+        let list = story.at(2.0).ask(A, Request::Mine);
+        let other = story.ask(B, request);
+        outcome.into_iter().for_each(|outcome| story.answer(other, outcome));
+        story.answer(list, Outcome::Mine(Vec::new()));
+        if is_right { story.keeps_all() } else { drop(story.breaks(Promise::P7, "left out")) }
+    }
+}

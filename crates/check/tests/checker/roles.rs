@@ -152,3 +152,16 @@ fn a_promoted_relay_gets_a_gap_only_for_what_was_written_before_the_writer_heard
         judge(story, !has_heard, Promise::P3, "needless gap");
     }
 }
+
+#[test]
+fn a_wait_for_a_record_counts_from_a_relays_promotion() {
+    for (role, delivery, is_right) in [(Relay, 31.0, true), (Relay, 60.0, false), (Observer, 31.0, false)] {
+        let mut story = beside(role, Setup { settle: Duration::ZERO, ..setup() });
+        let finding = story.at(1.0).write(A, FINDING);
+        story.link(&[(A, B), (A, C)]);
+        change_role(story.at(30.0), Member);
+        story.observe(Observation::Keepers(B, NodeSet::all(3)));
+        story.at(delivery).deliver(&finding, &[B]);
+        judge(story, is_right, Promise::Service, "nothing of its urgency moved");
+    }
+}
