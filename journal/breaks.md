@@ -57,16 +57,12 @@ Between equal ranks, a boot that is met running follows every branch that was kn
 | Hold a record until its rank comes | The origin may have left. |
 | A third field | Both flags already say what a careful program needs: look at this one, and expect no order. |
 
-An image that is put back unannounced has its disk's id. A mark between the record and those that it names shows that, and so do versions that fall. Otherwise [only the gap does](impossible.md#a-late-record-after-an-unannounced-image), which is a known issue.
+An image that is put back unannounced has its disk's id. A mark between the record and those that it names shows that, and so do versions that fall. Otherwise [only the gap did](impossible.md#a-late-record-after-an-unannounced-image), until the next two sections replaced these guesses.
 
 A model that had not written the two bytes has read them. They are warranted, since no older field survives a lagging clock. The flag cannot meet a key's length, and a first disk pays nothing.
 Two disks of one origin share an id once in 32,767 pairs, and then pass for an image.
 
 ## No mark only on proof
-
-**This is not in the product.** It is [a patch](patches/late-marks.patch), which mends `third-fault-hides-late-mark` and leaves the lagging image open. It has had no independent test, and no run of the linter or of the whole suite.
-The script and three new tests pass, and none of those three has been run without the fix. No promise but P6 broke in 250 `disks`, 250 `restarts` and 100 `living` seeds. The two late ones are late without the patch too.
-A last change, which takes a backup's parent boot for earlier, has had 100 further `disks` seeds. The stricter checker has not been tried on the old rule.
 
 Each rule that guessed the order had left a narrower case. Ranks were sure for one fault, or two that were noticed. Now they only order the reading.
 A bulk record of another branch goes without `is_late` only if its boot, or an ancestor, was running when the passed boot was known. The reader sees that for itself if it meets the origin.
@@ -85,20 +81,41 @@ The first build demanded that of every id, and 3 of 100 `restarts` seeds had mar
 
 The checker now demands the mark after any number of faults. It accepts both flags after any fault or false alarm, so only `calls/breaks.rs` demands that the doubt ends.
 
-### Not built: the lagging image
+That price explains a report that an origin had marked records as late which were in order, after two restores. Of 64 such histories, 12 have one record with both flags, and none before this rule.
+In each, the second backup wrote it and restarted before it met anybody. The disks are the same if it wrote first, and an image of that came back after the other restore. Then the record is late.
 
-For time-sensitive marks of the same disk id, versions still stand in for proof. An old image with its old clock looks just like a token that has been away for as long. Only the chain of boots between the two tells them apart. Nothing below was measured.
+## The chain of a time-sensitive stream
 
-| option | why not |
+For marks of the same disk id, versions stood in for proof. An old image with its old clock looks just like a token that has been away for as long. Only the chain of boots between the two tells them apart.
+
+| option | verdict |
 | --- | --- |
 | "Unknown" unless the record names the marked boot, or its parent is that | A team without faults gets marks whenever a reader misses two boots that wrote. |
-| Each record names the last few boots | The same beyond those few. To trust versions there leaves the usual case, an old image. |
 | A digest of the chain in each record | Testing one of n ancestors takes a few bits for each, so no bounded field does it. |
-| Each node learns each origin's chain, as for runs | It would do. It is a new exchange, and a relay must have the chain before it passes a record on, or a reader must wait for it. That is the next step. |
+| Each record names the last few boots, and nodes remember nothing | A robot that never runs for a whole lifetime keeps up to 256 marks, so it would be in doubt after each sleep. |
+| Nodes ask each other for the chain, as for runs | It is a new exchange, and its answer comes after the records that need it. A fresh record behind those cannot wait (P6), so a lost frame would give a mark. |
+| **Each record has prints of four more boots, and nodes save and join them** | No item, wait or timer. Relays and logged copies carry them as they are. |
+
+None but the last was built. A node also saves that a boot follows all that it knew before it met that boot, or before a record's birth. That closes a hole in the chain for good.
+The versions are out of the rule. What has no proof, by the chain or by age, is "unknown". The lineage's own list could not be mended to do this: it has nine bytes a boot, and each entry makes a gap.
+
+The price is 13 bytes in each time-sensitive `all` record from a disk's fifth writing boot on, which a delta leaves out, and a table entry for each boot on each node. A false proof takes equal prints, once in 50,000 at most.
+
+Without any fault, records from before a subscription are "unknown" on a node that has missed five writing boots in a row, unless it has met their boot or has had a later record of it. So they are for a token that is over 320 boots behind.
+That node's disk and the token are the same as after an image.
+
+`calls/random_breaks.rs` draws wipes, restores, images, clocks and moves. In 1,200 histories no late record lacked its mark. RESULT
 
 ## What is left
 
-Without the patch, ranks are sure for one fault of any kind, or two that were noticed. After more, a disk that has heard of fewer predecessors can rank below an earlier one, until it hears of that. The checker demands just that much (`p3_breaks`).
+Seven of those histories had a needless `is_late` alone. Each had an unannounced image of the first disk after a noticed fault:
+
+| one history | the other |
+| --- | --- |
+| The first disk writes `p`, which `b` gets. It is wiped, and writes `m` alone, which a token passes. `p` is late. | The disk is wiped, and writes `m` alone, which a token passes. An image of the first is put back unannounced, and writes `p`, which `b` gets. |
+
+`b` and the token are the same in both. "Unknown" would be true in both, but then no record of a bulk stream could ever be called late while its origin is away. The manual demands `rille restored` after an image, and both answers have `is_late`.
+
 An origin that has not noticed its fault cannot tell of it, so only a subscriber that has read the lost branch gets the break.
 A loose date can contradict the ids, which gives a needless "unknown": `restarts-140003116`. To let the ids win would miss the mark after an unannounced image of the first disk. A record that [tells how loose its date is](bugs/export/loose-date-puts-record-first.md) has ended that.
 One needless mark is not traced: `restarts-36`. A guess that the reader's restart explains it was wrong.

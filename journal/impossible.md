@@ -99,9 +99,9 @@ Marking `p` would report a fault in each stream whose reader has moved or slept.
 
 **It does not stand.** The two are equal only in what our records say. In the first, the boots of `p` and `m` have the same parent. In the second, that of `m` is the parent of `p`'s. Bulk marks carry just that link.
 Longer histories need more of the chain, but a node can learn it once for each boot, as it does for runs. A token that is on no known chain could then get "unknown".
-A gap does not say that either: it is the answer to any expired record. So this is a cost of the design, and a known issue.
+A gap does not say that either: it is the answer to any expired record. So this was a cost of the design, and [is mended](breaks.md#the-chain-of-a-time-sensitive-stream).
 
-The same check read "after three faults a mark can be missing". A rank counts the disks that its boot has heard of, and does not name them. Names would tell, so that is a known issue too: `third-fault-hides-late-mark`.
+The same check read "after three faults a mark can be missing". A rank counts the disks that its boot has heard of, and does not name them. Names would tell, and [now do](breaks.md#no-mark-only-on-proof).
 "Unknown" for every record of a third disk would be true, but would never end on a node that does not meet its origin.
 
 ## A version that falls after several lost disks

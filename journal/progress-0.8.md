@@ -7,8 +7,6 @@ Work on speed began when the table had been empty for a moment. Later finds were
 
 | test | an idea |
 | --- | --- |
-| `third-fault-hides-late-mark` | `patches/late-marks.patch` cures it. |
-| A lagging image's late mark | Each node needs an origin's whole chain of boots: [breaks](breaks.md). |
 | `serve-misjudges-pipes --closed` | A reply that says that a process could still print. |
 | `dd conv=notrunc` after a power cut | Only a second sync of each commit shows it: [tail-room](tail-room.md). |
 | The deaf bridge | ROS shows neither a program's lease nor its transports, so the bridge cannot prove the cause. |
@@ -25,7 +23,6 @@ Each is in `patches/`, with its figures and faults in the journal's entry. None 
 | `parity` | [parity](parity.md) | It is late when nodes rejoin, and gains little without a longer round. |
 | `long-rounds` | [long-rounds](long-rounds.md) | It was later in 12 of 40 drawn teams. |
 | `gathering-and-guided-build` | [hundred-fifty-teams](hundred-fifty-teams.md) | Gathering costs lossy radios some of the picture. The guided build has never run to its end. |
-| `late-marks` | [breaks](breaks.md) | It came too late to be tested. |
 
 ## What the checks lack
 

@@ -14,7 +14,7 @@ use rille_wire::{Record, RecordId};
 use super::streams::StreamIndex;
 use super::sweep::{SWEEP_ENTRIES, Sweeper};
 use super::written::Written;
-use super::{DiskId, EarlierBoots};
+use super::{Ancestors, DiskId, EarlierBoots};
 
 /// How long a superseded value stays, for subscribers that have not been given it yet.
 const LINGER: Duration = Duration::from_millis(500);
@@ -39,6 +39,7 @@ pub struct Board {
     /// The memory that the posts of each type and origin take, but for the superseded ones.
     bytes: BTreeMap<(TypeId, NodeId), usize>,
     pub streams: StreamIndex,
+    pub ancestors: Ancestors,
     /// For each type and origin, until when any of its values may be missing. The origin's word ends that.
     pub(super) missing: BTreeMap<(TypeId, NodeId), Time>,
     /// How long the node is known to have been off. Missing values end so much sooner.
@@ -117,8 +118,8 @@ struct KeySlot {
 }
 
 impl Board {
-    pub fn new(born: Time, longest_expiries: BTreeMap<TypeId, Duration>) -> Self {
-        Self { born, longest_expiries, ..Self::default() }
+    pub fn new(born: Time, longest_expiries: BTreeMap<TypeId, Duration>, ancestors: Ancestors) -> Self {
+        Self { born, longest_expiries, ancestors, ..Self::default() }
     }
 
     /// The number of the next post.

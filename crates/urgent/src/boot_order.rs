@@ -138,7 +138,7 @@ fn has_written(store: &Store, kind: TypeId, boot: BootId) -> bool {
 }
 
 /// The boots that have written a type on this disk, the last first.
-fn own_boots(store: &Store, kind: TypeId) -> impl Iterator<Item = BootId> {
+pub(super) fn own_boots(store: &Store, kind: TypeId) -> impl Iterator<Item = BootId> {
     let runs = BTreeSet::from_iter(store.stream(kind, store.me)).into_iter().rev().map(|no| &store[no]);
     runs.filter(|run| run.ancestry != Ancestry::Proxy)
         .flat_map(|run| (0..run.span_count()).rev().map(|index| run.span(index).name.boot))

@@ -10,8 +10,9 @@ use rille_types::{FIRST_VERSION, Policy, Time, TypeDef, VERSIONS_PER_MS};
 use rille_wire::codec::{Put, Take};
 use rille_wire::{Coding, Record, RecordId};
 
+use super::ancestors::MOST_PRINTS;
 use super::written::Timing;
-use super::{DiskId, EarlierBoots, MOST_BOOTS, coding};
+use super::{BootPrint, DiskId, EarlierBoots, MOST_BOOTS, coding};
 
 /// Added to twice the length of an `all` record's key, if the boots that it names follow.
 const HAS_BOOTS: u64 = 512;
@@ -19,6 +20,8 @@ const HAS_BOOTS: u64 = 512;
 const HAS_DISK: u64 = 1024;
 /// Added too for a survivor, if its [`Timing`] follows.
 const HAS_TIMING: u64 = 2048;
+/// Added too for each print of an `all` record.
+const PER_PRINT: u64 = 4096;
 /// Added to the count of those boots, for each kind of [`UnsentPast`].
 const AFTER_LOST: u8 = 0x40;
 const AFTER_UNDATED: u8 = 0x80;
@@ -33,7 +36,7 @@ pub(super) enum UnsentPast {
 }
 
 /// What a stream's record says of those before it.
-pub(super) type Past<'a> = (Option<&'a EarlierBoots>, Option<UnsentPast>, DiskId);
+pub(super) type Past<'a> = (Option<&'a EarlierBoots>, Option<UnsentPast>, DiskId, &'a [BootPrint]);
 
 /// One record, on its way from its plain bytes to the form in which it stands alone.
 #[derive(Clone)]
@@ -49,6 +52,8 @@ pub(super) struct Whole {
     pub earlier: Option<EarlierBoots>,
     pub unsent: Option<UnsentPast>,
     pub disk: DiskId,
+    /// Of the last boots before those that it names.
+    pub prints: Vec<BootPrint>,
     /// The age that a survivor had when the feed's boot began.
     pub age_millis: u64,
     /// Whether a survivor is [doubted](super::doubts).
@@ -85,7 +90,7 @@ impl Coder {
         mut plain: Vec<u8>,
         def: &TypeDef,
         record: &Record,
-        (earlier, unsent, disk): Past,
+        (earlier, unsent, disk, prints): Past,
         is_ahead: bool,
         timing: Option<Timing>,
     ) -> Self {
@@ -103,7 +108,8 @@ impl Coder {
         let length = record.key.len() as u64 * 2
             + u64::from(is_ahead)
             + u64::from(has_disk) * HAS_DISK
-            + u64::from(timing.is_some()) * HAS_TIMING;
+            + u64::from(timing.is_some()) * HAS_TIMING
+            + prints.len() as u64 * PER_PRINT;
         if def.policy == Policy::All
             && (unsent.is_some() || earlier.is_none_or(|earlier| !earlier.is_empty()))
         {
@@ -131,6 +137,7 @@ impl Coder {
         if has_disk {
             plain.extend(disk.0.to_le_bytes());
         }
+        plain.extend(prints.iter().flat_map(|print| print.0));
         plain.extend_from_slice(record.key.as_bytes());
         plain.extend_from_slice(&record.payload);
         if counter > 0 {
@@ -167,7 +174,7 @@ impl Whole {
             let (rest, counter) = input.0.split_last_chunk()?;
             (input.0, version) = (rest, version + u64::from(u16::from_le_bytes(*counter)) % VERSIONS_PER_MS);
         }
-        let (seq, length) = (seq.unwrap_or(version), word & !(HAS_BOOTS | HAS_DISK | HAS_TIMING));
+        let (seq, length) = (seq.unwrap_or(version), word % HAS_BOOTS);
         let (mut earlier, mut unsent) = ((!is_latest).then(EarlierBoots::default), None);
         if word & HAS_BOOTS != 0 {
             let byte = input.byte()?;
@@ -189,6 +196,8 @@ impl Whole {
             0 => DiskId::FIRST,
             _ => DiskId(u16::from_le_bytes([input.byte()?, input.byte()?])),
         };
+        let count = Some(word / PER_PRINT).filter(|count| *count <= MOST_PRINTS as u64)?;
+        let prints = (0..count).map(|_| input.array().map(BootPrint)).collect::<Option<_>>()?;
         let key = str::from_utf8(input.bytes((length / 2).try_into().ok()?)?).ok()?.to_owned();
         let id = RecordId { boot, seq, ..id };
         let record = Record { id, key, version, payload: bytes.slice_ref(input.0), expires };
@@ -197,6 +206,7 @@ impl Whole {
             earlier,
             unsent,
             disk,
+            prints,
             age_millis: age / 2,
             is_doubted: age % 2 == 1,
             is_ahead: length % 2 == 1,

@@ -68,11 +68,6 @@ impl DiskId {
         Some(self.stage().cmp(&other.stage())).filter(|order| order.is_ne()).map(Ordering::is_gt)
     }
 
-    /// Whether it may have left a mark that names `marked`. A gap's mark names no disk, and so reads as the first's.
-    pub fn may_have_left(self, marked: Self) -> bool {
-        marked == self || marked == Self::FIRST && self.0 & FOLLOWS_FAULT == 0
-    }
-
     fn stage(self) -> (u16, bool) {
         (self.0 & FOLLOWS_FAULT, self != Self::FIRST)
     }

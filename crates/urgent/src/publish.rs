@@ -180,8 +180,9 @@ impl Urgent {
     }
 
     /// What an own record, which names `earlier` boots, says of those before it.
-    pub(super) fn past_of<'a>(&self, record: &Record, earlier: Option<&'a EarlierBoots>) -> Past<'a> {
-        (earlier, self.unsent_past(record, earlier), self.boots.disk)
+    pub(super) fn past_of<'a>(&'a self, record: &Record, earlier: Option<&'a EarlierBoots>) -> Past<'a> {
+        let prints = self.board.ancestors.prints(record.id, earlier, self.boot);
+        (earlier, self.unsent_past(record, earlier), self.boots.disk, prints)
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.

@@ -125,7 +125,9 @@ impl Urgent {
         if self.feeds[index].is_latest {
             return self.accept_value(now, store, (index, first), whole, word);
         }
-        let Whole { record, earlier, is_ahead, .. } = &whole;
+        let Whole { record, earlier, prints, is_ahead, .. } = &whole;
+        let born = self.born_at(now, record);
+        self.board.ancestors.learn(now, store, (record.id, born), (prints, earlier.as_ref()));
         store.clock.hear(record.id.kind, "", Stamp { version: record.version, is_ahead: *is_ahead });
         self.feeds[index].waiting.insert(first, (record.id, earlier.clone()));
         self.post_in_order(now, index);

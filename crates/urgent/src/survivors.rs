@@ -109,6 +109,7 @@ impl Urgent {
     /// Takes the date of a teammate's boot from its echo.
     pub fn take_echo(&mut self, from: NodeId, session: &Session) {
         self.undated = None;
+        self.board.ancestors.note_running(from, session.boot, session.opened_at);
         self.hold.names.take_boot(from, session.boot);
         self.dating.learn(session.boot, self.dating.of_session(from, session));
     }

@@ -467,7 +467,8 @@ impl RunCursor {
             None => tombstone,
             Some(_) => {
                 let Some((origin, value)) = owed.next() else {
-                    return promised.map(|(id, content)| (end, Some(deferred.record(id, content))));
+                    // If reads failed until the value was replaced, a gap ends the debt.
+                    return Some((end, promised.map(|(id, content)| deferred.record(id, content))));
                 };
                 let Some(content) = store.fetch(value) else {
                     self.repeating.insert(begin, origin);

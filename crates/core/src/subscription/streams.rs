@@ -8,6 +8,7 @@
 //! - A boot gets its mark only when each boot that it names has been read to its end, or closed by a gap.
 //! - A mark goes only once it is [dead](super::dead_marks).
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rille_store::refined;
@@ -144,14 +145,11 @@ impl StreamCursor {
         })
     }
 
-    /// Where a record stands to the marks of the boots that it does not name. The ids of their disks tell, and so do their ages.
+    /// Where a record stands to the marks of the boots that it does not name. Its [ancestors](rille_urgent::Ancestors) prove that it is
+    /// later, and so do their ages, unless the ids of their disks say otherwise.
     fn order(&self, now: Time, board: &Board, dead: &mut DeadMarks, post: &Post) -> Order {
-        let Record { id, version, expires, .. } = post.record;
-        // On its own disk, an earlier boot that it does not name precedes those that it names. A gap's mark may be one too low.
-        let passed = named(post).chain([id]).filter_map(|it| self.marks.0.get(&it.boot_key()));
-        let first =
-            passed.map(version_of).filter(|it| *it > 0).map(|it| it + 1).fold(refined(version), u64::min);
-        let mut order = Order::Next;
+        let Record { id, expires, .. } = post.record;
+        let (mut order, ancestors) = (Order::Next, LazyCell::new(|| board.ancestors.of(id)));
         for (boot, mark) in self.marks.others(id.boot_key()) {
             let (last, (disk, _)) = (RecordId { boot, seq: mark.seq, ..id }, DiskId::of_mark(mark.version));
             if id.boot == self.own_boot
@@ -163,10 +161,9 @@ impl StreamCursor {
             let held = || Some(board.posts_of(last..=last).next()?.likely_expiry);
             let expiry = self.expiries.get(&last.boot_key()).copied().or_else(held);
             match (disk.follows(post.disk), expiry.map(|other| post.likely_expiry < other)) {
-                (Some(true), Some(true) | None) | (None, Some(true)) => return Order::Late,
                 (Some(false) | None, Some(false)) => {}
-                // Otherwise an image of the disk has been put back.
-                (_, None) if post.disk.may_have_left(disk) && version_of(mark) <= first => {}
+                _ if ancestors.contains(&boot.into()) => {}
+                (Some(true), Some(true) | None) | (None, Some(true)) => return Order::Late,
                 _ => order = Order::Unknown,
             }
         }

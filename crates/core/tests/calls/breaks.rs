@@ -316,13 +316,96 @@ fn read_after_lagging_image(unread: u64) -> Vec<String> {
 #[test]
 fn no_time_sensitive_record_passes_for_the_next_after_a_lagging_image_that_was_put_back_unnoticed() {
     assert_eq!(read_after_lagging_image(3), ["gap", "old Unknown"]);
-    let lines = read_after_lagging_image(700);
-    assert!(matches!(&lines[..], [gap, old] if gap == "gap" && old.starts_with("old")), "{lines:?}");
 }
 
 #[test]
-#[should_panic(expected = "it has no mark")]
 fn a_lost_record_is_late_after_a_lagging_image_whose_own_records_have_expired() {
-    let lines = read_after_lagging_image(700);
-    assert!(["old Late", "old Unknown"].contains(&&*lines[1]), "it has no mark");
+    assert_eq!(read_after_lagging_image(700), ["gap", "old Unknown"]);
+}
+
+/// Node 0 restarts and writes a record that expires, so many times.
+fn write_in_boots(team: &mut Script, kind: TypeId, boots: usize) {
+    for _ in 0..boots {
+        team.restart(0);
+        team.write(0, kind, "", b"missed");
+        team.run(21);
+    }
+}
+
+#[test]
+fn a_token_that_has_been_away_gets_no_mark_unless_its_node_cannot_know() {
+    // The boots that node 1 sees, those that it then misses, and from which node it gets the last record.
+    let cases = [
+        (8, 0, 2, "last"),
+        (0, 4, 2, "last"),
+        (8, 4, 2, "last"),
+        (0, 6, 0, "last"),
+        (0, 6, 2, "last Unknown"),
+    ];
+    for (seen, missed, carrier, expected) in cases {
+        let (mut team, mut token) = (Script::new(3, None), Token::default());
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(20));
+        team.run(3);
+        team.write(0, kind, "", b"read");
+        team.run(1);
+        assert_eq!(read(&mut team, kind, &mut token, false), ["read"]);
+        write_in_boots(&mut team, kind, seen);
+        team.group(&[0, 2]);
+        write_in_boots(&mut team, kind, missed);
+        team.write(0, kind, "", b"last");
+        team.run(1);
+        team.restart(1);
+        team.group(&[1, carrier]);
+        team.run(5);
+        assert_eq!(
+            read(&mut team, kind, &mut token, false),
+            ["gap", expected],
+            "{seen}, {missed}, {carrier}"
+        );
+    }
+}
+
+#[test]
+fn a_records_age_ends_the_doubt_for_good_on_a_node_that_has_missed_many_boots_and_their_origin() {
+    let (mut team, mut token) = (Script::new(3, None), Token::default());
+    let kind = team.add_urgent_type(Policy::All, Duration::from_secs(20));
+    team.run(3);
+    team.write(0, kind, "", b"read");
+    team.run(1);
+    read(&mut team, kind, &mut token, false);
+    team.group(&[0, 2]);
+    write_in_boots(&mut team, kind, 6);
+    team.write(0, kind, "", b"last");
+    team.run(1);
+    team.group(&[1, 2]);
+    team.run(7);
+    team.restart(1);
+    team.run(3);
+    assert_eq!(read(&mut team, kind, &mut token, false), ["gap", "last"]);
+}
+
+#[test]
+fn after_two_restores_only_what_preceded_a_restart_before_any_meeting_is_of_unknown_order() {
+    for (restarts, expected) in [(false, "third AfterBreak"), (true, "third Unknown")] {
+        let mut team = Script::new(2, None);
+        team.write(0, ALL, "", b"first");
+        team.run(3);
+        let backup = team.disks[0].snapshot();
+        for payload in ["second", "third"] {
+            team.group(&[]);
+            team.replace_disk(0, backup.copy_files());
+            team.write(0, ALL, "", payload.as_bytes());
+            if restarts {
+                team.restart(0);
+            }
+            team.group(&[0, 1]);
+            team.run(8);
+        }
+        team.write(0, ALL, "", b"last");
+        team.run(3);
+        for node in 0..2 {
+            let lines = read_on(&mut team, node, ALL, &mut Token::default(), false);
+            assert_eq!(lines, ["first", "second AfterBreak", expected, "last"], "on node {node}");
+        }
+    }
 }

@@ -38,6 +38,7 @@ mod open_values;
 mod overload;
 mod piles;
 mod prompts;
+mod random_breaks;
 mod reading;
 mod recipients;
 mod refill;

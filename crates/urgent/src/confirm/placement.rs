@@ -129,7 +129,7 @@ impl Urgent {
         let plain = Coder::of_survivor(
             &self.schema[kind],
             &whole.record,
-            (None, None, DiskId::FIRST),
+            (None, None, DiskId::FIRST, &[]),
             (Duration::ZERO, Some(timing)),
             whole.is_doubted,
         )
