@@ -104,11 +104,11 @@ The price is 13 bytes in each time-sensitive `all` record from a disk's fifth wr
 Without any fault, records from before a subscription are "unknown" on a node that has missed five writing boots in a row, unless it has met their boot or has had a later record of it. So they are for a token that is over 320 boots behind.
 That node's disk and the token are the same as after an image.
 
-`calls/random_breaks.rs` draws wipes, restores, images, clocks and moves. In 1,200 histories no late record lacked its mark. RESULT
+`calls/random_breaks.rs` draws wipes, restores, images, clocks and moves. In 1,200 histories no late record lacked its mark. The rules that these two sections replace had 9 without one.
 
 ## What is left
 
-Seven of those histories had a needless `is_late` alone. Each had an unannounced image of the first disk after a noticed fault:
+Seven of those histories had a needless `is_late` alone, against 13 before. Each had an unannounced image of the first disk after a noticed fault:
 
 | one history | the other |
 | --- | --- |
