@@ -34,6 +34,8 @@ pub struct Board {
     swept: u64,
     slots: BTreeMap<(TypeId, String, NodeId), KeySlot>,
     sweeper: Sweeper<(TypeId, String, NodeId)>,
+    /// The values that have lost to an earlier one of their own origin, which a lost disk has written.
+    overtaken: BTreeMap<(TypeId, String, NodeId), Post>,
     /// The keys of which a value may be later than one that beats it.
     misordered: BTreeSet<(TypeId, String)>,
     /// The memory that the posts of each type and origin take, but for the superseded ones.
@@ -46,6 +48,7 @@ pub struct Board {
     pub(super) downtime: Duration,
 }
 
+#[derive(Clone)]
 pub struct Post {
     pub record: Record,
     pub superseded: bool,
@@ -255,6 +258,9 @@ impl Board {
         if policy != Policy::Latest {
             self.streams.insert(now, self.next, &mut post);
         }
+        if policy == Policy::Latest {
+            self.note_overtaken(&post);
+        }
         if policy != Policy::All
             && !self.take_slot(now, &post.record, policy, expiry)
             && policy == Policy::Latest
@@ -337,6 +343,7 @@ impl Board {
             }
         }
         self.streams.sweep();
+        self.overtaken.retain(|_, post| post.lives(now));
         self.missing.retain(|_, until| now + self.downtime < *until);
         let mut changed = Vec::new();
         self.sweeper.retain(&mut self.slots, |(kind, key, origin), slot| {

@@ -101,7 +101,11 @@ impl Written {
             > other.exact(store).unwrap_or(other.earliest) + micros(TOLERANCE)
     }
 
-    /// Whether that can be so for any wall clock, though its version has the earlier time.
+    pub(super) fn surely_follows(self, other: Self) -> bool {
+        self.earliest > other.latest.saturating_add(micros(TOLERANCE))
+    }
+
+    /// Whether [`may_follow`](Self::may_follow) can be true for any wall clock, though its version has the earlier time.
     pub(super) fn could_follow(self, other: Self) -> bool {
         self.latest > other.earliest
     }

@@ -277,29 +277,35 @@ fn a_clock_that_is_set_before_that_meeting_dates_the_held_write() {
     assert_eq!(team.get(1, kind, "other").unwrap(), b"later");
 }
 
-/// The winner and the conflict, after nodes 0 and 1 have lost their disks at once, and the first has written with a slow clock.
-fn after_two_faults_at_once(is_urgent: bool) -> (String, Option<String>) {
-    let (mut team, kinds) = met(3);
-    let kind = kinds[usize::from(is_urgent)];
-    put(&mut team, 0, kind, "lost");
-    pass(&mut team, 5);
-    team.group(&[0, 1]);
-    team.wall_ms -= HOUR_MS;
-    (0..2).for_each(|node| team.replace_disk(node, SimDisk::new(7 + node as u64)));
-    put(&mut team, 0, kind, "new");
-    pass(&mut team, 10);
-    meet(&mut team);
-    outcome(&mut team, 0, kind)
-}
-
 #[test]
-fn a_write_with_a_slow_clock_beats_the_lost_past_after_two_faults_at_once() {
-    assert_eq!(after_two_faults_at_once(false), ("new".into(), None));
-}
-
-#[test]
-#[should_panic(expected = "it has lost in silence")]
-fn a_time_sensitive_write_with_a_slow_clock_wins_or_is_reported_after_two_faults_at_once() {
-    let (winner, conflict) = after_two_faults_at_once(true);
-    assert!(winner == "new" || conflict.as_deref() == Some("new"), "it has lost in silence");
+fn after_two_faults_at_once_a_write_with_a_slow_clock_wins_or_is_reported() {
+    for case in 0..8 {
+        let [is_urgent, is_backup, restarts] = [1, 2, 4].map(|bit| case & bit > 0);
+        let (mut team, kinds) = met(3);
+        let (kind, backups) = (kinds[usize::from(is_urgent)], [0, 1].map(|node| team.disks[node].snapshot()));
+        put(&mut team, 0, kind, "lost");
+        pass(&mut team, 5);
+        team.group(&[0, 1]);
+        team.wall_ms -= HOUR_MS;
+        for (node, backup) in backups.into_iter().enumerate() {
+            team.replace_disk(
+                node,
+                if is_backup { backup.copy_files() } else { SimDisk::new(7 + node as u64) },
+            );
+        }
+        put(&mut team, 0, kind, "new");
+        pass(&mut team, 10);
+        if restarts {
+            team.restart(0);
+        }
+        meet(&mut team);
+        let expected = if is_urgent { ("lost".into(), Some("new".into())) } else { ("new".into(), None) };
+        assert_eq!(
+            [0, 1].map(|node| outcome(&mut team, node, kind)),
+            [expected.clone(), expected],
+            "case {case}"
+        );
+        put(&mut team, 0, kind, "again");
+        assert_outcome(&mut team, kind, "again", None);
+    }
 }
