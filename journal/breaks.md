@@ -103,6 +103,7 @@ The price is 13 bytes in each time-sensitive `all` record from a disk's fifth wr
 
 Without any fault, records from before a subscription are "unknown" on a node that has missed five writing boots in a row, unless it has met their boot or has had a later record of it. So they are for a token that is over 320 boots behind.
 That node's disk and the token are the same as after an image.
+A model that tested this found the same after an upgrade, since 0.7.0 saved no chain. Its marks look like today's, so they cannot keep the rule of versions.
 
 `calls/random_breaks.rs` draws wipes, restores, images, clocks and moves. In 1,200 histories no late record lacked its mark. The rules that these two sections replace had 9 without one.
 
