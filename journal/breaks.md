@@ -68,7 +68,7 @@ Each rule that guessed the order had left a narrower case. Ranks were sure for o
 A bulk record of another branch goes without `is_late` only if its boot, or an ancestor, was running when the passed boot was known. The reader sees that for itself if it meets the origin.
 Otherwise the origin says so, in a *succession* that names both boots. It also names a boot that only a token has, when it hears the query. That replaced five guesses in `breaks.rs`.
 
-A succession is a new table tag, and a second form of the rank's item. A rank could not be mended, since it is one number for any set of disks. Teams without a lost branch send none. It has had no independent reader yet.
+A succession is a new table tag, and a second form of the rank's item. A rank could not be mended, since it is one number for any set of disks. Teams without a lost branch send none.
 
 A time-sensitive record no longer passes for the later one by its disk's id alone, since an image of the first disk can come after the second. It needs an age.
 The first build demanded that of every id, and 3 of 100 `restarts` seeds had marks without a fault. A gap's mark names no disk, and a new log that writes before it meets anybody has an id. There versions stand in, as on one disk.
@@ -99,13 +99,16 @@ For marks of the same disk id, versions stood in for proof. An old image with it
 None but the last was built. A node also saves that a boot follows all that it knew before it met that boot, or before a record's birth. That closes a hole in the chain for good.
 The versions are out of the rule. What has no proof, by the chain or by age, is "unknown". The lineage's own list could not be mended to do this: it has nine bytes a boot, and each entry makes a gap.
 
-The price is 13 bytes in each time-sensitive `all` record from a disk's fifth writing boot on, which a delta leaves out, and a table entry for each boot on each node. A false proof takes equal prints, once in 50,000 at most.
+The price is 13 bytes in each time-sensitive `all` record from a disk's fifth writing boot on, which a delta leaves out, and a table entry for each boot on each node. Kestrel's three short shifts had no late record before or after, and their pictures moved by under 0.001. A false proof takes equal prints, once in 50,000 at most.
 
 Without any fault, records from before a subscription are "unknown" on a node that has missed five writing boots in a row, unless it has met their boot or has had a later record of it. So they are for a token that is over 320 boots behind.
 That node's disk and the token are the same as after an image.
 A model that tested this found the same after an upgrade, since 0.7.0 saved no chain. Its marks look like today's, so they cannot keep the rule of versions.
 
 `calls/random_breaks.rs` draws wipes, restores, images, clocks and moves. In 1,200 histories no late record lacked its mark. The rules that these two sections replace had 9 without one.
+
+A model that had written none of these two sections read their items and keys, and found them warranted. It holds both pairs of histories for sound.
+It played 24 random histories on real nodes, with images, lagging clocks, upgrades and moving tokens. No late record lacked its mark.
 
 ## What is left
 

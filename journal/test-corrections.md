@@ -894,7 +894,7 @@ The claims' oracle, the simulator's checker and the record check excused a task 
 The search of endings had stopped judging saved requests and `held()` after any close. It now goes on, and takes `Closed` for a saved completion, since a closed name cannot show more. Another model has read these.
 ## Marks only on proof
 
-**This needs a second reader.** The checker demands `is_late` after any number of faults, which is stricter. It now accepts both flags, "order unknown", after one noticed fault and after a false alarm, which is laxer.
+A model that had written none of this accepted it. The checker demands `is_late` after any number of faults, which is stricter. It now accepts both flags, "order unknown", after one noticed fault and after a false alarm, which is laxer.
 [No node can rule out](breaks.md#no-mark-only-on-proof) a further fault that the origin has missed. It still objects to a needless `is_late` alone, and to any mark in a team without faults.
 `a_node_that_never_meets_the_new_disk_has_its_word_for_the_order` demands that the doubt ends.
 The replay in `a_new_disks_first_record_follows_a_break_…` now demands "unknown" in the four cases of 16 in which the new disk restarts before it hears of the lost boot. It demanded a plain break.
