@@ -129,8 +129,7 @@ The same model ruled on `serve-misjudges-pipes --closed`.
 
 They can be the same script, so even a trace of all calls cannot tell them apart. To wait in both breaks programs that start a job, since 0.7.0 "replies when that exits". **The histories stand.**
 
-**The honest answer is not built,** so the row stays. The caller gets an empty reply as a success. The warning comes later, on the other robot.
-`serve` knows when it replies that some process can still print. A reply that says so, as `may_have_run` does for a command, would be true in both.
+`serve` knows when it replies that some process can still print. So the reply says that it [may be cut](bugs/commands/serve-cuts-reply-in-silence.md), which is true in both.
 
 ## A bridge without its notes
 

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use rille_client::Error;
+use rille_client::{CheckedReply, Error};
 use rille_types::DurationText;
 use serde_json::{Value, json};
 
@@ -33,24 +33,30 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
         let timeout = args.timeout.map(|limit| limit.0);
-        let (answer, status) = match client.call(&args.kind, &args.to, args.payload.read()?, timeout).await {
-            Err(unknown @ Error::OutcomeUnknown(_)) => (Answer::Unknown(unknown), PENDING),
-            reply => (Answer::Reply(reply?.into()), 0),
-        };
+        let (answer, status) =
+            match client.call_checked(&args.kind, &args.to, args.payload.read()?, timeout).await {
+                Err(unknown @ Error::OutcomeUnknown(_)) => (Answer::Unknown(unknown), PENDING),
+                reply => (Answer::Reply(reply?), 0),
+            };
         args.output.answer(&answer);
+        if let Answer::Reply(CheckedReply { may_be_cut: true, .. }) = answer {
+            rille_program::note(
+                "note: the reply may be cut, since a job of the robot's program can still print",
+            );
+        }
         Ok(status.into())
     })
 }
 
 enum Answer {
-    Reply(Vec<u8>),
+    Reply(CheckedReply),
     Unknown(Error),
 }
 
 impl Printable for Answer {
     fn text(&self) -> String {
         match self {
-            Self::Reply(payload) => records::as_text(payload).map_or_else(
+            Self::Reply(CheckedReply { payload, .. }) => records::as_text(payload).map_or_else(
                 || records::preview(payload),
                 |reply| reply.trim_end_matches(['\r', '\n']).to_owned(),
             ),
@@ -61,8 +67,8 @@ impl Printable for Answer {
 
     fn json(&self) -> Value {
         match self {
-            Self::Reply(payload) => {
-                let mut object = json!({"state": "replied"});
+            Self::Reply(CheckedReply { payload, may_be_cut }) => {
+                let mut object = json!({"state": "replied", "may_be_cut": may_be_cut});
                 records::add_payload(&mut object, payload);
                 object
             }

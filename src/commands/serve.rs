@@ -80,7 +80,10 @@ async fn reply(request: Arc<Request>, program: Option<Child>, running: oneshot::
         }
         .await;
         printed.discard_rest();
-        anyhow::Ok(request.reply(output?).await?)
+        anyhow::Ok(match output? {
+            (output, false) => request.reply(output).await?,
+            (output, true) => request.reply_maybe_cut(output).await?,
+        })
     };
     if let Err(cause) = replied.await {
         rille_program::note(text::safe(format_args!("{} gets no reply: {cause:#}", request.caller)));

@@ -305,8 +305,8 @@ public:
     List<rille_tasks> claims(Timeout timeout = {}) const { return take<List<rille_tasks>>(rille_claims, timeout.ms); }
     Watch watch_claims(Timeout timeout = {}) const { return Watch(take<Watch::Handle>(rille_watch_claims, timeout.ms)); }
 
-    std::string call(Text kind, Text to, std::string_view payload, Timeout timeout = {}) const {
-        const auto reply = take<Owned<rille_bytes>>(rille_call, kind.c_str, to.c_str, payload.data(), payload.size(), timeout.ms);
+    std::string call(Text kind, Text to, std::string_view payload, Timeout timeout = {}, bool *may_be_cut = nullptr) const {
+        const auto reply = take<Owned<rille_bytes>>(rille_call_checked, kind.c_str, to.c_str, payload.data(), payload.size(), timeout.ms, may_be_cut);
         return {static_cast<const char *>(reply->data), reply->size};
     }
     Requests serve(Text kind, Timeout timeout = {}) const {

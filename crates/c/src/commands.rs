@@ -1,6 +1,7 @@
 //! Commands and their replies.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::mem::MaybeUninit;
 use std::time::Instant;
 
 use crate::arguments::{required, text, time_limit};
@@ -69,12 +70,31 @@ pub unsafe extern "C" fn rille_call(
     timeout_ms: i32,
     reply: *mut *const Bytes,
 ) -> Code {
+    unsafe { rille_call_checked(client, kind, to, payload, size, timeout_ms, None, reply) }
+}
+
+/// Like `rille_call`, and sets `may_be_cut` if the server could not tell whether more of the reply was to come. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_call_checked(
+    client: Option<&Client>,
+    kind: *const c_char,
+    to: *const c_char,
+    payload: *const c_void,
+    size: usize,
+    timeout_ms: i32,
+    may_be_cut: Option<&mut MaybeUninit<bool>>,
+    reply: *mut *const Bytes,
+) -> Code {
     unsafe {
         offer(reply, |storage| {
             let (client, to) = (required("client", client)?, text("to", to)?);
             let command = copy(&[NewRecord { kind, key: c"".as_ptr(), payload, size }])?.remove(0);
-            let call = client.inner.call(&command.kind, to, command.payload, time_limit(timeout_ms));
-            Ok(Bytes::new(client.call(-1, call)?.into(), storage))
+            let call = client.inner.call_checked(&command.kind, to, command.payload, time_limit(timeout_ms));
+            let answer = client.call(-1, call)?;
+            if let Some(flag) = may_be_cut {
+                flag.write(answer.may_be_cut);
+            }
+            Ok(Bytes::new(answer.payload.into(), storage))
         })
     }
 }

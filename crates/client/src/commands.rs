@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rille_types::MAY_BE_CUT;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::{Code, Response, Status};
@@ -36,6 +37,15 @@ impl Error {
     }
 }
 
+/// What [`Client::call_checked`] returns.
+#[derive(Debug)]
+pub struct CheckedReply {
+    /// The reply.
+    pub payload: Bytes,
+    /// The server could not tell whether more was to come, as when a program of `rille serve` has left a job that can still print.
+    pub may_be_cut: bool,
+}
+
 impl Client {
     /// Sends a command to the node `to`, as a record of a time-sensitive `all` type, and returns the reply.
     ///
@@ -49,6 +59,17 @@ impl Client {
         payload: impl Into<Bytes>,
         timeout: impl Into<Option<Duration>>,
     ) -> Result<Bytes> {
+        Ok(self.call_checked(kind, to, payload, timeout).await?.payload)
+    }
+
+    /// Like [`call`](Self::call), and also tells whether the reply may be cut.
+    pub async fn call_checked(
+        &self,
+        kind: &str,
+        to: &str,
+        payload: impl Into<Bytes>,
+        timeout: impl Into<Option<Duration>>,
+    ) -> Result<CheckedReply> {
         let (timeout, called) = (timeout.into(), clock::now());
         let saving = timeout.unwrap_or(self.connection.patience.saturating_add(SAVING));
         let command = &NewCommand {
@@ -71,7 +92,9 @@ impl Client {
             Ok(reply) if reply.was_not_run => Err(Error::OutcomeUnknown(format!(
                 "{NOT_RUN}: {to} has not replied in time, and has not taken it"
             ))),
-            Ok(reply) => reply.payload.ok_or_else(silence),
+            Ok(CommandReply { payload, may_be_cut, .. }) => {
+                Ok(CheckedReply { payload: payload.ok_or_else(silence)?, may_be_cut })
+            }
             // A refusal would pass for a command that was never sent.
             Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
         }
@@ -280,5 +303,10 @@ impl Request {
     /// Saves the reply, which then goes to the caller like any time-sensitive record.
     pub async fn reply(&self, payload: impl Into<Bytes>) -> Result<Receipt> {
         self.client.write(&self.kind, &self.reply_key, payload).await
+    }
+
+    /// The same for a reply that [may be cut](CheckedReply::may_be_cut).
+    pub async fn reply_maybe_cut(&self, payload: impl Into<Bytes>) -> Result<Receipt> {
+        self.client.write(&self.kind, &format!("{}{MAY_BE_CUT}", self.reply_key), payload).await
     }
 }

@@ -54,7 +54,7 @@ pub mod proto {
 
 pub use claims::{Choice, ClaimWatch, Closing, Ending, Outcome, RevokeOutcome, Terms};
 pub use client::Client;
-pub use commands::{Request, Requests};
+pub use commands::{CheckedReply, Request, Requests};
 pub use error::{Error, Result};
 pub use files::{PEEK_OFFSET, PIECE_BYTES, Sending, check_file_name};
 pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use inbox::{CURSOR, Command, Inbox, Next};
 use rille_core::{Event, Node, RecordId, Refusal};
-use rille_types::{NodeId, Policy, Team, TypeId};
+use rille_types::{MAY_BE_CUT, NodeId, Policy, Team, TypeId};
 pub use window::Appetite;
 
 /// The events that one call looks at. So many take well under a millisecond of the node's thread.
@@ -71,8 +71,9 @@ pub fn reply_key(team: &Team, command: RecordId) -> String {
     format!("reply/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
-/// The payload of an event, if it is the addressee's reply with this [key](reply_key).
-pub fn reply_in(event: Event, addressee: NodeId, key: &str) -> Option<bytes::Bytes> {
-    let reply = event.record.filter(|record| record.id.origin == addressee && record.key == key)?;
-    Some(reply.payload)
+/// The payload of an event, if it is the addressee's reply with this [key](reply_key), and whether it may be cut.
+pub fn reply_in(event: Event, addressee: NodeId, key: &str) -> Option<(bytes::Bytes, bool)> {
+    let reply = event.record.filter(|record| record.id.origin == addressee)?;
+    let rest = reply.key.strip_prefix(key).filter(|rest| ["", MAY_BE_CUT].contains(rest))?;
+    Some((reply.payload, rest == MAY_BE_CUT))
 }

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, NodeSet, Roles, TypeId};
 
+/// How the key of a command's reply ends if its server could not tell whether more was to come.
+pub const MAY_BE_CUT: &str = "/cut";
 /// The largest payload of a record.
 pub const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The longest key of a record, and the longest name of a task or a cursor.

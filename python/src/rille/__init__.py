@@ -11,7 +11,7 @@ record over, and never repeat a write that may have been saved.
 
 from ._blocking import ClaimWatch, Client, Requests, Scan, Subscription, Want
 from ._client import AsyncClient
-from ._commands import AsyncRequests, Request
+from ._commands import AsyncRequests, Reply, Request
 from ._errors import (
     CatchingUp,
     DiskFull,
@@ -84,6 +84,7 @@ __all__ = [
     "Record",
     "RecordId",
     "Refused",
+    "Reply",
     "Request",
     "Requests",
     "Retired",

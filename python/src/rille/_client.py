@@ -10,7 +10,7 @@ from weakref import WeakSet
 from . import _commands, _files
 from . import rille_pb2 as proto
 from ._asyncio_transport import AsyncioTransport
-from ._commands import AsyncRequests
+from ._commands import AsyncRequests, Reply
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
 from ._progress import Floors, refined, token_from_bytes
@@ -195,7 +195,7 @@ class AsyncClient:
         request = partial(proto.DeleteCursorRequest, cursor=cursor)
         await repeated(partial(self._connection.call_in_order, "DeleteCursor", request, proto.Empty), None)
 
-    async def call(self, kind: str, to: str, payload: Payload, *, timeout: float | None = None) -> bytes:
+    async def call(self, kind: str, to: str, payload: Payload, *, timeout: float | None = None) -> Reply:
         """Sends a command to the node `to`, as a record of a time-sensitive `all` type. Returns the reply.
 
         It is handed over at most once, and never after `timeout` or the type's expiry. Without a timeout,

@@ -47,6 +47,13 @@ class Request(Generic[Saved]):
     """Both nodes have restarted since the call. If both were restored unannounced, it may have run before."""
 
 
+class Reply(bytes):
+    """The reply to a command."""
+
+    may_be_cut = False
+    """The server could not tell whether more was to come, as when `rille serve`'s program has left a job."""
+
+
 class Line:
     """A client's commands that its node has yet to save, in the order of their calls."""
 
@@ -83,7 +90,7 @@ class Line:
 
 async def call(
     connection: Connection, line: Line, kind: str, to: str, payload: Payload, timeout: float | None
-) -> bytes:
+) -> Reply:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
@@ -101,7 +108,9 @@ async def call(
     except TimeoutError:
         raise silence from None
     if reply.HasField("payload"):
-        return reply.payload
+        answer = Reply(reply.payload)
+        answer.may_be_cut = reply.may_be_cut
+        return answer
     if reply.was_not_run:
         raise NotRun(f"the command has not run: {to} has not replied in time, and has not taken it")
     raise silence

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rille_client::clock;
 use rille_types::MAX_RECORD_BYTES;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, ChildStdout, Command};
@@ -60,8 +61,8 @@ impl Printed {
     }
 
     /// All of the output. Filters such as `tee` may pass some on after the exit, and are waited for until `deadline`.
-    /// Jobs that the program has left in the background are not.
-    pub async fn whole(&mut self, deadline: Duration) -> Result<Vec<u8>> {
+    /// Jobs that the program has left in the background are not. Also returns whether one of those can still print.
+    pub async fn whole(&mut self, deadline: Duration) -> Result<(Vec<u8>, bool)> {
         let (exited, mut pause) = (Instant::now(), FIRST_PAUSE);
         let inode = File::from(self.pipe.as_fd().try_clone_to_owned()?).metadata()?.ino();
         // A reply that is any longer is refused.
@@ -71,7 +72,7 @@ impl Printed {
             let Some(filter) = spawn_blocking(move || possible_filter(inode, is_early)).await? else {
                 limited.set_limit(rustix::io::ioctl_fionread(limited.get_ref())?);
                 limited.read_to_end(&mut self.bytes).await?;
-                break;
+                return Ok((std::mem::take(&mut self.bytes), !self.has_ended()?));
             };
             let left = deadline.saturating_sub(clock::now());
             if left.is_zero() {
@@ -79,7 +80,14 @@ impl Printed {
             }
             pause = left.min(START_TIME).min(pause * 2);
         }
-        Ok(std::mem::take(&mut self.bytes))
+        Ok((std::mem::take(&mut self.bytes), false))
+    }
+
+    /// Whether the pipe is empty, and nobody has it open for writing.
+    fn has_ended(&self) -> Result<bool> {
+        let mut pipe = [PollFd::new(&self.pipe, PollFlags::IN)];
+        poll(&mut pipe, Some(&Timespec::default()))?;
+        Ok(pipe[0].revents() == PollFlags::HUP)
     }
 
     /// Drops all further output, since a job would die of its next line if nobody read it. Says so if there is any.

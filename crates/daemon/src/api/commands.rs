@@ -247,9 +247,10 @@ impl Wait {
         let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
         let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
         let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
-        let payload = timeout(left, reply).await.ok().transpose()?;
+        let (payload, may_be_cut) = timeout(left, reply).await.ok().transpose()?.unzip();
         let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
-        Ok(proto::CommandReply { was_not_run: payload.is_none() && is_unreleased.unwrap_or(false), payload })
+        let was_not_run = payload.is_none() && is_unreleased.unwrap_or(false);
+        Ok(proto::CommandReply { payload, was_not_run, may_be_cut: may_be_cut.unwrap_or(false) })
     }
 }
 
