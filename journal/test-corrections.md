@@ -909,3 +909,6 @@ Each has a test in `crates/check/tests` that fails on the old rule. The three se
 | `hops-150008` | Damage hit a record that had been logged, before its turn. | The simulator shows the disk before each damage. Only what it had then is excused, and only in that boot. Records that were due by then are now judged too. |
 | `roles-150036` | A wait for a record counted from when its node was still a relay. | It counts from when that has heard of its promotion. An observer's counts as before. |
 | "left out of the list" | Any revocation excused it, and so did a closing that had been refused. | Only a revocation that may take that grant does. |
+## Exporting a running node
+
+`test_mistakes_are_named` demanded that `rille export` refuses a running node. It now [reads one](backup.md), so the test demands its empty export. `tests/check.rs` still demands the refusal where no node answers.

@@ -83,6 +83,7 @@ commands! {
     Tether => tether,
 
     // Everything else.
+    Backup => backup,
     Check => check,
     Export => export,
     Completions => completions,

@@ -98,7 +98,7 @@ def test_damage_costs_only_the_records_that_it_hits(alone: Node) -> None:
 
 
 def test_mistakes_are_named(alone: Node) -> None:
-    assert "in use by another process" in export(alone).stderr
+    assert lines(alone) == []
     alone.kill()
     assert lines(alone) == []
     assert 'unknown type "poses"' in export(alone, "--type", "poses").stderr

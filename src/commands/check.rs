@@ -3,17 +3,18 @@
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use anyhow::ensure;
-use rille_log::{Damage, FsDisk, Report};
+use rille_log::{Damage, Report};
 use rille_program::terminal::{safe, safe_json};
 use rille_types::NodeDir;
+
+use super::stored;
 
 /// The exit code that tells a damaged directory from a check that could not run.
 pub const DAMAGED: u8 = 3;
 
-/// Verify every checksum in a stopped node's directory, without changing it
+/// Verify every checksum in a node's directory, without changing it
 ///
 /// Exits with 0 if it is intact, 3 if it is damaged, and 1 if it could not be checked.
 #[derive(clap::Args)]
@@ -25,13 +26,27 @@ pub struct Args {
     json: bool,
 }
 
+/// What is wrong with a directory.
+pub struct Findings {
+    report: Report,
+    files: Vec<(String, Option<String>)>,
+}
+
+impl Findings {
+    pub fn of(dir: &NodeDir) -> anyhow::Result<Self> {
+        let report = rille_log::check(stored::log(dir)?)?;
+        ensure!(report.segments > 0 || !report.is_clean(), "{} holds no log", dir.log().display());
+        Ok(Self { report, files: rille_daemon::damaged_files(dir)? })
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.report.is_clean() && self.files.is_empty()
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let log = NodeDir::new(&args.dir).log();
-    ensure!(log.is_dir(), "{} is not a node's directory: there is no {}", args.dir.display(), log.display());
-    let report = rille_log::check(Arc::new(FsDisk::open_read_only(&log)?))?;
-    ensure!(report.segments > 0 || !report.is_clean(), "{} holds no log", log.display());
-    let files = rille_daemon::damaged_files(&NodeDir::new(&args.dir))?;
-    let is_intact = report.is_clean() && files.is_empty();
+    let findings = Findings::of(&NodeDir::new(&args.dir))?;
+    let (is_intact, Findings { report, files }) = (findings.is_intact(), findings);
 
     let mut out = std::io::stdout().lock();
     rille_program::note_unprinted(if args.json {

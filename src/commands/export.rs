@@ -11,7 +11,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rille_core::{Archive, Archived};
 use rille_daemon::Identity;
-use rille_log::FsDisk;
 use rille_program::terminal::safe_json;
 use rille_types::{Deployment, NodeDir, NodeId, Team, TypeId, Urgency};
 use serde_json::{Value, json};
@@ -19,8 +18,9 @@ use serde_json::{Value, json};
 use self::mcap_file::McapFile;
 use super::check::DAMAGED;
 use super::client::records::{add_deletion, add_payload};
+use super::stored;
 
-/// Write the records in a stopped node's directory as MCAP or JSON Lines
+/// Write the records in a node's directory as MCAP or JSON Lines
 ///
 /// No record is changed. Exits with 3 if damage has cost records; all the others are still written.
 #[derive(clap::Args)]
@@ -53,8 +53,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.output {
         output::prepare(path, &dir).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let (team, disk) = (Arc::new(team), FsDisk::open_read_only(dir.log())?);
-    let mut archive = Archive::open(team.clone(), me, Arc::new(disk), &kinds(&team, &args.kinds)?)
+    let (team, disk) = (Arc::new(team), stored::log(&dir)?);
+    let mut archive = Archive::open(team.clone(), me, disk, &kinds(&team, &args.kinds)?)
         .with_context(|| format!("cannot open {}", dir.log().display()))?;
 
     let extension = args.output.as_deref().and_then(Path::extension).unwrap_or_default();

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub mod backup;
 pub mod call;
 pub mod check;
 pub mod claim;
@@ -30,6 +31,7 @@ pub mod send;
 pub mod serve;
 pub mod sim;
 pub mod status;
+mod stored;
 pub mod sub;
 pub mod team;
 pub mod tether;

@@ -6,6 +6,7 @@
 
 mod above;
 mod api;
+mod backup;
 mod boot;
 mod clock;
 mod commits;
@@ -37,6 +38,7 @@ use anyhow::Context;
 use rille_types::NodeDir;
 use tokio::task::JoinSet;
 
+pub use backup::Backup;
 pub use clock::Skew;
 pub use directory::{
     Identity, create_dir, create_node, furnish_newcomer, furnish_node, is_running, mark_restored,

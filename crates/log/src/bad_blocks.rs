@@ -31,6 +31,11 @@ pub enum OnError<'a> {
     Skip,
 }
 
+/// Fills `buffer`, with zeros for the blocks that cannot be read at the first try.
+pub fn read_past_bad_blocks(file: &dyn DiskFile, position: u64, buffer: &mut [u8]) -> io::Result<()> {
+    BadBlocks::default().read(file, position, buffer, OnError::Skip)
+}
+
 struct Failing {
     block: Range<u64>,
     tries: u32,

@@ -44,9 +44,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use bad_blocks::RETRY_PAUSE;
+pub use bad_blocks::{RETRY_PAUSE, read_past_bad_blocks};
 pub use check::{Damage, Loss, Report, check};
-pub use disk::{Archive, Disk, DiskFile, FileTimes, FsDisk, HarmlessChange, SimDisk};
+pub use disk::{Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk};
 use format::{Entry, SegmentNo};
 pub use lease::Lease;
 use rangemap::RangeSet;

@@ -16,6 +16,7 @@ mod askers;
 mod calls;
 mod catalog;
 mod check;
+mod copy;
 mod early;
 mod listing;
 mod names;
@@ -43,6 +44,7 @@ use tokio_util::task::TaskTracker;
 use tonic::{Result, Status};
 
 pub use self::check::damaged_files;
+pub(crate) use self::shelf::{LEFT_FREE, Shelf};
 use crate::shared::Shared;
 
 /// The calls that may wait for the thread. Further ones wait to be queued.

@@ -24,7 +24,7 @@ use crate::directory::{create_dir, replace_file};
 pub const LEFT_FREE: u64 = 48 << 20;
 /// The most bytes that are written before an fsync, so that no single one takes long.
 pub const UNSYNCED_BYTES: u64 = 8 << 20;
-const STATE: &str = "state";
+pub const STATE: &str = "state";
 
 #[derive(Serialize, Deserialize)]
 pub enum Saved {
@@ -137,11 +137,11 @@ impl Shelf {
         remove(self.state_path(id)).and_then(|_| remove(self.path(id))).map(drop)
     }
 
-    fn path(&self, id: FileId) -> PathBuf {
+    pub(super) fn path(&self, id: FileId) -> PathBuf {
         self.0.join(id_text(id))
     }
 
-    fn state_path(&self, id: FileId) -> PathBuf {
+    pub(super) fn state_path(&self, id: FileId) -> PathBuf {
         self.path(id).with_extension(STATE)
     }
 }
@@ -159,7 +159,7 @@ fn checked(saved: &Saved) -> Vec<u8> {
     [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat()
 }
 
-fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
+pub fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
     // A state of 0.6.0 lacks the last flags. Without its bytes, an outgoing file, whose first byte is 0, was cancelled.
     // What is left over is ignored.

@@ -16,7 +16,7 @@ use super::notes::{Manifest, NameHash};
 use super::shelf::Shelf;
 use crate::directory::create_dir;
 
-const FILE: &str = "taken";
+pub const FILE: &str = "taken";
 /// No slot lies across two sectors.
 const SLOT_BYTES: usize = 32;
 

@@ -107,19 +107,27 @@ impl FsDisk {
         self
     }
 
-    fn lock(path: &Path, writable: bool) -> io::Result<Self> {
+    /// Opens a directory without a lock, for a [snapshot](super::DiskSnapshot). Nothing in it can be changed through the result.
+    pub fn open_beside_node(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
         let directory = FsFile::open(path, File::options().read(true)).map_err(|error| name(path, error))?;
         if !directory.file.metadata()?.is_dir() {
             return Err(name(path, io::ErrorKind::NotADirectory.into()));
         }
-        match if writable { directory.file.try_lock() } else { directory.file.try_lock_shared() } {
-            Ok(()) => Ok(Self {
-                directory,
-                writable,
-                harmless: Vec::new(),
-                harmless_above: Vec::new(),
-                lazy_syncs: OnceLock::new(),
-            }),
+        Ok(Self {
+            directory,
+            writable: false,
+            harmless: Vec::new(),
+            harmless_above: Vec::new(),
+            lazy_syncs: OnceLock::new(),
+        })
+    }
+
+    fn lock(path: &Path, writable: bool) -> io::Result<Self> {
+        let mut disk = Self::open_beside_node(path)?;
+        disk.writable = writable;
+        match if writable { disk.directory.file.try_lock() } else { disk.directory.file.try_lock_shared() } {
+            Ok(()) => Ok(disk),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("{} is in use by another process; stop that one first", path.display()),

@@ -2,6 +2,7 @@
 
 mod fs;
 mod sim;
+mod snapshot;
 
 use std::io;
 use std::ops::Range;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 pub use fs::{FsDisk, HarmlessChange};
 pub use sim::{Archive, SimDisk};
+pub use snapshot::DiskSnapshot;
 
 /// A directory of files: real, or simulated.
 ///

@@ -9,3 +9,4 @@ mod model;
 mod outages;
 mod read_errors;
 mod room;
+mod snapshots;
