@@ -18,6 +18,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |
 | [history](history.md) | Which history is pruned first? | Large key types. The newest mission-critical records are spared. |
 | [level-with](level-with.md) | What can a read say of unheard teammates? | When it was last level with each. |
+| [backup](backup.md) | How is a running node copied? | From outside, up to the commit that `synced` names. |
 | [full-disks](full-disks.md) | How do full nodes drain? | They agree on one stretch of one run. |
 | [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md), [table-coder](table-coder.md), [small-messages](small-messages.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
 

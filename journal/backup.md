@@ -15,6 +15,8 @@
 
 The command still asks the node for its status. A node that is starting after a power cut holds the lock, while `synced` can be a second behind its confirmed writes.
 
+My first draft missed that a commit is reported even if writing its proof fails. The test that halts the disk at each operation found that. A commit without a proof is now waited for, and after 10 s the command refuses.
+
 The order matters: checkpoints are measured before `synced` is read, and indexes after it. A checkpoint then covers nothing beyond the end, and names only whole files.
 
 A stopped node's tail is read into memory under the lock, which is then dropped. So a backup by timer does not keep a node from starting.

@@ -28,6 +28,10 @@ def exported(directory: Path) -> list[str]:
     return [json.loads(line)["key"] for line in done.stdout.splitlines()]
 
 
+def has_new(node: Node) -> bool:
+    return run("get", "map.coarse", "k", "--node", node.directory).stdout.strip() == "new"
+
+
 def test_each_has_all_that_was_saved_before_while_the_node_writes(alone: Node, tmp_path: Path) -> None:
     saved, stop = [], threading.Event()
 
@@ -66,7 +70,7 @@ def test_a_backup_that_is_put_back_is_noticed_and_refilled(
     if not is_running:
         lander.start()
     lander.client.write("map.coarse", "k", b"new")
-    eventually(lambda: all((it := r.client.get("map.coarse", "k")) and it.payload == b"new" for r in rovers))
+    eventually(lambda: all(has_new(rover) for rover in rovers))
     for node in team:
         node.kill()
     if tool == "mv":
@@ -79,7 +83,7 @@ def test_a_backup_that_is_put_back_is_noticed_and_refilled(
         lander.client.get("map.coarse", "k")
     for rover in rovers:
         rover.start()
-    eventually(lambda: run("get", "map.coarse", "k", "--node", lander.directory).stdout.strip() == "new")
+    eventually(lambda: has_new(lander))
 
 
 def test_it_has_the_files_and_no_key(alone: Node, tmp_path: Path) -> None:

@@ -481,6 +481,16 @@ rille_code rille_call(const rille_client *client,
                       int32_t timeout_ms,
                       const rille_bytes **reply);
 
+// Like `rille_call`, and sets `may_be_cut` if the server could not tell whether more of the reply was to come. Any thread.
+rille_code rille_call_checked(const rille_client *client,
+                              const char *kind,
+                              const char *to,
+                              const void *payload,
+                              size_t size,
+                              int32_t timeout_ms,
+                              bool *may_be_cut,
+                              const rille_bytes **reply);
+
 // Takes the commands of one type that are for this node, across any restart of it. If several programs serve a type, each
 // command goes to one of them. Free the handle with `rille_requests_close`. Any thread.
 rille_code rille_serve(const rille_client *client,

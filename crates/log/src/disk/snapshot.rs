@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Disk, DiskFile, FileTimes};
-use crate::bad_blocks::{BadBlocks, OnError};
+use crate::bad_blocks::{BadBlocks, OnError, read_past_bad_blocks};
 use crate::format::{CHECKPOINTS, FIRST_FRAME, SYNCED, SegmentName, proof_of_sync};
 use crate::write::proven;
 
-/// How often the files are opened anew because the node has made or removed one meanwhile.
-const TRIES: usize = 500;
+/// How often a step is tried while the node is in its way.
+const TRIES: usize = 1000;
 const PAUSE: Duration = Duration::from_millis(10);
 
 /// A [`Disk`] that cannot be changed, and does not change. Segments that the node removes keep their room until it is dropped.
@@ -30,17 +30,21 @@ pub struct DiskSnapshot {
 impl DiskSnapshot {
     /// That of a log which its node has opened. It has every commit that was reported before this call.
     pub fn of_running(source: Arc<dyn Disk>) -> io::Result<Self> {
-        let mut cause = io::Error::other("the node makes and removes files faster than they can be opened");
-        for _ in 0..TRIES {
-            match cut_at_last_commit(&*source) {
-                Ok(Some(files)) => return Ok(Self { source, files }),
-                Ok(None) => {}
-                Err(error) if error.kind() == ErrorKind::NotFound => cause = error,
-                Err(error) => return Err(error),
-            }
-            source.pause(PAUSE);
-        }
-        Err(cause)
+        let disk = &*source;
+        let first = retry(disk, "", || last_commit(disk, &data_files(disk)?).map(Some))?;
+        // A commit is reported even if its proof cannot be written, so one without a proof must end either way.
+        retry(
+            disk,
+            "the node does not finish a commit, as its disk may be failing; stop the node first",
+            || {
+                let names = data_files(disk)?;
+                let has_ended =
+                    last_commit(disk, &names)? != first || !has_commit_after(disk, &names, first)?;
+                Ok(has_ended.then_some(()))
+            },
+        )?;
+        let too_fast = "the node makes and removes files faster than they can be opened";
+        Ok(Self { files: retry(disk, too_fast, || cut_at_last_commit(disk))?, source })
     }
 
     /// That of a log which nobody writes to during this call. `unlocked` is the same directory, where its node may start afterwards.
@@ -70,6 +74,45 @@ impl DiskSnapshot {
     }
 }
 
+/// Makes an attempt until it gives something. A file may vanish under it.
+fn retry<T>(disk: &dyn Disk, cause: &str, attempt: impl Fn() -> io::Result<Option<T>>) -> io::Result<T> {
+    let mut last = io::Error::other(cause);
+    for _ in 0..TRIES {
+        match attempt() {
+            Ok(Some(outcome)) => return Ok(outcome),
+            Ok(None) => last = io::Error::other(cause),
+            Err(error) if error.kind() == ErrorKind::NotFound => last = error,
+            Err(error) => return Err(error),
+        }
+        disk.pause(PAUSE);
+    }
+    Err(last)
+}
+
+/// Where the last commit with a proof ends.
+fn last_commit(disk: &dyn Disk, names: &BTreeSet<String>) -> io::Result<(SegmentName, u32)> {
+    let last = segments(names).rev().take(3).find_map(|name| Some((name, proven(disk, name.salt)?.end)));
+    let cause = format!("`{SYNCED}` names no commit of the log; stop the node first");
+    last.ok_or_else(|| io::Error::new(ErrorKind::NotFound, cause))
+}
+
+fn has_commit_after(
+    disk: &dyn Disk,
+    names: &BTreeSet<String>,
+    (last, end): (SegmentName, u32),
+) -> io::Result<bool> {
+    for segment in segments(names).filter(|segment| segment.number >= last.number) {
+        let position = if segment == last { end } else { FIRST_FRAME };
+        let (proof, mut found) = (proof_of_sync(segment.salt, position), [0; 16]);
+        read_past_bad_blocks(&*disk.open(&segment.file())?, position.into(), &mut found)?;
+        // A commit starts with the same mark as the proof that it replaces.
+        if found[..4] == proof[..4] && found != proof {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// `None` if a file has come or gone meanwhile.
 fn cut_at_last_commit(disk: &dyn Disk) -> io::Result<Option<BTreeMap<String, Arc<dyn DiskFile>>>> {
     let (names, mut files) = (data_files(disk)?, BTreeMap::new());
@@ -77,13 +120,7 @@ fn cut_at_last_commit(disk: &dyn Disk) -> io::Result<Option<BTreeMap<String, Arc
     for name in CHECKPOINTS.into_iter().filter(|name| names.contains(*name)) {
         files.insert(name.to_owned(), Fixed::prefix(disk.open(name)?, u64::MAX)?);
     }
-    let last = segments(&names).rev().take(3).find_map(|name| Some((name, proven(disk, name.salt)?.end)));
-    let (last, end) = last.ok_or_else(|| {
-        io::Error::new(
-            ErrorKind::NotFound,
-            format!("`{SYNCED}` names no commit of the log; restart the node"),
-        )
-    })?;
+    let (last, end) = last_commit(disk, &names)?;
     for name in &names {
         let Some(segment) = SegmentName::parse(name) else { continue };
         let limit = match segment.number.cmp(&last.number) {

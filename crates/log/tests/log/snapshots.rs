@@ -18,6 +18,7 @@ fn shown(snapshot: DiskSnapshot, context: &str) -> Model {
 fn a_snapshot_at_any_operation_has_a_synced_commit_and_keeps_it() {
     let base = SimDisk::new(0);
     let (start, _) = work(&mut open(&base, SMALL_BUDGET), Model::new(), 300, &mut random(0));
+    let mut taken = 0;
     for operations in 0..400 {
         let (disk, context) = (base.snapshot(), format!("after {operations} operations"));
         let mut log = open(&disk, SMALL_BUDGET);
@@ -28,7 +29,11 @@ fn a_snapshot_at_any_operation_has_a_synced_commit_and_keeps_it() {
         let after_cut = disk.snapshot();
         after_cut.crash(operations);
         let durable = Model::of(&mut open(&after_cut, SMALL_BUDGET));
-        let snapshot = DiskSnapshot::of_running(Arc::new(disk.clone())).unwrap();
+        let snapshot = match DiskSnapshot::of_running(Arc::new(disk.clone())) {
+            Err(stuck) if stuck.to_string().contains("does not finish a commit") => continue,
+            snapshot => snapshot.unwrap(),
+        };
+        taken += 1;
 
         let mut log = open(&disk, SMALL_BUDGET);
         let model = Model::of(&mut log);
@@ -36,6 +41,8 @@ fn a_snapshot_at_any_operation_has_a_synced_commit_and_keeps_it() {
         let shown = shown(snapshot, &context);
         assert!(shown == committed || shown == durable, "{context}: {}", shown.difference(&committed));
     }
+    // A commit has a proof for two of its five operations or more.
+    assert!(taken >= 160, "{taken}");
 }
 
 #[test]
