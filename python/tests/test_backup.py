@@ -29,7 +29,7 @@ def exported(directory: Path) -> list[str]:
 
 
 def has_new(node: Node) -> bool:
-    return run("get", "map.coarse", "k", "--node", node.directory).stdout.strip() == "new"
+    return run("get", "map.coarse", "k", "--raw", "--node", node.directory).stdout.strip() == "new"
 
 
 def test_each_has_all_that_was_saved_before_while_the_node_writes(alone: Node, tmp_path: Path) -> None:
