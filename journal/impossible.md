@@ -154,3 +154,8 @@ The histories differ once a teammate has accepted the withdrawal, so "before a m
 
 Teammates have heard the same intent and cast the same votes, and the new disk is empty in both. In the second, freeing the task would grant it twice. So it stays held in both.
 The honest answer is `held()`, which says "catching up" and then lists the task. A restored disk that has missed a boot is alike: that boot may have been told of the grant, or not.
+
+## A bridge that DDS does not reach
+
+A model that had not written the bridge ruled that its row breaks no promise: nothing is taken or acknowledged, no answer is wrong, the guide states the condition, and the log has an error.
+The program's volatile messages are lost all the same, as for any ROS node there. So the row is among the stalls, and keeps its tests.

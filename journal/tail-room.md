@@ -50,6 +50,14 @@ Somebody copies only the tail and `synced`, with a tool that neither truncates n
 Plain power cuts raised no false alarm on ext4 (also with `data=journal`, `bigalloc`, `fast_commit` or no journal), ext3, XFS or Btrfs, full or not. Nor did defragmenting, or an upgrade from 0.7.0.
 When `e2fsck` replayed `fast_commit`, about one cut in six raised one, before this change too.
 
+Three more signs were weighed for it, and none was built:
+
+| sign | why not |
+| --- | --- |
+| An unwritten extent at the tail's end, which `dd` fills | ext4 may fill a small one by itself, and a false alarm counts as a disk fault. |
+| A sync of the stamp after another process has read the tail, by its access time | `noatime` is usual on flash, and backup tools open with `O_NOATIME`. |
+| The same, by inotify | A user has 128 instances, and `rille run` starts 1,200 nodes. |
+
 ## The lease stays
 
 It tells `chown -R` from a backup that is put back with its times. A tail that has kept its room would tell most of those apart too, with no sync at all. But a tool that restores times and truncates only a longer file would then pass for `chown`,

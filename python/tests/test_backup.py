@@ -1,6 +1,8 @@
 """`rille backup`, and `export` and `check` of a node that runs."""
 
+import fcntl
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -100,11 +102,11 @@ def test_it_has_the_files_and_no_key(alone: Node, tmp_path: Path) -> None:
 
 def test_mistakes_are_named_and_leave_nothing(alone: Node, tmp_path: Path) -> None:
     (tmp_path / "taken").mkdir()
-    (tmp_path / "cut.partial").mkdir()
+    (tmp_path / "own.partial/notes").mkdir(parents=True)
     before = sorted(tmp_path.iterdir())
     for to, source, cause in [
         (tmp_path / "taken", alone.directory, "it exists"),
-        (tmp_path / "cut", alone.directory, "was cut off"),
+        (tmp_path / "own", alone.directory, "no backup has made it"),
         (tmp_path / "no/such", alone.directory, "cannot open"),
         (alone.directory / "log/copy", alone.directory, "inside the node's directory"),
         (tmp_path / "copy", tmp_path / "taken", "not a node's directory"),
@@ -112,3 +114,19 @@ def test_mistakes_are_named_and_leave_nothing(alone: Node, tmp_path: Path) -> No
         done = run("backup", to, "--node", source)
         assert done.returncode == 1 and cause in done.stderr, done.stderr
     assert sorted(tmp_path.iterdir()) == before
+
+
+def test_what_a_killed_backup_has_left_is_replaced(alone: Node, tmp_path: Path) -> None:
+    back_up(alone, tmp_path / "backup")
+    (tmp_path / "backup").rename(tmp_path / "backup.partial")
+    alone.client.write("finding", "later", b"")
+    back_up(alone, tmp_path / "backup")
+    assert exported(tmp_path / "backup") == ["later"] and not (tmp_path / "backup.partial").exists()
+
+
+def test_a_start_waits_for_a_reader(stopped: list[Node]) -> None:
+    reader = os.open(stopped[0].directory / "log", os.O_RDONLY)
+    fcntl.flock(reader, fcntl.LOCK_SH)
+    threading.Timer(2, os.close, [reader]).start()
+    stopped[0].start()
+    assert exported(stopped[0].directory) == []

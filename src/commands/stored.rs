@@ -12,7 +12,7 @@ use rille_types::NodeDir;
 /// How long a node that has locked its log is given to answer.
 const START_TIME: Duration = Duration::from_secs(10);
 
-/// Has every write that was saved before the call. A stopped node cannot start until it is dropped.
+/// Has every write that was saved before the call. A node that starts waits until it is dropped.
 pub fn log(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
     Ok(match lock(dir)? {
         Some(locked) => Arc::new(locked),
@@ -60,7 +60,7 @@ fn await_start(dir: &NodeDir) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let client = Client::new(dir.socket()).with_patience(START_TIME);
-        tokio::time::timeout(2 * START_TIME, client.status()).await??;
+        tokio::time::timeout(2 * START_TIME, client.status()).await.context("it may be frozen")??;
         Ok(())
     })
 }

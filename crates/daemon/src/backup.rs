@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,11 +23,17 @@ use crate::transfers::{LEFT_FREE, Shelf};
 /// So much is written between two syncs. More would hold up the commits of a node on the same disk.
 const PIECE: u64 = 2 << 20;
 
+/// The files beside the log that are copied.
+const SETTINGS: [fn(&NodeDir) -> PathBuf; 4] =
+    [NodeDir::team_file, NodeDir::newcomer_file, NodeDir::revoked_keys_file, NodeDir::name_file];
+
 /// A backup that is not yet complete. Dropping it removes it.
 pub struct Backup {
     source: NodeDir,
     draft: NodeDir,
     path: PathBuf,
+    /// Tells the draft from one that was cut off.
+    _lock: File,
 }
 
 impl Backup {
@@ -45,21 +51,14 @@ impl Backup {
         }
         let draft = path.with_added_extension("partial");
         keep_signs_of_move(&draft, Some(source))?;
-        match make_dir(&draft) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                anyhow::bail!(
-                    "another backup is writing {}, or was cut off; remove that if so",
-                    draft.display()
-                )
-            }
-            made => made.with_context(|| format!("cannot create {}", draft.display()))?,
-        }
-        Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path })
+        let lock = take_draft(&draft).with_context(|| draft.display().to_string())?;
+        Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path, _lock: lock })
     }
 
     /// Copies the log, and then the files, which may be newer. `progress` gets the bytes so far, and about how many there are.
     pub fn copy(&self, log: DiskSnapshot, mut progress: impl FnMut(u64, u64)) -> Result<()> {
         let (Self { source, draft, .. }, log) = (self, log.into_files());
+        ensure!(!log.is_empty(), "{} holds no log", source.log().display());
         let (shelf, mut done) = (Shelf(source.files()), 0);
         let total = log.values().map(|file| file.size()).sum::<io::Result<u64>>()? + shelf.bytes()?;
         self.check_room(total, &BTreeSet::new())?;
@@ -90,9 +89,7 @@ impl Backup {
 
         make_dir(&draft.files())?;
         shelf.visit_files(|name, bytes| copy(bytes, draft.files().join(name), &held))?;
-        for file in
-            [NodeDir::team_file, NodeDir::newcomer_file, NodeDir::revoked_keys_file, NodeDir::name_file]
-        {
+        for file in SETTINGS {
             if file(source).try_exists()? {
                 copy(&mut File::open(file(source))?, file(draft), &held)?;
             }
@@ -131,6 +128,21 @@ impl Drop for Backup {
     fn drop(&mut self) {
         fs::remove_dir_all(self.draft.path()).ok();
     }
+}
+
+/// Makes and locks the directory of a draft. What a backup that was cut off has left there is removed.
+fn take_draft(path: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let (lock, draft) = (File::open(path)?, NodeDir::new(path));
+    ensure!(lock.try_lock().is_ok(), "another backup is writing it");
+    let folders = [draft.log(), draft.files()];
+    let left = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let is_own = |it: &PathBuf| folders.contains(it) || SETTINGS.iter().any(|file| file(&draft) == *it);
+    ensure!(left.iter().all(is_own) && !path.is_symlink(), "it is in the way, and no backup has made it");
+    for it in left {
+        if folders.contains(&it) { fs::remove_dir_all(it) } else { fs::remove_file(it) }?;
+    }
+    Ok(lock)
 }
 
 fn make_dir(path: &Path) -> io::Result<()> {

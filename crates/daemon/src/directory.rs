@@ -201,7 +201,22 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     // The directory of a running node may have been deleted, and no node could start from a log alone.
     ensure!(dir.name_file().exists(), "{} is no longer a node's directory", dir.path().display());
     create_dir(&dir.log(), 0o700)?;
-    let disk = FsDisk::open(dir.log())?;
+    let mut has_waited = false;
+    let disk = loop {
+        match FsDisk::open(dir.log()) {
+            // Only readers have it, as `rille backup` does for a moment.
+            Err(busy)
+                if busy.kind() == io::ErrorKind::ResourceBusy
+                    && FsDisk::open_read_only(dir.log()).is_ok() =>
+            {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::warn!("waiting for a backup, an export or a check of {}", dir.log().display());
+                }
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            disk => break disk?,
+        }
+    };
     // Whoever made the directory or put it back may not have synced its name. Nor must a power cut bring back the sign of
     // a move that binding the socket has erased.
     sync_parent(&dir.log()).with_context(|| format!("cannot sync {}", dir.path().display()))?;
