@@ -19,7 +19,7 @@ My first draft missed that a commit is reported even if writing its proof fails.
 
 The order matters: checkpoints are measured before `synced` is read, and indexes after it. A checkpoint then covers nothing beyond the end, and names only whole files.
 
-A stopped node's tail is read into memory under the lock, which is then dropped. An independent test by a model found that 5 of 40 starts still failed in that moment, so a start now waits for readers.
+A stopped node's tail is read into memory under the lock, which is then dropped. An independent test by a model found that 5 of 40 starts still failed in that moment, so a start now waits 5 s for readers. Without that limit it ignored SIGTERM beside `rille export | less`.
 
 The copy has no witness of the original, and gets a void one. Every way of putting it back is noticed, and a copy over another history is refused as a mixture.
 

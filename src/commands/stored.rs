@@ -12,7 +12,7 @@ use rille_types::NodeDir;
 /// How long a node that has locked its log is given to answer.
 const START_TIME: Duration = Duration::from_secs(10);
 
-/// Has every write that was saved before the call. A node that starts waits until it is dropped.
+/// Has every write that was saved before the call. A stopped node cannot start until it is dropped.
 pub fn log(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
     Ok(match lock(dir)? {
         Some(locked) => Arc::new(locked),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rille_core::Node;
@@ -21,6 +21,8 @@ use crate::moves::keep_signs_of_move;
 
 /// Far above any real team file, key or name.
 const MAX_FILE_BYTES: u64 = 1 << 20;
+/// How long a start waits for readers of the log. `rille backup` locks it only to read the last segment.
+const READER_TIME: Duration = Duration::from_secs(5);
 pub(crate) const OWNER_ONLY: u32 = 0o600;
 const READABLE: u32 = 0o644;
 
@@ -201,17 +203,11 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     // The directory of a running node may have been deleted, and no node could start from a log alone.
     ensure!(dir.name_file().exists(), "{} is no longer a node's directory", dir.path().display());
     create_dir(&dir.log(), 0o700)?;
-    let mut has_waited = false;
+    let given_up = Instant::now() + READER_TIME;
+    let is_only_read = || Instant::now() < given_up && FsDisk::open_read_only(dir.log()).is_ok();
     let disk = loop {
         match FsDisk::open(dir.log()) {
-            // Only readers have it, as `rille backup` does for a moment.
-            Err(busy)
-                if busy.kind() == io::ErrorKind::ResourceBusy
-                    && FsDisk::open_read_only(dir.log()).is_ok() =>
-            {
-                if !std::mem::replace(&mut has_waited, true) {
-                    tracing::warn!("waiting for a backup, an export or a check of {}", dir.log().display());
-                }
+            Err(busy) if busy.kind() == io::ErrorKind::ResourceBusy && is_only_read() => {
                 std::thread::sleep(Duration::from_millis(20));
             }
             disk => break disk?,
