@@ -26,6 +26,9 @@ const VALUE_GAP: Duration = ms(220);
 const FRAME_BYTES: usize = 140;
 /// There is a hub if those frames would take more of the air than the first of these, and until they would take less than the second.
 const CROWDED_SHARES: [f64; 2] = [0.8, 0.6];
+/// A hub takes about two frames for each writer and each listener, and each pair still needs a beacon for every second frame that it
+/// had. So it saves frames only where there are so many times as many pairs as writers and listeners.
+const HUB_FRAMES: f64 = 3.5;
 /// That must have been so for this long. At a meeting, hubs that had yet to meet their listeners made four times as many values late.
 const MEETING_TIME: Duration = Duration::from_secs(2);
 /// A writer's newest values take at most this part of a frame, or a hub would save few frames.
@@ -167,7 +170,10 @@ impl Urgent {
             hubs.roomy_at = now;
         }
         hubs.is_crowded = now > hubs.roomy_at + MEETING_TIME;
-        let is_needed = hubs.is_crowded && writers.contains(self.me) && own_bytes <= most_bytes;
+        let (origins, listeners) = (writers.len() as f64, links.heard.len() as f64);
+        let saves_frames = origins * listeners > HUB_FRAMES * (origins + listeners);
+        let is_needed =
+            hubs.is_crowded && saves_frames && writers.contains(self.me) && own_bytes <= most_bytes;
         let first = (writers & links.neighbours).iter().find(|node| !hubs.shunned.contains_key(node));
         let patience = (PATIENCE + self.budgets[links.radio].channel.queue * 2).min(MOST_PATIENCE);
         hubs.chosen =

@@ -317,15 +317,20 @@ impl AskingPeer<'_> {
     /// New records share a frame for as long as the losses allow, unless frames are cheap.
     fn record_at(&self) -> Time {
         let Self { medium, peer, demand, .. } = *self;
-        let round = peer.record_air.mul_f64(self.unicast.writers.expected() * medium.outlets.len() as f64);
         let gap = match demand.unacknowledged {
             Some(records) if records.is_for_hub => HUB_GAP,
             Some(records) if records.has_forwarded => FORWARD_GAP,
-            _ => round
+            _ => self
+                .round()
                 .div_f64(medium.tuning.value_share)
                 .min(medium.tries(self.links.losses.risk(self.node)).gap()),
         };
         demand.record.min(demand.value).max(peer.last_record + gap)
+    }
+
+    /// The air for a frame like its last record's from every writer to every teammate.
+    fn round(&self) -> Duration {
+        self.peer.record_air.mul_f64(self.unicast.writers.expected() * self.medium.outlets.len() as f64)
     }
 
     fn has_copy_due(&self) -> bool {
@@ -337,6 +342,8 @@ impl AskingPeer<'_> {
         let (peer, Some(records)) = (self.peer, self.demand.unacknowledged) else { return Time::NEVER };
         // The receipts that would show a jam wait behind it, and each further try would add to it.
         let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap() };
+        // So would one that leaves while the answer may still wait behind the other writers' frames and their answers.
+        let least = least.max((self.round() * 2).min(self.tries().gap_after_first()));
         let [usual, in_burst] =
             [self.tries().gap_after_first(), self.tries().in_burst().gap()].map(|gap| gap.max(least));
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
