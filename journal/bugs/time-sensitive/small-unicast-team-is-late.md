@@ -14,7 +14,7 @@ Six nodes write about five values a second each, on 250 kbps. First copies take 
 | no hub alone | 465 | 187 |
 | both | 181 | 149 |
 
-78 drawn teams without broadcast had 13 late before and 16 after, with the same shares. Nine other scenarios, on three seeds each, had 956 and 877. One seed of `kestrel-unicast` went from 0 to 3, and one from 1 to 0.
+A scenario that was not tuned to, the new test's, went from 843 late to 171 on four seeds. 78 drawn teams without broadcast had 13 late before and 16 after, with the same shares. Nine other scenarios, on three seeds each, had 956 and 877. One seed of `kestrel-unicast` went from 0 to 3, and one from 1 to 0.
 
 No gain came from: no question with a first copy (3,525 late at worst), later answers, longer or shorter gaps between values, or bulk that waits for five to fifteen rounds. Bulk that stops at 20 ms of queue saved a fifth, for 1.5 points of the picture.
 

@@ -31,3 +31,13 @@ fn writers_serve_a_listener_that_their_hub_has_lost() {
     let cut = crowd(r#"topology = [{ at = "15s", block = [{ from = "a", to = "p" }] }]"#);
     assert!(cut.urgent.late < crowd("").urgent.late + 150, "{cut}");
 }
+
+#[test]
+fn a_hub_is_used_only_where_it_saves_frames() {
+    let body = r#"duration = "30s"
+        check_deadline = false
+        radio = { broadcast = false, rate_bps = 250_000, frame_overhead_us = 100, loss = 0.0 }
+        load = [{ type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "140ms", arrivals = "poisson", bytes = 40, keys = 4 }]"#;
+    let report = play(&scenario("abcdef", body));
+    assert!(report.urgent.late * 50 < report.urgent.count, "{report}");
+}
