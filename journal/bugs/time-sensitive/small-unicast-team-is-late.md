@@ -19,3 +19,5 @@ A scenario that was not tuned to, the new test's, went from 843 late to 171 on f
 No gain came from: no question with a first copy (3,525 late at worst), later answers, longer or shorter gaps between values, or bulk that waits for five to fifteen rounds. Bulk that stops at 20 ms of queue saved a fifth, for 1.5 points of the picture.
 
 What is left comes in the second after a node leaves or returns. Five writers then each try it in vain, at four times the air.
+
+An independent test by a model drew 130 teams, many of them overloaded: 430,181 late before, and 421,938 after. Sixteen were clearly better. **One was worse on eight seeds of eight:** twelve nodes with six writers at 10 Hz, on 529 kbps with bursts of loss, went from 25,518 to 38,192. That is not traced.
