@@ -35,7 +35,8 @@ def has_new(node: Node) -> bool:
 
 
 def test_each_has_all_that_was_saved_before_while_the_node_writes(alone: Node, tmp_path: Path) -> None:
-    saved, stop = [], threading.Event()
+    saved: list[str] = []
+    stop = threading.Event()
 
     def write() -> None:
         while not stop.wait(0.002):
