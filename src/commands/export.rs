@@ -140,7 +140,8 @@ fn as_json(team: &Team, step: &Archived) -> Value {
         }
         Archived::Deletion { deletion, saved_ms, .. } => {
             object["saved_ms"] = (*saved_ms).into();
-            add_deletion(&mut object, &deletion.key, deletion.version);
+            let prefix = rille_types::prefix_in(&deletion.key);
+            add_deletion(&mut object, (prefix.unwrap_or(&deletion.key), prefix.is_some()), deletion.version);
         }
         Archived::Gap(_) => object["gap"] = true.into(),
     }

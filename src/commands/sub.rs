@@ -204,6 +204,7 @@ async fn follow(
 fn run_program(args: &Args, event: &Event, line: &[u8]) -> Result<JoinHandle<Result<()>>> {
     let (what, id, key, payload) = match event {
         Event::Record(record) => ("record", &record.id, &record.key[..], &record.payload[..]),
+        Event::Deletion(it) if it.is_prefix => ("prefix-deletion", &it.id, &it.key[..], &[][..]),
         Event::Deletion(deletion) => ("deletion", &deletion.id, &deletion.key[..], &[][..]),
         Event::Gap(place) => ("gap", place, "", &[][..]),
     };

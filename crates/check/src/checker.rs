@@ -21,7 +21,9 @@ use crate::promises::p7_claims::Claims;
 use crate::promises::retention::Archives;
 use crate::promises::starvation::Starvation;
 use crate::promises::wants::Wants;
-use crate::promises::{hops, p1_batches, p1_damage, p1_saved, p2_replicated, p4_in_step, p5_expiry};
+use crate::promises::{
+    hops, p1_batches, p1_damage, p1_saved, p2_replicated, p4_in_step, p4_prefixes, p5_expiry,
+};
 use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::world::Moment;
@@ -314,6 +316,15 @@ impl Checker {
                 let entry = self.admit(at, found);
                 if self.is_latest(call.kind) {
                     self.latest.deletions.note(&self.facts, at, entry.origin, &entry, version);
+                    self.latest.deletions.note_saved(&self.facts, &entry);
+                    let (deletions, called) = (&self.latest.deletions, (entry.write.called, entry.origin));
+                    p4_prefixes::shown(
+                        &self.facts,
+                        deletions,
+                        &mut self.violations,
+                        called,
+                        (&entry, version),
+                    );
                     self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
                     self.last_writes.shown(&self.facts, at, call.origin, &entry);
                 } else {
@@ -373,6 +384,8 @@ impl Checker {
         let entry = self.reported(at, node, record)?;
         if self.is_latest(entry.kind) {
             self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
+            let (deletions, value) = (&self.latest.deletions, (&entry, record.version));
+            p4_prefixes::shown(&self.facts, deletions, &mut self.violations, (at, node), value);
             self.last_writes.shown(&self.facts, at, node, &entry);
         }
         Some(entry)
@@ -424,7 +437,9 @@ impl Checker {
         self.refusals.caught_up(at, read.node, read.kind);
         let mut values = Vec::new();
         for record in records {
-            if (record.id.kind, record.key.as_str()) != (read.kind, read.key) {
+            if record.id.kind != read.kind
+                || record.key != read.key && !p4_prefixes::is_over(&record.key, read.key)
+            {
                 let evidence =
                     || format!("read the key {:?} and got {:?}, or another type", read.key, record.key);
                 self.violations.add(Promise::Integrity, at, read.node, evidence);
@@ -433,10 +448,19 @@ impl Checker {
             }
         }
         if self.is_latest(read.kind) {
+            // Every deleted prefix of the key is given. As of its own deletions, only one that decides the answer counts.
+            let history = &self.facts.history;
+            let rank = |(entry, version): &(Entry, u64)| (*version, entry.origin);
+            let highest = values.iter().filter(|(it, _)| history.is_deletion(it)).map(rank).max();
+            let decides = read.each_origin || values.iter().all(|(it, _)| history.is_deletion(it));
+            values.retain(|it| {
+                !history.prefix_slots.contains(&(it.0.write.slot as usize))
+                    || decides && Some(rank(it)) == highest
+            });
             p4_in_step::read(&self.facts, &self.latest.deletions, &mut self.violations, at, read, &values);
             self.latest.read(&self.facts, &mut self.violations, at, read, &values);
             let conflict = conflict.and_then(|record| self.reported(at, read.node, &record));
-            if let Some(answer) = Answer::new(&self.facts, &values, conflict) {
+            if let Some(answer) = Answer::new(&self.facts, (read.kind, read.key), &values, conflict) {
                 self.last_writes.read(
                     &self.facts,
                     &mut self.violations,
@@ -462,6 +486,10 @@ impl Checker {
     /// A wanted value passes P4 as a read does. It also comes while the node is catching up.
     fn wanted(&mut self, at: Time, want: usize, called: Time, record: &Record) {
         let (node, kind) = (self.facts.setup.wants[want].node, record.id.kind);
+        if rille_types::prefix_in(&record.key).is_some() {
+            self.handed_over(at, node, record);
+            return;
+        }
         self.wants.given(&self.facts, &mut self.violations, at, want, record);
         if let Some(entry) = self.handed_over(at, node, record).filter(|_| self.is_latest(kind)) {
             let read = Read { node, called, kind, key: &record.key, each_origin: false, in_step: false };

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
+use rille_types::prefix_in;
+
 use crate::RecordId;
-use crate::floors::Floors;
+use crate::floors::{Floors, retain_under};
 use crate::token::entry;
 
 /// Fewer entries than this are not worth a pruning.
@@ -35,7 +37,13 @@ impl Given {
                 self.added += 1;
             }
         }
-        if is_deletion {
+        if let Some(prefix) = prefix_in(key) {
+            let streams =
+                [&mut self.values, &mut self.deletions].into_iter().filter_map(|it| it.get_mut(&id.kind));
+            streams
+                .flat_map(BTreeMap::values_mut)
+                .for_each(|keys| retain_under(keys, prefix, |it| it.0 >= version));
+        } else if is_deletion {
             // The values that survive it are due again.
             entry(&mut self.values, &id.kind).values_mut().for_each(|keys| _ = keys.remove(key));
         } else {

@@ -110,10 +110,11 @@ impl Client {
             floors.raise(&record.id.kind, &record.key, &record.id.origin, record.version);
         }
         for deletion in values.deletions {
-            let Deletion { id, key, version } = deletion.try_into()?;
-            floors.note_deletion(&id.kind, &key, &id.origin, version);
+            let deletion @ Deletion { id, version, .. } = &deletion.try_into()?;
+            floors.note_deletion(&id.kind, &deletion.stored_key(), &id.origin, *version);
         }
-        records.retain(|record| !record.is_expired());
+        // A node on an old disk may lack the deletion of a prefix, of which it is shown no floor.
+        records.retain(|it| !it.is_expired() && it.version >= floors.of_prefixes(&it.id.kind, &it.key));
         let mut conflicts = values.conflicts.into_iter().map(Change::try_from).collect::<Result<Vec<_>>>()?;
         conflicts.retain(|conflict| !matches!(conflict, Change::Value(record) if record.is_expired()));
         let level = |proto::Level { node, age_us }| Level { node, age: Duration::from_micros(age_us) };

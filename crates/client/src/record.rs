@@ -29,7 +29,7 @@ impl NewRecord {
 pub struct Receipt {
     /// The record's identity.
     pub id: RecordId,
-    /// Its key.
+    /// Its key. That of a deleted prefix ends in a zero byte and `…`.
     pub key: String,
     /// See [`Record::version`].
     pub version: u64,
@@ -94,13 +94,27 @@ pub struct Deletion {
     pub key: String,
     /// See [`Record::version`].
     pub version: u64,
+    /// Whether every key that begins with `key` is meant. Their values with a higher version stay, and do not come again.
+    pub is_prefix: bool,
+}
+
+impl Deletion {
+    /// Whether it removes this version of a key.
+    pub fn removes(&self, key: &str, version: u64) -> bool {
+        version < self.version && if self.is_prefix { key.starts_with(&self.key) } else { key == self.key }
+    }
+
+    /// Its key, or the one that stands for its prefix.
+    pub(crate) fn stored_key(&self) -> String {
+        if self.is_prefix { rille_types::prefix_key(&self.key) } else { self.key.clone() }
+    }
 }
 
 impl TryFrom<proto::Deletion> for Deletion {
     type Error = Error;
 
-    fn try_from(proto::Deletion { id, key, version }: proto::Deletion) -> Result<Self> {
-        Ok(Self { id: id.ok_or(Error::BadAnswer("deletion identity"))?, key, version })
+    fn try_from(proto::Deletion { id, key, version, is_prefix }: proto::Deletion) -> Result<Self> {
+        Ok(Self { id: id.ok_or(Error::BadAnswer("deletion identity"))?, key, version, is_prefix })
     }
 }
 
@@ -109,7 +123,7 @@ impl TryFrom<proto::Deletion> for Deletion {
 pub enum Event {
     /// The next record.
     Record(Record),
-    /// A key of a `latest` type has been deleted.
+    /// A key or a prefix of a `latest` type has been deleted.
     Deletion(Deletion),
     /// Records of an `all` or `none` stream, up to this place, expired, were pruned or were lost with a disk.
     Gap(RecordId),

@@ -207,13 +207,9 @@ impl Subscription {
             );
             if let Some(deletion) = deletion.map(Deletion::try_from).transpose()? {
                 // Even below its origin's floor it removes the values of others.
-                self.client.floors().note_deletion(
-                    &place.kind,
-                    &deletion.key,
-                    &place.origin,
-                    deletion.version,
-                );
-                if self.given.is_news(&deletion.id, &deletion.key, deletion.version, true) {
+                let key = deletion.stored_key();
+                self.client.floors().note_deletion(&place.kind, &key, &place.origin, deletion.version);
+                if self.given.is_news(&deletion.id, &key, deletion.version, true) {
                     return Ok(Some(Event::Deletion(deletion)));
                 }
                 continue;

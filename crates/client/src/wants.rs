@@ -7,7 +7,7 @@ use rille_types::Version;
 use tonic::Response;
 
 use crate::connection::{Repeat, check_size, receive};
-use crate::floors::KEYS_IN_REQUEST;
+use crate::floors::{KEYS_IN_REQUEST, retain_under};
 use crate::plain::Streaming;
 use crate::proto::{self, WantRequest};
 use crate::{Client, Deletion, Event, Record, RecordId, Result};
@@ -17,7 +17,7 @@ use crate::{Client, Deletion, Event, Record, RecordId, Result};
 pub enum Change {
     /// A value.
     Value(Record),
-    /// It has been deleted.
+    /// It has been deleted. A want gives the deletion of a prefix once for all its keys.
     Deletion(Deletion),
 }
 
@@ -114,8 +114,14 @@ impl Want {
     /// Applies the client's floors, and raises them.
     fn is_news(&mut self, change: &Change) -> bool {
         let (Change::Value(Record { id, key, version, .. })
-        | Change::Deletion(Deletion { id, key, version })) = change;
+        | Change::Deletion(Deletion { id, key, version, .. })) = change;
         let (RecordId { kind, origin, .. }, mut floors) = (id, self.client.floors());
+        if let Change::Deletion(deletion @ Deletion { is_prefix: true, .. }) = change {
+            floors.note_deletion(kind, &deletion.stored_key(), origin, *version);
+            retain_under(&mut self.given, key, |given| given.0 >= *version);
+            let rank = (*version, origin.clone(), true);
+            return self.given.insert(deletion.stored_key(), rank.clone()) != Some(rank);
+        }
         if floors.highest(kind, key) > *version || !floors.raise(kind, key, origin, *version) {
             return false;
         } else if matches!(change, Change::Deletion(_)) {

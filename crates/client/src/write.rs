@@ -87,9 +87,25 @@ impl Client {
         let delete = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
             node.delete(DeleteRequest { kind: kind.into(), key: key.into(), after, sent_us }).await
         });
-        let proto::Receipt { id, key, version, .. } = delete.await?;
+        self.take_deletion_receipt(delete.await?)
+    }
+
+    /// The same for all keys that begin with `prefix`, which may have 100 bytes. One record takes the place of their values and
+    /// deletions, and frees their room.
+    pub async fn delete_prefix(&self, kind: &str, prefix: &str) -> Result<Receipt> {
+        let after = self.floors().highest_under(kind, prefix);
+        let delete = self.connection.call_in_order(Repeat::Never, |mut node, sent_us| async move {
+            node.delete_prefix(DeleteRequest { kind: kind.into(), key: prefix.into(), after, sent_us }).await
+        });
+        self.take_deletion_receipt(delete.await?)
+    }
+
+    fn take_deletion_receipt(
+        &self,
+        proto::Receipt { id, key, version, .. }: proto::Receipt,
+    ) -> Result<Receipt> {
         let id = id.ok_or(Error::BadAnswer("receipt"))?;
-        self.floors().note_deletion(kind, &key, &id.origin, version);
+        self.floors().note_deletion(&id.kind, &key, &id.origin, version);
         Ok(Receipt { id, key, version })
     }
 

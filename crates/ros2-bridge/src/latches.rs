@@ -25,6 +25,11 @@ pub fn place(topic: &str, key: &str) -> Option<usize> {
     }
 }
 
+/// The topic's places that a deletion is of.
+pub fn deleted_places(topic: &str, deletion: &rille_client::Deletion) -> Vec<usize> {
+    (0..MAX_PUBLISHERS).filter(|place| deletion.removes(&key(topic, *place), 0)).collect()
+}
+
 /// A payload to write.
 #[derive(Clone, Debug, Default)]
 pub struct Change {

@@ -136,7 +136,9 @@ impl<'a> Ledger<'a> {
                 Event::Record(record) if record.id.origin == self.me && is_topic(&record.key) => {
                     return Ok(false);
                 }
-                Event::Deletion(deletion) if is_topic(&deletion.key) => return Ok(false),
+                Event::Deletion(it) if !latches::deleted_places(&self.route.topic, &it).is_empty() => {
+                    return Ok(false);
+                }
                 Event::Gap(place) if place.origin == self.me => return Ok(false),
                 _ => {}
             }

@@ -373,6 +373,7 @@ pub enum FaultWord {
     AbsurdFloor,
     TeamStatus,
     DeleteAgain,
+    DeletePrefix,
     WaitAgain,
     Mirror,
     Compare,

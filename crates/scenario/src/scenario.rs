@@ -354,6 +354,8 @@ pub enum Quirk {
     Delete,
     /// It deletes the key that it last deleted once more.
     DeleteAgain,
+    /// It deletes a prefix of a `latest` key that it has seen.
+    DeletePrefix,
     /// It waits for some of its earlier bulk records to reach each recipient that its node knows of, newcomers too.
     WaitAgain,
     /// A further application keeps a copy of the bulk `latest` values from now on.

@@ -432,10 +432,19 @@ impl Machine {
 
     /// Whether it reads something as new as `receipt`. `None` if it does not answer, or its disk has had a fault.
     pub fn reads(&mut self, Receipt { id, key, version }: &Receipt, now: Time) -> Option<bool> {
-        let read =
-            Read { kind: id.kind, keys: Keys::One(key.clone()), each_origin: true, floors: Vec::new() };
+        let prefix = rille_types::prefix_in(key);
+        let read = Read {
+            kind: id.kind,
+            keys: Keys::One(prefix.unwrap_or(key).to_owned()),
+            each_origin: true,
+            floors: Vec::new(),
+        };
         let process = self.process.as_mut().filter(|_| !self.has_had_disk_fault)?;
-        let values = process.node.read(self.clock.monotonic(now), &read).ok()?;
+        let mut values = process.node.read(self.clock.monotonic(now), &read).ok()?;
+        if prefix.is_some() {
+            values.records.clear();
+            values.deletions.retain(|deletion| rille_types::prefix_in(&deletion.key).is_some());
+        }
         Some(
             values.records.iter().any(|record| record.id.origin == id.origin && record.version >= *version)
                 || values.deletions.iter().any(|deletion| deletion.version >= *version),

@@ -65,6 +65,7 @@ pub enum Path {
     DeletionDelivered,
     WantAheadOfBacklog,
     DeletionWanted,
+    PrefixDeleted,
     MirrorResumed,
     NeighboursCompared,
     FloorsLost,

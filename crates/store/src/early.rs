@@ -115,6 +115,12 @@ impl Early {
         later.map_while(move |(of, _, value)| (of == key).then_some(value))
     }
 
+    /// Those whose keys begin with a prefix.
+    pub(super) fn under(&self, kind: TypeId, prefix: &str) -> impl Iterator<Item = Current> {
+        self.shown_from(kind, prefix)
+            .map_while(move |(key, _, value)| key.starts_with(prefix).then_some(value))
+    }
+
     /// Those whose keys have these hashes.
     pub(super) fn within(&self, kind: TypeId, hashes: RangeInclusive<u64>) -> impl Iterator<Item = Current> {
         let later = self.by_hash.range((kind, *hashes.start(), Place { run: 0, start: 0, end: 0 })..);
@@ -271,9 +277,9 @@ impl Store {
         superseded > self.schema.team.disk_budget.unwrap_or(self.log.room()) / 16
     }
 
-    /// The values and tombstones of an application's key, entered or early.
+    /// The values and tombstones of an application's key, entered or early, and the deletions of its prefixes.
     pub(super) fn all_of_key(&self, kind: TypeId, key: &str) -> impl Iterator<Item = Current> {
-        self.entries_of_key(kind, key).map(|(_, value)| value).chain(self.early.of_key(kind, key))
+        self.entries_over(kind, key).map(|(_, value)| value).chain(self.early.of_key(kind, key))
     }
 
     /// A [page](Self::page) of the table, as it will be once the early values have been entered.
@@ -298,6 +304,7 @@ impl Store {
                 next = page.pop().map(|last| last.key);
             }
         }
+        self.hide_deleted(kind, &mut page);
         (page, next)
     }
 

@@ -6,10 +6,10 @@
 use bytes::Bytes;
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES};
 use rille_wire::codec::{Put, Take, varint_len};
+use rille_wire::key::first_key;
 use rille_wire::{Record, RecordId, RunName};
 
 use super::deltas::payload::Payload;
-use super::values::tombstone::plain_key;
 
 const KEYED: u64 = 1;
 const COMPRESSED: u64 = 2;
@@ -59,7 +59,7 @@ pub fn take_placement(content: &mut Content) -> Option<Bytes> {
 
 /// Whether a key is that of a note from node to node, as versions up to 0.3.0 wrote them to `latest` types.
 pub fn is_obsolete(key: &str) -> bool {
-    plain_key(key).starts_with('\0')
+    first_key(key).starts_with('\0')
 }
 
 impl Content {

@@ -7,6 +7,7 @@ mod newcomers;
 mod node_dir;
 mod node_set;
 mod per_node;
+mod prefixes;
 mod radios;
 mod retention;
 mod roles;
@@ -29,6 +30,7 @@ pub use newcomers::NewcomerFile;
 pub use node_dir::NodeDir;
 pub use node_set::NodeSet;
 pub use per_node::PerNode;
+pub use prefixes::{MAX_PREFIX_BYTES, prefix_in, prefix_key};
 pub use radios::{
     FIRST_RADIO, FurtherRadioTable, InterfacePlace, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio,
 };

@@ -32,8 +32,8 @@ pub fn add_payload(object: &mut Value, payload: &[u8]) {
 }
 
 /// Makes a JSON object that of a deletion. It is a gap too, for scripts that know only records and gaps.
-pub fn add_deletion(object: &mut Value, key: &str, version: u64) {
-    object["key"] = key.into();
+pub fn add_deletion(object: &mut Value, (key, is_prefix): (&str, bool), version: u64) {
+    object[if is_prefix { "prefix" } else { "key" }] = key.into();
     object["version"] = version.into();
     object["deleted"] = true.into();
     object["gap"] = true.into();
@@ -89,6 +89,9 @@ impl Printable for Event {
     fn text(&self) -> String {
         match self {
             Self::Record(record) => record.text(),
+            Self::Deletion(Deletion { id, key, is_prefix: true, .. }) => {
+                safe(format_args!("deleted: {} keys that begin with {key:?}, by {}", id.kind, id.origin))
+            }
             Self::Deletion(Deletion { id, key, .. }) => {
                 safe(format_args!("deleted: {} {key}, by {}", id.kind, id.origin))
             }
@@ -101,9 +104,9 @@ impl Printable for Event {
     fn json(&self) -> Value {
         match self {
             Self::Record(record) => record.json(),
-            Self::Deletion(Deletion { id, key, version }) => {
+            Self::Deletion(Deletion { id, key, version, is_prefix }) => {
                 let mut object = identity(id);
-                add_deletion(&mut object, key, *version);
+                add_deletion(&mut object, (key, *is_prefix), *version);
                 object
             }
             Self::Gap(place) => {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use rille_client::{Client, Confirmation, Error, Receipt};
+use rille_types::prefix_in;
 use serde_json::Value;
 
 use super::{NO, Output, PENDING, Printable, Target, Timeout, records, text};
@@ -59,12 +60,17 @@ struct Written {
 
 impl Printable for Written {
     fn text(&self) -> String {
-        text::safe(format_args!("{} {} {}", self.state, self.receipt.id.kind, self.receipt.key))
+        let Receipt { id, key, .. } = &self.receipt;
+        let key = prefix_in(key).map_or(key.clone(), |prefix| format!("{prefix}*"));
+        text::safe(format_args!("{} {} {key}", self.state, id.kind))
     }
 
     fn json(&self) -> Value {
         let mut object = records::identity(&self.receipt.id);
-        object["key"] = self.receipt.key.as_str().into();
+        match prefix_in(&self.receipt.key) {
+            Some(prefix) => object["prefix"] = prefix.into(),
+            None => object["key"] = self.receipt.key.as_str().into(),
+        }
         object["version"] = self.receipt.version.into();
         object["state"] = self.state.into();
         object

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use rille_store::values::tree::is_tombstone;
+use rille_store::values::tree::{id_of, is_tombstone, origin_of};
 use rille_store::{Current, Place};
 use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
+use rille_wire::key::{prefix_key, tombstone_key};
 use rille_wire::{Scope, ValueItem};
 
 use super::is_full;
@@ -60,7 +61,12 @@ impl Bulk {
         }
         // A node can lack room for the copy without having said that it is full.
         if is_tombstone(id) {
-            self.matching.push(node, ValueItem::Deleted { node, kind, id, version: value.version });
+            let (origin, version) = (origin_of(id), value.version);
+            let item = match cx.store.prefix_with_id(kind, id) {
+                Some(prefix) => ValueItem::PrefixDeleted { node, kind, origin, prefix, version },
+                None => ValueItem::Deleted { node, kind, id, version },
+            };
+            self.matching.push(node, item);
             self.teller.hasten(cx.now, NodeSet::of(node));
         }
         if !is_under_way
@@ -75,6 +81,25 @@ impl Bulk {
     pub(super) fn take_deletion(&mut self, cx: &mut Context, kind: TypeId, id: u64, version: Version) {
         if is_full(cx.store, kind)
             && let Some(copy) = cx.store.copy_tombstone(kind, id, version)
+        {
+            self.add_views(cx);
+            self.introduce(cx, copy.run);
+        }
+    }
+
+    /// The same for a prefix. Only this shows that it lies under one that this node has deleted.
+    pub(super) fn take_prefix_deletion(
+        &mut self,
+        cx: &mut Context,
+        (kind, origin): (TypeId, NodeId),
+        prefix: &str,
+        version: Version,
+    ) {
+        if cx.store.has_prefix_deletion(kind, prefix, origin, version) {
+            let id = id_of(&tombstone_key(&prefix_key(prefix)), origin);
+            self.matching.cross_off(cx.now, (kind, Scope::Prefixes), id, version);
+        } else if (is_full(cx.store, kind) || cx.store.unentered(kind).next().is_some())
+            && let Some(copy) = cx.store.copy_prefix_deletion(kind, prefix, origin, version)
         {
             self.add_views(cx);
             self.introduce(cx, copy.run);

@@ -233,13 +233,14 @@ impl Bulk {
             (told.digest, !has_backlog && !told.has_backlog && has_voids(cx.store, kind));
         let may_lack_successor = told.has_skipped;
         for (scope, ours, theirs, is_sought) in [
+            (Scope::Prefixes, ours.prefixes, theirs.prefixes, true),
             (Scope::All, ours.all, theirs.all, seeks_values),
             (Scope::Tombstones, ours.tombstones, theirs.tombstones, true),
         ] {
             if ours == theirs || theirs == 0 {
                 self.matching.note_covered((kind, scope), from);
             } else if is_sought {
-                if scope == Scope::Tombstones {
+                if scope != Scope::All {
                     self.matching.note_unmatched(cx.now, latest, (kind, scope), from);
                 }
                 self.matching.note_differing((kind, scope), from);

@@ -8,7 +8,10 @@
 //! values whose places the node has passed, since the rest will come in their turn. A walk of the tombstones waits for each.
 //! A full node can take only those of its own keys, so it leaves the others.
 //!
+//! A key's hash does not show that a deleted prefix covers it. So the prefixes have a walk of their own, and the others wait for that.
+//!
 //! Invariants:
+//! - A walk of values or tombstones rests only on what the peer has listed while the two had the same deleted prefixes.
 //! - A match rests only on values that are in the table, so no restart makes it forget what it has skipped.
 //! - A tree has one walk at most, so that one neighbour makes the copies. Those whose digests differ take turns.
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 
 use rille_store::Store;
 use rille_store::values::tree::{Coverage, is_tombstone};
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
 use rille_wire::bucket::Bucket;
 use rille_wire::rate::Rate;
 use rille_wire::{Contents, Draft, Item, Listed, Scope, TreeBucket, ValueItem};
@@ -57,7 +60,7 @@ const MOST_ITEMS: usize = 256;
 /// More than this do not fit in a frame that only reports.
 const FEW_ITEMS: usize = 2;
 
-/// Names one of a type's two trees.
+/// Names one of a type's trees.
 type Tree = (TypeId, Scope);
 
 pub struct Matching {
@@ -84,6 +87,9 @@ struct Walk {
     peer: NodeId,
     /// If it is to make the node level, the round of that question.
     level_round: Option<u8>,
+    /// This node's sum of deleted prefixes when it began, and whether the peer's last answer had another.
+    prefixes: u32,
+    is_incomparable: bool,
     /// Whether it has found a value that this node has skipped. From then on it is worth any air.
     is_fruitful: bool,
     /// Whether it has left something that this node lacks: for want of room, or because the successor is probably in a backlog.
@@ -100,13 +106,15 @@ struct Walk {
 }
 
 impl Comparison {
-    fn begin(&mut self, now: Time, peer: NodeId, level_round: Option<u8>) {
+    fn begin(&mut self, now: Time, peer: NodeId, level_round: Option<u8>, prefixes: u32) {
         self.end();
         self.differing.remove(peer);
         self.walked_at.insert(peer, now);
         self.walk = Some(Walk {
             peer,
             level_round,
+            prefixes,
+            is_incomparable: false,
             is_fruitful: false,
             has_left_any: false,
             outdated_at: None,
@@ -194,6 +202,20 @@ impl Matching {
         }
     }
 
+    /// Notes that a node has answered with other deleted prefixes. It is asked again.
+    pub(super) fn note_incomparable(&mut self, tree: Tree, node: NodeId) {
+        let walk = self.trees.get_mut(&tree).and_then(|comparison| comparison.walk.as_mut());
+        walk.into_iter().filter(|walk| walk.peer == node).for_each(|walk| walk.is_incomparable = true);
+    }
+
+    /// Stops waiting for an entry, up to a version, which has turned out to be superseded here.
+    pub(super) fn cross_off(&mut self, now: Time, tree: Tree, id: u64, version: Version) {
+        if let Some(walk) = self.trees.get_mut(&tree).and_then(|comparison| comparison.walk.as_mut()) {
+            walk.lacking.retain(|(entry, _)| entry.id != id || entry.version > version);
+            (walk.moved_at, walk.stalls) = (now, 0);
+        }
+    }
+
     /// Notes that a node's digest shows nothing that this one lacks.
     pub(super) fn note_covered(&mut self, tree: Tree, node: NodeId) {
         let Some(comparison) = self.trees.get_mut(&tree) else { return };
@@ -205,7 +227,7 @@ impl Matching {
 
     /// Whether one of `nodes`, or a node that has just left, has a skipped value that this node lacks, or may have such a deletion.
     pub(super) fn is_lacking(&self, now: Time, kind: TypeId, nodes: NodeSet) -> bool {
-        let mut comparisons = Scope::BOTH.iter().filter_map(|scope| self.trees.get(&(kind, *scope)));
+        let mut comparisons = Scope::EACH.iter().filter_map(|scope| self.trees.get(&(kind, *scope)));
         comparisons.any(|Comparison { walk, unmatched, near_until, .. }| {
             let is_near = |node| nodes.contains(node) || near_until.get(&node) > Some(&now);
             unmatched.iter().any(|(node, from)| is_near(*node) && *from <= now)
@@ -265,7 +287,9 @@ impl Matching {
         let (walk, mut items) = (comparison.walk.as_mut()?, Vec::new());
         let most = (cx.links.rate(NodeSet::of(walk.peer)).bytes_in(ASK_GAP) / OPEN_BYTES)
             .clamp(LEAST_OPEN, MOST_OPEN);
-        let (node, is_rationed) = (walk.peer, walk.level_round.is_none() && !walk.is_fruitful && !is_at_rest);
+        let (node, prefixes) = (walk.peer, cx.store.digest(kind).prefixes);
+        let is_rationed =
+            walk.level_round.is_none() && !walk.is_fruitful && !is_at_rest && scope != Scope::Prefixes;
         let air = if scope == Scope::Tombstones { &mut self.deletion_air } else { &mut self.value_air };
         // The deepest go first, which keeps the open ones few.
         for (&bucket, at) in walk.open.iter_mut().rev().take(most).filter(|(_, at)| **at <= cx.now) {
@@ -276,14 +300,15 @@ impl Matching {
                 air.spend(cx.now, (1 + cx.links.neighbours.len()) as f64);
             }
             *at = cx.now + gap;
-            items.push(ValueItem::AskBucket { node, kind, scope, bucket });
+            items.push(ValueItem::AskBucket { node, kind, scope, bucket, prefixes });
         }
         if walk.look_at <= cx.now {
             walk.look_at = cx.now + ASK_GAP / 4;
             let due = walk.look(cx, tree, gap, most);
             // What is lacking may be here, and wait for room in the table. So would a copy, unless it deletes an entry.
             let frees_room = |&Listed { id, version, .. }: &Listed| {
-                is_tombstone(id) && cx.store.deleted_by(kind, id, version).is_some()
+                scope == Scope::Prefixes
+                    || is_tombstone(id) && cx.store.deleted_by(kind, id, version).is_some()
             };
             let asked =
                 due.iter().filter(|entry| cx.store.unentered(kind).next().is_none() || frees_room(entry));
@@ -311,7 +336,7 @@ impl Bulk {
             near_until.extend(near.map(|node| (*node, cx.now + PARTING_TIME)));
         }
         let kinds = latest_types(cx.store).into_iter();
-        let mut trees: Vec<_> = kinds.flat_map(|kind| Scope::BOTH.map(|scope| (kind, scope))).collect();
+        let mut trees: Vec<_> = kinds.flat_map(|kind| Scope::EACH.map(|scope| (kind, scope))).collect();
         // The walk that has waited longest is the first to get air.
         let walk = |tree: &Tree| self.matching.trees.get(tree)?.walk.as_ref();
         trees.sort_by_key(|tree| walk(tree).and_then(|walk| walk.open.values().next_back().copied()));
@@ -329,23 +354,31 @@ impl Bulk {
         let (comparison, peers) = (self.matching.trees.entry(tree).or_default(), comparable(cx, kind));
         let (round, gap) = (self.level.round(), ASK_GAP.max(self.intervals.fast_beacon * 2));
         let next = (comparison.differing & peers).iter().min_by_key(|node| comparison.walked_at.get(node));
+        let stands = |walk: &Walk| walk.moved_at + gap * SILENT_GAPS <= cx.now;
+        let is_stuck = comparison.walk.as_ref().is_some_and(|walk| walk.is_incomparable && stands(walk));
         let is_wanted = |walk: &Walk| match walk.level_round {
-            Some(begun) => begun == round && unmatched.contains(&walk.peer),
+            Some(begun) => begun == round && unmatched.contains(&walk.peer) && !is_stuck,
             None => {
-                // A peer that has left is taken for a neighbour for seconds.
-                let is_silent = walk.lacking.is_empty() && walk.moved_at + gap * SILENT_GAPS <= cx.now;
+                // A peer that has left is taken for a neighbour for seconds. One that has listed a prefix may have absorbed it since.
+                let is_silent = (walk.lacking.is_empty() || scope == Scope::Prefixes) && stands(walk);
                 unmatched.is_empty() && peers.contains(walk.peer) && !(is_silent && next.is_some())
             }
         };
+        let prefixes = cx.store.digest(kind).prefixes;
         if !comparison.walk.as_ref().is_some_and(is_wanted) {
             comparison.end();
-            match (unmatched.first(), next) {
-                (Some(&peer), _) => comparison.begin(cx.now, peer, Some(round)),
-                (None, Some(peer)) => comparison.begin(cx.now, peer, None),
+            let turn = |node: &&NodeId| comparison.walked_at.get(node).copied().filter(|_| is_stuck);
+            match (unmatched.iter().min_by_key(turn), next) {
+                (Some(&peer), _) => comparison.begin(cx.now, peer, Some(round), prefixes),
+                (None, Some(peer)) => comparison.begin(cx.now, peer, None, prefixes),
                 (None, None) => return,
             }
         }
-        let peer = comparison.walk.as_ref().expect("it goes on, or has just begun").peer;
+        let &Walk { peer, level_round, prefixes: begun_with, .. } =
+            comparison.walk.as_ref().expect("it goes on, or has just begun");
+        if begun_with != prefixes && scope != Scope::Prefixes {
+            comparison.begin(cx.now, peer, level_round, prefixes);
+        }
         let is_at_rest = (cx.store.runs_of(kind))
             .all(|(no, run)| self.prefix_of(peer, no).min(cx.store.known_end(no)) == run.prefix());
         let matched = self.matching.advance(cx, tree, gap, is_at_rest);
@@ -353,6 +386,16 @@ impl Bulk {
             self.level.note_matched(cx.store, kind, NodeSet::of(peer));
         }
         self.teller.hasten(cx.now, self.matching.addressees());
+    }
+
+    /// Returns whether a node has the same deleted prefixes, by the sum that it has told. If not, this one looks for any that it lacks.
+    pub(super) fn compare_prefixes(&mut self, cx: &Context, node: NodeId, kind: TypeId, theirs: u32) -> bool {
+        let is_same = theirs == cx.store.digest(kind).prefixes;
+        match is_same || theirs == 0 {
+            true => self.matching.note_covered((kind, Scope::Prefixes), node),
+            false => self.matching.note_differing((kind, Scope::Prefixes), node),
+        }
+        is_same
     }
 
     pub(super) fn take_listing(
@@ -378,12 +421,13 @@ impl Bulk {
                 walk.open.insert(next, cx.now);
             }
         }
-        walk.moved_at = cx.now;
+        (walk.moved_at, walk.is_incomparable) = (cx.now, false);
         let (mut rivals, most_bytes) = (Vec::new(), cx.store.largest_kept());
         for entry @ &Listed { id, version, is_passed, .. } in theirs.entries() {
             // Behind a backlog, a deletion is not to wait its turn, and a skipped value's successor is probably coming.
             let (is_sought, needs_copy) = match scope {
                 Scope::Tombstones => (is_recipient, is_passed || is_full || is_recipient && has_backlog),
+                Scope::Prefixes => (true, true),
                 Scope::All => (walk.level_round.is_some(), is_passed && !is_tombstone(id) && !has_backlog),
             };
             match ours.coverage(entry) {

@@ -17,7 +17,7 @@ use rille_log::RunNo;
 use rille_store::{Current, Store};
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rille_wire::intervals::Class;
-use rille_wire::{Draft, ValueItem};
+use rille_wire::{Draft, Scope, ValueItem};
 
 use crate::{Bulk, Context};
 
@@ -47,20 +47,31 @@ impl Bulk {
                 self.level.note_digest(cx, from, kind, digest, early);
                 self.take_digest(cx, from, kind, digest, asks, has_backlog);
             }
-            ValueItem::AskBucket { node, kind, scope, bucket }
+            ValueItem::AskBucket { node, kind, scope, bucket, prefixes }
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
+                // Until its sweep has ended, a table has more than its sum of prefixes says.
+                if scope != Scope::Prefixes && cx.store.is_sweeping(kind) {
+                    return;
+                } else if scope != Scope::Prefixes {
+                    self.compare_prefixes(cx, from, kind, prefixes);
+                }
                 let is_passed = |value| self.has_passed(cx.store, from, value);
                 let contents = cx.store.tree(kind, scope).describe(bucket, is_passed);
-                self.matching.push(from, ValueItem::Listing { node: from, kind, scope, bucket, contents });
+                let prefixes = cx.store.digest(kind).prefixes;
+                self.matching
+                    .push(from, ValueItem::Listing { node: from, kind, scope, bucket, contents, prefixes });
                 self.teller.hasten(cx.now, NodeSet::of(from));
             }
-            ValueItem::Listing { node, kind, scope, bucket, ref contents }
+            ValueItem::Listing { node, kind, scope, bucket, ref contents, prefixes }
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
-                self.take_listing(cx, from, (kind, scope), bucket, contents);
+                match scope == Scope::Prefixes || self.compare_prefixes(cx, from, kind, prefixes) {
+                    true => self.take_listing(cx, from, (kind, scope), bucket, contents),
+                    false => self.matching.note_incomparable((kind, scope), from),
+                }
             }
             ValueItem::AskCopy { node, kind, id, version, most_bytes }
                 if node == me
@@ -73,6 +84,12 @@ impl Bulk {
                     && let Some(kind) = ours(kind) =>
             {
                 self.take_deletion(cx, kind, id, version);
+            }
+            ValueItem::PrefixDeleted { node, kind, origin, ref prefix, version }
+                if node == me
+                    && let Some(kind) = ours(kind) =>
+            {
+                self.take_prefix_deletion(cx, (kind, origin), prefix, version);
             }
             _ => {}
         }

@@ -62,6 +62,8 @@ pub struct History {
     is_urgent: Vec<bool>,
     pub streams: Vec<Stream>,
     pub slots: Vec<Slot>,
+    /// Those whose keys stand for prefixes.
+    pub prefix_slots: Vec<usize>,
     /// For each stream.
     slot_numbers: Vec<FxHashMap<String, u32>>,
     calls_made: u64,
@@ -91,6 +93,7 @@ impl History {
             slot_numbers: vec![FxHashMap::default(); streams.len()],
             streams,
             slots: Vec::new(),
+            prefix_slots: Vec::new(),
             calls_made: 0,
             open: BTreeMap::new(),
             cut_off: Vec::new(),
@@ -139,6 +142,7 @@ impl History {
     fn slot(&mut self, origin: NodeId, kind: TypeId, key: String) -> u32 {
         let index = self.stream_index(origin, kind);
         *self.slot_numbers[index].entry(key).or_insert_with_key(|key| {
+            self.prefix_slots.extend(rille_types::prefix_in(key).map(|_| self.slots.len()));
             self.slots.push(Slot { origin, kind, key: key.clone() });
             self.slots.len() as u32 - 1
         })

@@ -17,6 +17,7 @@ pub mod p4_holdings;
 pub mod p4_in_step;
 pub mod p4_last_write;
 pub mod p4_latest;
+pub mod p4_prefixes;
 pub mod p5_expiry;
 pub mod p6_deadline;
 pub mod p7_claims;

@@ -4,13 +4,15 @@
 //! nobody any more, and no node may hold them in the end unless the deletion was lost with a disk. A copy of
 //! it under a higher version can be lost by itself, and the deletion then covers only what its first version does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, Time, TypeId, prefix_in};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::may_be_lost;
 use super::p1_saved::left_disk;
+use super::p4_prefixes::is_over;
 use crate::facts::Facts;
 use crate::history::{Entry, Slot};
 
@@ -39,6 +41,10 @@ pub struct Deletions {
     by_key: FxHashMap<(TypeId, String), Vec<Deletion>>,
     /// The slot and the time of each deletion that was reported as replicated before any later write.
     replicated: FxHashSet<(u32, Time)>,
+    /// The keys among those that stand for prefixes.
+    prefixes: BTreeSet<(TypeId, String)>,
+    /// The slot and version of a write, with the slot and time of a prefix's deletion that its writer had seen.
+    followers: FxHashSet<((usize, u64), (u32, Time))>,
 }
 
 impl Deletions {
@@ -46,6 +52,7 @@ impl Deletions {
     pub fn note(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry, version: u64) {
         if facts.history.is_deletion(entry) {
             let key = facts.history.slots[entry.write.slot as usize].key.clone();
+            self.prefixes.extend(prefix_in(&key).map(|_| (entry.kind, key.clone())));
             let known = self.by_key.entry((entry.kind, key)).or_default();
             match known
                 .iter_mut()
@@ -71,11 +78,45 @@ impl Deletions {
         }
     }
 
-    /// The deletions of a slot's key, each with its rank among the key's writes.
+    /// The deletions of the prefixes of a slot's key.
+    fn of_prefixes(&self, facts: &Facts, slot: usize) -> impl Iterator<Item = &Deletion> {
+        let Slot { kind, key, .. } = &facts.history.slots[slot];
+        let over = self.prefixes.iter().filter(move |(of, deleted)| of == kind && is_over(deleted, key));
+        over.flat_map(|name| &self.by_key[name])
+    }
+
+    /// Those that `node`'s application had seen before `at`, each with its version and a time at which it did.
+    pub fn prefixes_known(
+        &self,
+        facts: &Facts,
+        node: NodeId,
+        slot: usize,
+        at: Time,
+    ) -> impl Iterator<Item = (Entry, u64, Time)> {
+        self.of_prefixes(facts, slot).filter_map(move |Deletion { version, entry, seen }| {
+            let &(first, last) = seen.get(&node).filter(|(first, _)| *first < at)?;
+            Some((*entry, *version, if last < at { last } else { first }))
+        })
+    }
+
+    /// Notes a saved write. Within the conditions, no copy of a deletion that its writer had seen may cover it.
+    pub fn note_saved(&mut self, facts: &Facts, Entry { origin, write, .. }: &Entry) {
+        let known = self.prefixes_known(facts, *origin, write.slot as usize, write.called);
+        let known: Vec<_> = known
+            .map(|(it, ..)| ((write.slot as usize, write.version), (it.write.slot, it.write.called)))
+            .collect();
+        self.followers.extend(known);
+    }
+
+    /// The deletions of a slot's key and its prefixes, each with its rank among the key's writes.
     fn of(&self, facts: &Facts, slot: usize) -> impl Iterator<Item = ((u64, NodeId), &Deletion)> {
         let Slot { kind, key, .. } = &facts.history.slots[slot];
         let known = (!self.by_key.is_empty()).then(|| self.by_key.get(&(*kind, key.clone()))).flatten();
-        known.into_iter().flatten().map(|deletion| ((deletion.version, deletion.entry.origin), deletion))
+        known
+            .into_iter()
+            .flatten()
+            .chain(self.of_prefixes(facts, slot))
+            .map(|deletion| ((deletion.version, deletion.entry.origin), deletion))
     }
 
     /// Whether `node`'s application has seen a deletion that covers this version.
@@ -95,7 +136,13 @@ impl Deletions {
         let write = (version, facts.history.slots[slot].origin);
         let is_deletion = self.of(facts, slot).any(|(rank, _)| rank == write);
         let covers = move |rank: (u64, NodeId)| rank.0 > version || is_deletion && rank > write;
-        self.of(facts, slot).filter(move |(rank, _)| covers(*rank)).map(|(_, deletion)| deletion)
+        let is_followed = move |Deletion { entry: Entry { write, .. }, .. }: &Deletion| {
+            facts.history.conditions.are_met()
+                && self.followers.contains(&((slot, version), (write.slot, write.called)))
+        };
+        self.of(facts, slot)
+            .filter(move |(rank, it)| covers(*rank) && !is_followed(it))
+            .map(|(_, deletion)| deletion)
     }
 
     pub fn may_cover(&self, facts: &Facts, slot: usize, version: u64) -> bool {

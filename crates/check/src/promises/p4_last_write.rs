@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use rille_types::{NodeId, Time, TypeId};
+use rille_types::{NodeId, Time, TypeId, prefix_in};
 use rustc_hash::FxHashMap;
 
 use super::may_be_lost;
+use super::p4_prefixes::is_over;
 use crate::facts::Facts;
 use crate::history::{Entry, Slot};
 use crate::violation::Violations;
@@ -18,16 +19,22 @@ const LEAD: Duration = Duration::from_millis(50);
 
 /// What a read has given of one key: the winner, and what it has reported beside that.
 pub struct Answer {
+    key: (TypeId, String),
     winner: Entry,
     conflict: Option<Entry>,
 }
 
 impl Answer {
     /// `values` come with their versions.
-    pub fn new(facts: &Facts, values: &[(Entry, u64)], conflict: Option<Entry>) -> Option<Self> {
+    pub fn new(
+        facts: &Facts,
+        (kind, key): (TypeId, &str),
+        values: &[(Entry, u64)],
+        conflict: Option<Entry>,
+    ) -> Option<Self> {
         let rank =
             |(entry, version): &&(Entry, u64)| (*version, !facts.history.is_deletion(entry), entry.origin);
-        Some(Self { winner: values.iter().max_by_key(rank)?.0, conflict })
+        Some(Self { key: (kind, key.to_owned()), winner: values.iter().max_by_key(rank)?.0, conflict })
     }
 
     fn lacks(&self, later: &Entry) -> bool {
@@ -62,6 +69,21 @@ fn key_of<'a>(facts: &'a Facts, entry: &Entry) -> (TypeId, &'a str) {
     (*kind, key)
 }
 
+/// The slots of the prefixes that have been deleted over a key.
+fn prefix_slots<'a>(facts: &'a Facts, (kind, key): (TypeId, &'a str)) -> impl Iterator<Item = usize> {
+    let is_over = move |slot: &usize| {
+        facts.history.slots[*slot].kind == kind && is_over(&facts.history.slots[*slot].key, key)
+    };
+    facts.history.prefix_slots.iter().copied().filter(is_over)
+}
+
+/// Whether a prefix of a write's key may have been deleted after it. That can remove the write, and itself be hidden.
+fn may_be_swept(facts: &Facts, entry: &Entry) -> bool {
+    let mut deletions =
+        prefix_slots(facts, key_of(facts, entry)).flat_map(|slot| facts.history.writes_of(slot));
+    deletions.any(|it| it.write.saved() == Time::NEVER || it.write.saved() + LEAD >= entry.write.called)
+}
+
 impl LastWrites {
     pub fn shown(&mut self, facts: &Facts, at: Time, node: NodeId, entry: &Entry) {
         if is_promised(facts) {
@@ -90,11 +112,19 @@ impl LastWrites {
         node: NodeId,
         answer: &Answer,
     ) {
-        let (kind, key) = key_of(facts, &answer.winner);
+        let (kind, key) = (answer.key.0, answer.key.1.as_str());
+        let is_deleted = facts.history.is_deletion(&answer.winner);
         // A node's estimate of an age is cautious.
         let lives = |entry: &Entry| facts.expiry(kind).is_none_or(|life| at < entry.write.called + life / 2);
-        let mut shown = facts.history.slots_of(kind, key).filter_map(|slot| self.shown.get(&(node, slot)));
-        let lacked = shown.find(|(later, since)| *since <= called && lives(later) && answer.lacks(later));
+        let slots =
+            facts.history.slots_of(kind, key).chain(prefix_slots(facts, (kind, key)).filter(|_| !is_deleted));
+        let mut shown = slots.filter_map(|slot| self.shown.get(&(node, slot)));
+        let lacked = shown.find(|(later, since)| {
+            *since <= called
+                && lives(later)
+                && answer.lacks(later)
+                && !(is_deleted && may_be_swept(facts, later))
+        });
         if let Some((later, _)) = lacked.filter(|_| is_promised(facts)) {
             answer.object(facts, violations, at, node, later);
         }
@@ -109,8 +139,21 @@ impl LastWrites {
         for conflict in conflicts {
             keys.entry(key_of(facts, conflict)).or_default().1 = Some(*conflict);
         }
-        let answers =
-            keys.into_values().filter_map(|(values, conflict)| Answer::new(facts, &values, conflict));
+        for (name, (deletions, _)) in
+            keys.extract_if(.., |(_, key), _| prefix_in(key).is_some()).collect::<Vec<_>>()
+        {
+            let slots = facts
+                .history
+                .slots
+                .iter()
+                .filter(|slot| slot.kind == name.0 && prefix_in(&slot.key).is_none());
+            for slot in slots.filter(|slot| is_over(name.1, &slot.key)) {
+                keys.entry((slot.kind, &slot.key)).or_default().0.extend(&deletions);
+            }
+        }
+        let answers = keys
+            .into_iter()
+            .filter_map(|(key, (values, conflict))| Answer::new(facts, key, &values, conflict));
         self.held.insert(node, answers.collect());
     }
 
@@ -130,9 +173,11 @@ impl LastWrites {
         let answers =
             nodes.flat_map(|node| self.held.get(&node).into_iter().flatten().map(move |it| (node, it)));
         answers.filter_map(move |(node, answer)| {
-            let last = *lasts.get(&key_of(facts, &answer.winner))?;
-            (facts.audience(last.origin, last.kind).contains(node) && answer.lacks(&last))
-                .then_some((node, answer, last))
+            let last = *lasts.get(&(answer.key.0, answer.key.1.as_str()))?;
+            (facts.audience(last.origin, last.kind).contains(node)
+                && answer.lacks(&last)
+                && !may_be_swept(facts, &last))
+            .then_some((node, answer, last))
         })
     }
 

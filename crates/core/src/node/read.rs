@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rille_store::values::Keyed;
-use rille_store::{Current, PAGE_BYTES, PAGE_KEYS, refined};
+use rille_store::{Current, PAGE_BYTES, PAGE_KEYS, Store, refined};
 use rille_types::{BootId, NodeId, Policy, Time, TypeId, Version};
 use rille_urgent::DiskId;
 
@@ -139,6 +139,7 @@ impl Node {
                 |value: &Current| reaches(value) && (!read.each_origin || rank(value).1 == floor.origin);
             if !found
                 .is_some_and(|keyed| keyed.values.iter().any(meets) || keyed.tombstone.iter().any(reaches))
+                && !self.store.prefix_deletion(read.kind, &floor.key).iter().any(reaches)
             {
                 return Err(Refusal::CatchingUp(format!(
                     "this client has seen a newer {name:?} value of key {:?} than this node has. If that was lost with a \
@@ -155,15 +156,18 @@ impl Node {
                 break;
             }
             let store = &mut self.store;
-            let deletion = |Current { run, end, version, .. }| Deletion {
-                id: store[run].id_at(end),
-                key: key.clone(),
-                version: version.number(),
-            };
-            deletions.extend(tombstone.filter(|_| read.each_origin || values.is_empty()).map(deletion));
+            deletions.extend(
+                tombstone
+                    .filter(|_| read.each_origin || values.is_empty())
+                    .map(|it| deletion(store, &key, it)),
+            );
             let conflict = store.conflict(read.kind, &key);
             if let Some((tombstone, true)) = conflict {
-                conflicts.push(Conflict::Deletion(deletion(tombstone)));
+                let deletion = deletion(store, store.key_deleted_by(read.kind, &key, tombstone), tombstone);
+                conflicts.push(match deletion.key == key {
+                    true => Conflict::Deletion(deletion),
+                    false => Conflict::PrefixDeletion(key.clone(), deletion),
+                });
             }
             if !read.each_origin {
                 let winner = values.iter().copied().max_by_key(|value| store.rank(*value));
@@ -188,6 +192,9 @@ impl Node {
                 conflicts.extend(fetch(value)?.map(Conflict::Record));
             }
         }
+        let on_page = |key: &str| wanted(key) && next.as_deref().is_none_or(|next| key < next);
+        let prefixes = self.store.prefix_deletions(read.kind, first, on_page);
+        deletions.extend(prefixes.into_iter().map(|(key, it)| deletion(&self.store, &key, it)));
         let in_step = self.bulk.is_in_step(now, &self.store, read.kind);
         Ok(Values {
             records,
@@ -417,6 +424,11 @@ impl Node {
         cursors::drop_dead(now, &mut self.store, name, &token, (&self.urgent.board, &mut self.dead_marks));
         Ok(())
     }
+}
+
+/// What applications are told of a key's tombstone.
+pub(super) fn deletion(store: &Store, key: &str, Current { run, end, version, .. }: Current) -> Deletion {
+    Deletion { id: store[run].id_at(end), key: key.to_owned(), version: version.number() }
 }
 
 fn check_cursor_name(name: &str) -> Result<(), Refusal> {

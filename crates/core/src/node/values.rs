@@ -80,7 +80,7 @@ impl Node {
         !runs.is_empty()
     }
 
-    /// Enters the runs' new records in the table of current values.
+    /// Enters the runs' new records in the table of current values, and takes out what deleted prefixes remove.
     pub(super) fn apply(&mut self, now: Time, runs: &[RunNo], mut budget: EntryBudget) {
         for &no in runs {
             let kind = self.store[no].name.kind;
@@ -91,6 +91,12 @@ impl Node {
                     .for_each(|value| self.write_copies(now, kind, &[value]));
                 self.store.drop_passed_early(no);
             }
+        }
+        for kind in self.schema.ids().filter(|kind| self.store.is_sweeping(*kind)).collect::<Vec<_>>() {
+            self.store
+                .sweep(kind, &mut budget)
+                .into_iter()
+                .for_each(|value| self.write_copies(now, kind, &[value]));
         }
         if self.store.is_amid_lap() || runs.iter().any(|no| self.store.held_from(*no) < u64::MAX) {
             self.copy_held_values(now);

@@ -6,10 +6,12 @@ use std::time::Duration;
 use rille_bulk::encode_wants;
 use rille_store::{PAGE_BYTES, PAGE_KEYS, Section};
 use rille_types::{NodeId, Time, TypeId, Version};
+use rille_wire::key::{first_key, prefix_of};
 
 use super::Node;
+use super::read::deletion;
 use super::write::check_name;
-use crate::{Deferred, Deletion, Keys, Notice, Refusal, SubscriptionId, Values, Want, Wanted};
+use crate::{Deferred, Keys, Notice, Refusal, SubscriptionId, Values, Want, Wanted};
 
 /// The most keys and prefixes that a node wants at once, and their most bytes with the names of their types.
 const MOST_ENTRIES: usize = 256;
@@ -54,6 +56,12 @@ struct WantStream {
 
 /// A version and its origin. A deletion has none, since it hides no value of its own version.
 type WantRank = (Version, Option<NodeId>);
+
+/// Whether a key is wanted, or stands for a prefix that has wanted keys.
+fn bears_on(wanted: &Wanted, key: &str) -> bool {
+    let is_under = |prefix| wanted.keys.iter().chain(&wanted.prefixes).any(|it| it.starts_with(prefix));
+    wanted.covers(first_key(key)) || prefix_of(key).is_some_and(is_under)
+}
 
 impl OpenWants {
     pub fn new(now: Time) -> Self {
@@ -161,7 +169,7 @@ impl Node {
                 stream.unread.pop_front().or_else(|| stream.changed.pop_first().map(Keys::One))
         {
             let (page, mut next) = store.page_with_early(stream.kind, keys.first(), |key| keys.covers(key));
-            for keyed in page {
+            for keyed in page.into_iter().filter(|keyed| stream.wanted.covers(&keyed.key)) {
                 if is_full(0, bytes + deferred.bytes()) {
                     next = Some(keyed.key);
                     break;
@@ -171,12 +179,12 @@ impl Node {
                 let id = store[value.run].id_at(value.end);
                 let rank = (value.version, winner.map(|_| id.origin));
                 // A floor does not say whether it is a deletion's.
-                let deletion = keyed.tombstone.map(|it| (it.version, Some(store.rank(it).1)));
-                let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != deletion);
+                let deleted = keyed.tombstone.map(|it| (it.version, Some(store.rank(it).1)));
+                let seen = stream.seen.get(&keyed.key).filter(|seen| Some(seen.0) != deleted);
                 if seen.is_some_and(|seen| *seen > (rank, false) || !value.version.reaches(seen.0.0)) {
                     continue;
                 } else if winner.is_none() {
-                    deletions.push(Deletion { id, key: keyed.key.clone(), version: value.version.number() });
+                    deletions.push(deletion(store, &keyed.key, value));
                 } else if let Some(content) = store.fetch(value) {
                     let record = deferred.record(id, content);
                     bytes += record.payload.len();
@@ -186,6 +194,13 @@ impl Node {
                     continue;
                 }
                 stream.seen.insert(keyed.key, (rank, true));
+            }
+            let on_page = |key: &str| keys.covers(key) && next.as_deref().is_none_or(|next| key < next);
+            for (key, it) in store.prefix_deletions(kind, keys.first(), on_page) {
+                if stream.seen.get(&key).is_none_or(|((seen, _), _)| *seen < it.version) {
+                    deletions.push(deletion(store, &key, it));
+                    stream.seen.insert(key, ((it.version, None), true));
+                }
             }
             keys.from(next).into_iter().for_each(|rest| stream.unread.push_front(rest));
         }
@@ -218,8 +233,8 @@ impl Node {
         for (id, stream) in &mut self.wants.streams {
             let was_dry = stream.changed.is_empty();
             let wanted =
-                changes.iter().filter(|(kind, key)| *kind == stream.kind && stream.wanted.covers(key));
-            stream.changed.extend(wanted.map(|(_, key)| key.clone()));
+                changes.iter().filter(|(kind, key)| *kind == stream.kind && bears_on(&stream.wanted, key));
+            stream.changed.extend(wanted.map(|(_, key)| first_key(key).to_owned()));
             self.notices.extend((was_dry && !stream.changed.is_empty()).then_some(Notice::Readable(*id)));
         }
         let is_asking = open != empty && !self.store.has_too_much_early();

@@ -15,6 +15,7 @@ use rille_store::values::tombstone::{deleted_key, tombstone_key};
 use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
 use rille_urgent::{Coder, Urgent, ValueHold};
 use rille_wire::Greeting;
+use rille_wire::key::{MAX_PREFIX_BYTES, prefix_key, prefix_of};
 
 use super::Node;
 use crate::{Batch, CallId, MAX_VERSION, Notice, Receipt, Record, RecordId, Refusal, TypeBytes, Write};
@@ -234,7 +235,38 @@ impl Node {
         key: &str,
         after: u64,
     ) -> Result<CallId, Refusal> {
-        let write = Write { kind, key: key.to_owned(), payload: Bytes::new(), after };
+        check_name("a key", key)?;
+        self.write_tombstone(now, wall_ms, kind, key, after)
+    }
+
+    /// The same for all keys that begin with `prefix`, in one record. Its receipt has the key that [stands for those](prefix_key).
+    pub fn delete_prefix(
+        &mut self,
+        now: Time,
+        wall_ms: u64,
+        kind: TypeId,
+        prefix: &str,
+        after: u64,
+    ) -> Result<CallId, Refusal> {
+        if prefix.len() > MAX_PREFIX_BYTES {
+            return Err(Refusal::TooLarge(format!(
+                "a prefix to delete may have {MAX_PREFIX_BYTES} bytes, and this has {}",
+                prefix.len()
+            )));
+        }
+        check_name("a prefix", prefix)?;
+        self.write_tombstone(now, wall_ms, kind, &prefix_key(prefix), after)
+    }
+
+    fn write_tombstone(
+        &mut self,
+        now: Time,
+        wall_ms: u64,
+        kind: TypeId,
+        key: &str,
+        after: u64,
+    ) -> Result<CallId, Refusal> {
+        let write = Write { kind, key: String::new(), payload: Bytes::new(), after };
         self.check_record(&write)?;
         if !self.schema.is_bulk_latest(kind) {
             return Err(Refusal::Invalid(format!(
@@ -298,6 +330,7 @@ impl Node {
         let frees_room = |Write { kind, key, .. }: &Write| {
             !self.store.values_of_deleted(*kind, key).is_empty()
                 || deleted_key(key).is_some_and(|key| self.store.tombstone(*kind, key).is_some())
+                || prefix_of(key).is_some_and(|prefix| self.store.has_any_under(*kind, prefix))
         };
         let kept = |record: &Write| match self.schema.is_urgent(record.kind) {
             true => self.store.room_kept_from_urgent(),

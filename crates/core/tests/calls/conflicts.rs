@@ -12,6 +12,7 @@ use crate::team::*;
 const TODAY_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
 const DELETED: &str = "deleted";
+const SWEPT: &str = "deleted by prefix";
 
 /// A team that has met, with a bulk and a time-sensitive type.
 fn met(size: usize) -> (Script, [TypeId; 2]) {
@@ -44,9 +45,11 @@ fn meet(team: &mut Script) {
     pass(team, 20);
 }
 
-/// Writes the key, or deletes it, and lets a second pass.
+/// Writes the key, or deletes it or a prefix of it, and lets a second pass.
 fn put(team: &mut Script, node: usize, kind: TypeId, payload: &str) -> Receipt {
-    let receipt = if payload == DELETED {
+    let receipt = if payload == SWEPT {
+        crate::prefixes::delete_prefix(team, node, "k")
+    } else if payload == DELETED {
         let call = team.nodes[node].delete(team.now, team.wall_ms, kind, "key", 0).unwrap();
         team.receipts(node, call).remove(0)
     } else {
@@ -70,6 +73,7 @@ pub fn outcome(team: &mut Script, node: usize, kind: TypeId) -> (String, Option<
     let conflict = values.conflicts.first().map(|conflict| match conflict {
         Conflict::Record(record) => text(&record.payload),
         Conflict::Deletion(_) => DELETED.into(),
+        Conflict::PrefixDeletion(..) => SWEPT.into(),
     });
     (values.records.first().map_or(DELETED.into(), |record| text(&record.payload)), conflict)
 }
@@ -308,4 +312,34 @@ fn after_two_faults_at_once_a_write_with_a_slow_clock_wins_or_is_reported() {
         put(&mut team, 0, kind, "again");
         assert_outcome(&mut team, kind, "again", None);
     }
+}
+
+#[test]
+fn a_deleted_prefix_destroys_no_later_write_that_has_missed_an_epoch() {
+    for (first, second, winner) in
+        [(SWEPT, "later", DELETED), ("earlier", SWEPT, "earlier"), (SWEPT, DELETED, DELETED)]
+    {
+        for (ending, last) in [("settled", "settled"), (SWEPT, DELETED)] {
+            let (mut team, _) = struck(3);
+            put(&mut team, 1, LATEST, first);
+            put(&mut team, 2, LATEST, second);
+            meet(&mut team);
+            assert_outcome(&mut team, LATEST, winner, Some(second));
+            (0..3).for_each(|node| team.restart(node));
+            meet(&mut team);
+            assert_outcome(&mut team, LATEST, winner, Some(second));
+            put(&mut team, 0, LATEST, ending);
+            meet(&mut team);
+            assert_outcome(&mut team, LATEST, last, None);
+        }
+    }
+}
+
+#[test]
+fn a_deleted_prefix_removes_an_earlier_write_that_has_missed_an_epoch() {
+    let (mut team, _) = struck(3);
+    put(&mut team, 2, LATEST, "earlier");
+    put(&mut team, 1, LATEST, SWEPT);
+    meet(&mut team);
+    assert_outcome(&mut team, LATEST, DELETED, None);
 }

@@ -10,13 +10,13 @@ use crate::team::*;
 use crate::waits::backlog;
 
 /// Returns once the deletion is saved.
-fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
+pub fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
     let call = team.nodes[node].delete(team.now, team.wall_ms, LATEST, key, 0).unwrap();
     team.receipts(node, call).remove(0)
 }
 
 /// Every origin's values on a node, each as its key and payload.
-fn values(team: &mut Script, node: usize) -> Vec<String> {
+pub fn values(team: &mut Script, node: usize) -> Vec<String> {
     let keys = Keys::Prefix { prefix: String::new(), from: None };
     let read = Read { kind: LATEST, keys, each_origin: true, floors: Vec::new() };
     let records = team.nodes[node].read(team.now, &read).unwrap().records;
@@ -24,7 +24,7 @@ fn values(team: &mut Script, node: usize) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_all_have(team: &mut Script, expected: &[&str]) {
+pub fn assert_all_have(team: &mut Script, expected: &[&str]) {
     team.in_range.fill(true);
     team.run(30);
     (0..team.nodes.len()).for_each(|node| assert_eq!(values(team, node), expected, "node {node}"));

@@ -37,6 +37,7 @@ mod newcomers;
 mod open_values;
 mod overload;
 mod piles;
+mod prefixes;
 mod prompts;
 mod random_breaks;
 mod reading;

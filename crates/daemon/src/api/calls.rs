@@ -240,7 +240,11 @@ impl node_server::Node for Calls {
     }
 
     async fn delete(&self, request: Request<proto::DeleteRequest>) -> Reply<proto::Receipt> {
-        Ok(self.writer.delete(request.into_inner()).await?.into())
+        Ok(self.writer.delete(request.into_inner(), false).await?.into())
+    }
+
+    async fn delete_prefix(&self, request: Request<proto::DeleteRequest>) -> Reply<proto::Receipt> {
+        Ok(self.writer.delete(request.into_inner(), true).await?.into())
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {

@@ -9,6 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use rille_types::TypeId;
 use tokio::sync::watch;
 use tonic::Status;
 
@@ -29,6 +30,16 @@ impl Subject {
         let mut hasher = DefaultHasher::new();
         name.hash(&mut hasher);
         Self(hasher.finish())
+    }
+
+    /// Any key of a type.
+    pub fn keys(kind: TypeId) -> Self {
+        Self::of((kind, 0u8))
+    }
+
+    /// Any prefix of a type.
+    pub fn prefixes(kind: TypeId) -> Self {
+        Self::of((kind, 1u8))
     }
 }
 
@@ -76,11 +87,21 @@ impl Order {
         called_us: Option<u64>,
     ) -> Result<(), Status> {
         match self.begin(subjects, sent_us.or(called_us)) {
-            Err(_) if sent_us.is_some() => Err(Status::already_exists(
-                "a later call on the same key, cursor, file or role has come first; send this one again",
-            )),
+            Err(_) if sent_us.is_some() => Err(overtaken()),
             _ => Ok(()),
         }
+    }
+
+    /// The same for a call on the subject `own` that only calls on an `other` overtake, as those on keys and on prefixes do.
+    pub fn admit_across(
+        &self,
+        own: Subject,
+        other: Subject,
+        sent_us: Option<u64>,
+        called_us: Option<u64>,
+    ) -> Result<(), Status> {
+        _ = self.begin(&[own], sent_us.or(called_us));
+        if sent_us.is_some() && self.may_be_overtaken(&[other], sent_us) { Err(overtaken()) } else { Ok(()) }
     }
 
     /// Whether a later call on one of these subjects may have begun.
@@ -137,6 +158,12 @@ pub async fn heed_cancellation(sent_us: Option<u64>) {
     if sent_us.is_none() {
         tokio::task::yield_now().await;
     }
+}
+
+fn overtaken() -> Status {
+    Status::already_exists(
+        "a later call on the same key, cursor, file or role has come first; send this one again",
+    )
 }
 
 fn now_us() -> u64 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_claims::{Outcome, TaskState, TaskView};
 use rille_client::proto::{self, outcome, task};
 use rille_core::{Conflict, Deletion, Event, Order, Receipt, Record, RecordId, Refusal, Token, Values};
-use rille_types::{NodeId, Policy, Team, TypeId};
+use rille_types::{NodeId, Policy, Team, TypeId, prefix_in};
 use tonic::{Code, Status};
 
 use super::status::micros;
@@ -124,7 +124,8 @@ fn record(
 }
 
 fn deletion(team: &Team, Deletion { id, key, version }: Deletion) -> proto::Deletion {
-    proto::Deletion { id: Some(record_id(team, id)), key, version }
+    let (is_prefix, key) = prefix_in(&key).map(|prefix| (true, prefix.to_owned())).unwrap_or((false, key));
+    proto::Deletion { id: Some(record_id(team, id)), key, version, is_prefix }
 }
 
 pub fn values(shared: &Shared, suspended: Duration, values: Values) -> proto::Values {
@@ -132,6 +133,9 @@ pub fn values(shared: &Shared, suspended: Duration, values: Values) -> proto::Va
     let conflict = |conflict| match conflict {
         Conflict::Record(it) => proto::conflict::Write::Record(record(shared, suspended, it)),
         Conflict::Deletion(it) => proto::conflict::Write::Deletion(deletion(shared.team(), it)),
+        Conflict::PrefixDeletion(key, it) => {
+            proto::conflict::Write::Deletion(deletion(shared.team(), Deletion { key, ..it }))
+        }
     };
     let level = |(node, age)| proto::Level { node: node_name(shared.team(), node), age_us: micros(age) };
     proto::Values {

@@ -1,5 +1,6 @@
 //! Writes and deletions, single and streamed, with a bound on what may wait for the disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rille_client::proto::{self, WriteReply, WriteRequest, WriteStreamReply};
@@ -69,13 +70,21 @@ impl Writer {
     }
 
     /// Returns once the deletion is saved.
-    pub async fn delete(&self, request: proto::DeleteRequest) -> Result<proto::Receipt> {
+    pub async fn delete(&self, request: proto::DeleteRequest, is_prefix: bool) -> Result<proto::Receipt> {
         let proto::DeleteRequest { kind, key, after, sent_us } = request;
         let kind = requests::kind(self.shared.team(), &kind)?;
         heed_cancellation(sent_us).await;
         let answer = self.shared.give_input(|boot, now| {
-            self.order.admit(&[Subject::of((kind, &key))], sent_us, None)?;
-            let call = boot.node.delete(now, self.shared.clock.wall_ms(), kind, &key, after);
+            let wall_ms = self.shared.clock.wall_ms();
+            let call = if is_prefix {
+                self.order.admit_across(Subject::prefixes(kind), Subject::keys(kind), sent_us, None)?;
+                self.order.admit(&[Subject::prefixes(kind)], sent_us, None)?;
+                boot.node.delete_prefix(now, wall_ms, kind, &key, after)
+            } else {
+                self.order.admit_across(Subject::keys(kind), Subject::prefixes(kind), sent_us, None)?;
+                self.order.admit(&[Subject::of((kind, &key))], sent_us, None)?;
+                boot.node.delete(now, wall_ms, kind, &key, after)
+            };
             Result::<_>::Ok(boot.answer_to(call.map_err(replies::refusal)?, None))
         })??;
         match answer.await.map_err(|_| self.shared.why_ended())? {
@@ -148,6 +157,7 @@ impl Writer {
             .map(|record| Subject::of((record.kind, &record.key)))
             .chain(subject)
             .collect();
+        let kinds: BTreeSet<_> = records.iter().filter(has_value).map(|record| record.kind).collect();
         let mut batch = Batch::new(self.shared.team(), records);
         if batch.to_compress().next().is_some() {
             self.shared.with_same_boot(boot, |boot, now| boot.node.find_bases(now, &mut batch))?;
@@ -162,6 +172,9 @@ impl Writer {
         }
         self.shared.wake_driver();
         self.shared.with_same_boot(boot, |boot, now| {
+            for kind in kinds {
+                self.order.admit_across(Subject::keys(kind), Subject::prefixes(kind), sent_us, called_us)?;
+            }
             self.order.admit(&keys, sent_us, called_us)?;
             batch.age = born_us.map(|born| Reading::now().most_time_since(born)).unwrap_or_default();
             let call =

@@ -300,6 +300,7 @@ impl FaultTable {
             ForeignToken => FaultKind::Trouble(Trouble::Client(Quirk::ForeignToken)),
             AbsurdFloor => FaultKind::Trouble(Trouble::Client(Quirk::AbsurdFloor)),
             TeamStatus => FaultKind::Trouble(Trouble::Client(Quirk::TeamStatus)),
+            DeletePrefix => FaultKind::Trouble(Trouble::Client(Quirk::DeletePrefix)),
             DeleteAgain => FaultKind::Trouble(Trouble::Client(Quirk::DeleteAgain)),
             WaitAgain => FaultKind::Trouble(Trouble::Client(Quirk::WaitAgain)),
             Mirror => FaultKind::Trouble(Trouble::Client(Quirk::Mirror)),

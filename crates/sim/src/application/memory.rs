@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use indexmap::IndexMap;
 use rand::Rng;
 use rille_core::{Floor, RecordId, Token, Values};
-use rille_types::{BootId, NodeId, Policy, Team, TypeId};
+use rille_types::{BootId, NodeId, Policy, Team, TypeId, prefix_in};
 
 /// The versions seen of one origin's value of one key.
 #[derive(Clone, Copy)]
@@ -22,19 +22,26 @@ pub struct Memory {
     pub token: Token,
     /// For each type that has values, each key in the order in which it was first seen.
     values: Vec<IndexMap<String, Vec<Seen>, foldhash::fast::FixedState>>,
+    /// The highest deletion of each prefix. It presents no floor for those, and keeps the floors under them, which the node must meet.
+    prefixes: BTreeMap<(TypeId, String), u64>,
 }
 
 impl Memory {
     pub fn new(types: usize, token: Token) -> Self {
-        Self { token, values: vec![IndexMap::default(); types] }
+        Self { token, values: vec![IndexMap::default(); types], prefixes: BTreeMap::new() }
     }
 
     pub fn lose_floors(&mut self) {
         self.values.iter_mut().flat_map(IndexMap::values_mut).for_each(Vec::clear);
+        self.prefixes.clear();
     }
 
     /// Notes a version, and whether it was the subscription that gave it.
     pub fn see(&mut self, id: RecordId, key: &str, version: u64, delivered: bool) {
+        if let Some(prefix) = prefix_in(key) {
+            let highest = self.prefixes.entry((id.kind, prefix.to_owned())).or_default();
+            return *highest = version.max(*highest);
+        }
         let keys = &mut self.values[id.kind.index()];
         let index = keys.get_index_of(key).unwrap_or_else(|| keys.insert_full(key.to_owned(), Vec::new()).0);
         let origins = &mut keys[index];
@@ -66,9 +73,16 @@ impl Memory {
         self.origins(kind, key).iter().map(floor).collect()
     }
 
-    /// What a write of this key must beat.
+    /// What a write of this key must beat. It may stand for a prefix.
     pub fn highest(&self, kind: TypeId, key: &str) -> u64 {
-        self.origins(kind, key).iter().map(|seen| seen.highest).max().unwrap_or(0)
+        let is_under = |other: &str| prefix_in(key).is_some_and(|prefix| other.starts_with(prefix));
+        let deleted = self
+            .prefixes
+            .iter()
+            .filter(|((of, prefix), _)| *of == kind && (key.starts_with(prefix) || is_under(prefix)));
+        let under = prefix_in(key).into_iter().flat_map(|_| self.keys(kind)).filter(|other| is_under(other));
+        let seen = under.chain([key]).flat_map(|key| self.origins(kind, key)).map(|seen| seen.highest);
+        seen.chain(deleted.map(|(_, version)| *version)).max().unwrap_or(0)
     }
 
     /// What a subscription must stay above. A version that only a read or a receipt has shown is still due.

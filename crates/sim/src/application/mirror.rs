@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use rille_core::{Event, Start, Subscribe, SubscriptionId, Token};
+use rille_types::prefix_in;
 
 use super::{Context, Versions, lasting_latest};
 use crate::recorder::Path;
@@ -80,8 +81,10 @@ impl Mirror {
             self.versions.insert(slot, record.version);
         } else if let Some(deletion) = deletion {
             self.recent.retain(|(kind, key, _), _| (*kind, key) != (place.kind, &deletion.key));
+            let is_meant =
+                |key: &str| prefix_in(&deletion.key).map_or(key == deletion.key, |it| key.starts_with(it));
             self.versions.retain(|(kind, key, _), version| {
-                (*kind, key) != (place.kind, &deletion.key) || *version >= deletion.version
+                *kind != place.kind || !is_meant(key) || *version >= deletion.version
             });
         }
     }

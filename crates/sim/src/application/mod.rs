@@ -20,7 +20,7 @@ use rand_pcg::Pcg64Mcg;
 use rille_check::{Digest, Observation, Outcome, Phase, Request};
 use rille_core::{Batch, CallId, Conflict, Keys, Node, Notice, Read, Receipt, Refusal, Token, Values, Write};
 use rille_scenario::{PlannedClaim, PlannedWrite, Quirk, Scenario, TaskKeeper};
-use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId, prefix_in, prefix_key};
 
 pub use self::calls::Calls;
 use self::joiner::Joiner;
@@ -291,6 +291,7 @@ impl Application {
                     cx.recorder.add(Path::BulletinRead, cx.node.bulletins(cx.local).figures.len() as u64 - 1)
                 }
                 Quirk::Delete => self.delete_new_key(cx),
+                Quirk::DeletePrefix => self.delete_prefix(cx),
                 Quirk::DeleteAgain => {
                     self.last_deleted.take().into_iter().for_each(|(kind, key)| self.delete(kind, key, cx))
                 }
@@ -404,6 +405,18 @@ impl Application {
         self.delete(kind, key, cx);
     }
 
+    /// Mostly a long prefix, so that values are left beside it.
+    fn delete_prefix(&mut self, cx: &mut Context) {
+        let Some(kind) = lasting_latest(cx.team).choose(&mut self.rng) else { return };
+        let key = self.memory.draw_key(kind, &mut self.rng).unwrap_or_default();
+        let len = self.rng.random_range(0..=key.len()).max(self.rng.random_range(0..=key.len()));
+        let key = prefix_key(&key[..len]);
+        if self.deleted.insert((kind, key.clone())) {
+            cx.recorder.count(Path::PrefixDeleted);
+            self.delete(kind, key, cx);
+        }
+    }
+
     fn delete(&mut self, kind: TypeId, key: String, cx: &mut Context) {
         let (call, node, payload) = (cx.recorder.new_call(), cx.me, Digest::DELETION);
         self.open_deletions.insert(call);
@@ -415,7 +428,11 @@ impl Application {
             payload,
             phase: Phase::Run,
         });
-        let outcome = cx.node.delete(cx.local, cx.wall_ms, kind, &key, self.memory.highest(kind, &key));
+        let after = self.memory.highest(kind, &key);
+        let outcome = match prefix_in(&key) {
+            Some(prefix) => cx.node.delete_prefix(cx.local, cx.wall_ms, kind, prefix, after),
+            None => cx.node.delete(cx.local, cx.wall_ms, kind, &key, after),
+        };
         self.follow_write(kind, vec![call], outcome, cx);
     }
 
@@ -470,7 +487,11 @@ impl Application {
             version: receipt.version,
         });
         if self.open_deletions.remove(&call) {
-            self.last_deleted = Some((receipt.id.kind, receipt.key.clone()));
+            let name = (receipt.id.kind, receipt.key.clone());
+            match prefix_in(&receipt.key) {
+                Some(_) => _ = self.deleted.remove(&name),
+                None => self.last_deleted = Some(name),
+            }
         }
         let definition = &cx.team.types[receipt.id.kind.index()];
         if definition.policy != Policy::All {
@@ -569,7 +590,7 @@ fn observed(Values { records, deletions, .. }: Values) -> impl Iterator<Item = r
 fn observed_conflicts(values: &mut Values) -> impl Iterator<Item = rille_check::Record> {
     values.conflicts.drain(..).map(|conflict| match conflict {
         Conflict::Record(record) => recorder::record(record),
-        Conflict::Deletion(deletion) => recorder::deletion(deletion),
+        Conflict::Deletion(deletion) | Conflict::PrefixDeletion(_, deletion) => recorder::deletion(deletion),
     })
 }
 

@@ -23,6 +23,9 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     if focus == Focus::Keys {
         draw.change_of_key(&case);
     }
+    if focus == Focus::Prefixes {
+        draw.prefixes(&case, &text);
+    }
     draw.team_statuses(&case);
     draw.attempts(&case);
     text + &draw.tables
@@ -51,6 +54,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
                 seed,
             );
         }
+        Focus::Prefixes => return case_without_wants(draw.focus_for_prefixes(), seed),
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Docks => return draw.case_with_docks(seed),
         Focus::Networks => return draw.case_on_network(seed),

@@ -43,6 +43,8 @@ pub enum Focus {
     Keep,
     /// Busy teams in which one node's frames suddenly take longer.
     Detours,
+    /// A case of another focus, in which prefixes are deleted.
+    Prefixes,
 }
 
 impl Focus {

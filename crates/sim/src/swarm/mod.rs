@@ -16,6 +16,7 @@ mod keys;
 mod living;
 mod messages;
 mod networks;
+mod prefixes;
 mod radios;
 mod report;
 mod restarts;

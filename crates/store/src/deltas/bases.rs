@@ -9,12 +9,12 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{Policy, TypeId};
+use rille_wire::key::{plain_key, prefix_of};
 
 use super::join::{Place, window_end};
 use super::messages::Likenesses;
 use super::payload::{Base, Coded};
 use crate::record::{Content, MOST_OVERHEAD_BYTES};
-use crate::values::tombstone::plain_key;
 use crate::{Current, Store};
 
 /// How many keys' chains are remembered, at about 200 bytes each. A key that is forgotten is written whole.
@@ -95,6 +95,9 @@ impl Store {
         out: &mut Vec<u8>,
     ) -> Range<u64> {
         let kind = self[no].name.kind;
+        if let Some((prefix, chains)) = prefix_of(&content.key).zip(self.chains.by_kind.get_mut(&kind)) {
+            chains.retain(|key, _| !key.starts_with(prefix));
+        }
         let before =
             self.chains.by_kind.get_mut(&kind).and_then(|chains| chains.remove(plain_key(&content.key)));
         let Some(coded) = coded.filter(|coded| coded.len >= LEAST_BYTES && self.schema.is_bulk(kind)) else {

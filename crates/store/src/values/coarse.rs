@@ -59,7 +59,7 @@ impl Store {
             return Vec::new();
         }
         let kind = self[new.run].name.kind;
-        let entries: Vec<_> = self.entries_of_key(kind, plain_key(key)).chain([(key, new)]).collect();
+        let entries: Vec<_> = self.entries_over(kind, plain_key(key)).chain([(key, new)]).collect();
         let rivals: Vec<_> = self.all_of_key(kind, plain_key(key)).chain([new]).collect();
         let is_due = |value: &&Current| {
             let (copy, origin) = (Version::from(value.version.refined()), self[value.run].name.origin);
@@ -95,7 +95,7 @@ impl Store {
     }
 
     /// A copy of a value under its refined version, unless that takes room or bytes that are not here yet.
-    fn refined_copy(&mut self, value: Current) -> Option<Current> {
+    pub(super) fn refined_copy(&mut self, value: Current) -> Option<Current> {
         let mut copies = std::mem::take(&mut self.values.refined);
         copies.0.retain(|_, copy| self.get(copy.run).is_some_and(|run| run.applied < copy.end));
         self.values.refined = copies;

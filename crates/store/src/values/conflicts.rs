@@ -6,12 +6,13 @@
 //!
 //! Invariants:
 //! - A write's time is above every time that its node has of the key, whatever the epochs. So one that has seen both ends the conflict.
-//! - A tombstone *hides* all that is below it, and *removes* only what is also earlier, or of its own origin.
+//! - A tombstone *hides* all that is below it, and *removes* only what is also earlier, or of its own origin. So does a deleted prefix.
 
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::Scope;
+use rille_wire::key::prefix_of;
 
-use super::tombstone::deleted_key;
+use super::tombstone::{deleted_key, plain_key};
 use crate::Store;
 use crate::table::Current;
 
@@ -66,15 +67,35 @@ impl Store {
 
     /// The keys of a bulk type that have a conflict in the table.
     pub fn conflict_count(&self, kind: TypeId) -> u64 {
-        self.tree(kind, Scope::All).conflicts()
+        self.tree(kind, Scope::All).conflicts() + self.values.prefixes[kind.index()].conflicts.len() as u64
+    }
+
+    /// Notes whether a record's key has a conflict that the tree cannot see, as it takes a deleted prefix.
+    pub(super) fn review_prefix_conflict(&mut self, kind: TypeId, key: &str) {
+        let (key, rank) = (plain_key(key), |(key, entry)| self.rank_of(key, entry));
+        let has_conflict = |ranks: Vec<Rank>| conflict_among(ranks.iter(), |rank| **rank).is_some();
+        let is_unseen = prefix_of(key).is_none()
+            && self.deletions_over(kind, key).next().is_some()
+            && self.entries_of_key(kind, key).next().is_some()
+            && has_conflict(self.entries_over(kind, key).map(rank).collect())
+            && !has_conflict(self.entries_of_key(kind, key).map(rank).collect());
+        let conflicts = &mut self.values.prefixes[kind.index()].conflicts;
+        if is_unseen {
+            conflicts.insert(key.into())
+        } else {
+            conflicts.remove(key)
+        };
     }
 
     /// The conflict of an application's key, entered or early, and whether it is a tombstone.
     pub fn conflict(&self, kind: TypeId, key: &str) -> Option<(Current, bool)> {
-        if self.conflict_count(kind) == 0 && !self.early.has_any_of(kind) {
+        if self.conflict_count(kind) == 0 && !self.early.has_any_of(kind) && !self.is_sweeping(kind) {
             return None;
         }
         let entries = self.entries_of_key(kind, key).chain(self.early.of_key(kind, key).map(|it| (key, it)));
+        let mut entries = entries.peekable();
+        entries.peek()?;
+        let entries = entries.chain(self.deletions_over(kind, key));
         let writes: Vec<_> = entries.map(|(key, entry)| (entry, self.rank_of(key, entry))).collect();
         conflict_among(writes.iter(), |(_, rank)| *rank).map(|(entry, rank)| (*entry, rank.is_tombstone))
     }

@@ -4,6 +4,7 @@
 
 use rille_types::{NodeId, TypeId, Version};
 use rille_wire::ShortKey;
+use rille_wire::key::{first_key, prefix_of};
 
 use super::tombstone::plain_key;
 use crate::record::{Content, Decoded};
@@ -17,7 +18,7 @@ pub const PAGE_BYTES: u64 = 1 << 20;
 /// Some keys, and the one at which the next page starts.
 pub type Page = (Vec<Keyed>, Option<String>);
 
-/// What the table has of one key, but for what its highest tombstone hides.
+/// What the table has of one key, but for what its highest tombstone hides, or a deleted prefix.
 pub struct Keyed {
     pub key: String,
     /// In the order of their origins.
@@ -46,7 +47,7 @@ impl Store {
     ) {
         let (entry, is_bulk) = (self.current_key(kind, key, origin), self.schema.is_bulk(kind));
         if is_bulk {
-            self.values.digests.set(kind, key, origin, new);
+            self.values.index(kind, key, origin, new);
             self.early.note_change(kind, key);
         }
         match new {
@@ -54,6 +55,7 @@ impl Store {
             Some((new, _)) => table::save(&mut self.log, &entry, &new),
             None => self.log.delete(&entry),
         }
+        self.review_prefix_conflict(kind, key);
     }
 
     /// The keys, origins and values from the key `first` on.
@@ -72,6 +74,11 @@ impl Store {
         self.entries(kind, key)
             .take_while(move |(of, ..)| plain_key(of) == key)
             .map(|(of, _, value)| (of, value))
+    }
+
+    /// The same, and the deletions of its prefixes.
+    pub(crate) fn entries_over(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (&str, Current)> {
+        self.entries_of_key(kind, key).chain(self.deletions_over(kind, key))
     }
 
     /// Whether this node can read `origin`'s value or tombstone of a key at `version`, or anything that supersedes that.
@@ -101,11 +108,11 @@ impl Store {
             || self.current(kind, key, origin).is_some_and(|value| value.version == version)
     }
 
-    /// The keys from `first` on, as long as they are `wanted`.
-    pub fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
+    /// The keys from `first` on, as long as they are `wanted`. A deleted prefix counts as a key, and hides nothing yet.
+    pub(crate) fn page(&self, kind: TypeId, first: &str, wanted: impl Fn(&str) -> bool) -> Page {
         let (mut page, mut bytes) = (Vec::<Keyed>::new(), 0);
-        for (stored, _, current) in self.entries(kind, first).take_while(|(key, ..)| wanted(plain_key(key))) {
-            let key = plain_key(stored);
+        for (stored, _, current) in self.entries(kind, first).take_while(|(key, ..)| wanted(first_key(key))) {
+            let key = first_key(stored);
             if page.last().is_none_or(|last| last.key != key) {
                 if page.len() == PAGE_KEYS || bytes >= PAGE_BYTES {
                     return (page, Some(key.to_owned()));
@@ -115,6 +122,7 @@ impl Store {
             let last = page.last_mut().expect("it has this key");
             match stored == key {
                 true => last.values.push(current),
+                false if prefix_of(stored).is_some() => {}
                 false => {
                     last.tombstone =
                         last.tombstone.into_iter().chain([current]).max_by_key(|it| self.rank(*it))
@@ -124,6 +132,16 @@ impl Store {
             bytes += current.end - current.start;
         }
         (page, None)
+    }
+
+    /// Takes out of a page what the deletions of prefixes hide.
+    pub(crate) fn hide_deleted(&self, kind: TypeId, page: &mut [Keyed]) {
+        for Keyed { key, values, tombstone } in page {
+            if let Some(deletion) = self.prefix_deletion(kind, key) {
+                values.retain(|value| deletion.version <= value.version);
+                tombstone.take_if(|it| self.rank(*it) < self.rank(deletion));
+            }
+        }
     }
 
     /// Reads a value, unless its bytes are damaged.

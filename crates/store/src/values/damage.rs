@@ -52,7 +52,7 @@ impl Store {
                     dead.push(self.current_key(kind, key, origin));
                     continue;
                 }
-                self.values.digests.set(kind, key, origin, Some((value, checksum)));
+                self.values.index(kind, key, origin, Some((value, checksum)));
                 if !self.is_intact(value) {
                     damaged.push((key.to_owned(), value));
                 }

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use rille_types::{NodeId, TypeId};
 use rille_wire::intervals::Class;
 pub use rille_wire::key::key_hash;
+use rille_wire::key::prefix_of;
 use rille_wire::{Scope, ShortKey, TypeDigest};
 use rustc_hash::FxHashMap;
 
+use super::ValueTable;
 use super::tombstone::{deleted_key, plain_key};
 use super::tree::ValueTree;
 use crate::Store;
@@ -22,7 +24,7 @@ const MOST_VERIFIED: usize = 64;
 
 pub(super) struct Digests {
     /// For each type, its entries in each [`Scope`], if it is a bulk type.
-    trees: Vec<[ValueTree; 2]>,
+    trees: Vec<[ValueTree; 3]>,
     /// For each type with entries that lack a checksum, the key from which to look for those.
     unchecked: BTreeMap<TypeId, String>,
     /// The keys that teammates name by their hashes.
@@ -46,10 +48,34 @@ impl Digests {
             self.unchecked.entry(kind).or_default();
         }
         self.changed.set(Some(kind));
-        let [all, tombstones] = &mut self.trees[kind.index()];
+        let [all, tombstones, prefixes] = &mut self.trees[kind.index()];
         all.set(key, origin, new);
         if deleted_key(key).is_some() {
             tombstones.set(key, origin, new);
+        }
+        if prefix_of(key).is_some() {
+            prefixes.set(key, origin, new);
+        }
+    }
+
+    /// Forgets a key that has no entry left.
+    pub(super) fn forget_key(&mut self, key: &str) {
+        ShortKey::hash_of(key).and_then(|hash| self.long_keys.remove(&hash));
+    }
+}
+
+impl ValueTable {
+    /// Has the indexes of a bulk type follow a change of a key's entry.
+    pub(super) fn index(
+        &mut self,
+        kind: TypeId,
+        key: &str,
+        origin: NodeId,
+        new: Option<(Current, Checksum)>,
+    ) {
+        self.digests.set(kind, key, origin, new);
+        if let Some(prefix) = prefix_of(key) {
+            self.prefixes[kind.index()].set(prefix, origin, new.map(|(deletion, _)| deletion));
         }
     }
 }
@@ -68,8 +94,9 @@ impl Store {
     }
 
     pub fn digest(&self, kind: TypeId) -> TypeDigest {
-        let [all, tombstones] = self.values.digests.trees[kind.index()].each_ref().map(ValueTree::digest);
-        TypeDigest { all, tombstones }
+        let [all, tombstones, prefixes] =
+            self.values.digests.trees[kind.index()].each_ref().map(ValueTree::digest);
+        TypeDigest { all, tombstones, prefixes }
     }
 
     /// Panics unless the trees of the type that has changed last are those of its entries, if these are few.
@@ -86,6 +113,8 @@ impl Store {
             let is_deleted =
                 self.entries_of_key(kind, plain_key(key)).any(|it| self.deletes(it, (key, value)));
             assert!(!is_deleted, "{key:?} is in the table beside a tombstone that removes it");
+            let is_left = !self.is_sweeping(kind) && self.prefix_deleter(kind, (key, value)).is_some();
+            assert!(!is_left, "{key:?} has outlasted the sweep of a prefix");
         }
         assert!(
             built.trees[kind.index()] == self.values.digests.trees[kind.index()],

@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId, Version};
 use rille_wire::intervals::Class;
+use rille_wire::key::prefix_of;
 use rille_wire::{Ancestry, RunName};
 
 use super::EntryBudget;
@@ -46,7 +47,21 @@ impl Store {
             }
             let end = match step {
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
-                Step::Record { content, .. } if self.must_wait_for_room(no, &content.key) => break,
+                Step::Record { content, end }
+                    if !self.is_of_deleted_prefix(
+                        &content,
+                        Current { version: content.version.into(), run: no, start, end },
+                    ) && self.must_wait_for_room(no, &content.key) =>
+                {
+                    break;
+                }
+                Step::Record { content, end }
+                    if prefix_of(&content.key).is_some()
+                        && !self.is_of_this_boot(no, end)
+                        && self.prefix_must_wait(no, budget, &mut again) =>
+                {
+                    break;
+                }
                 Step::Record { content, .. } if self.waits_for_hold(no, &content) => break,
                 Step::Record { content, .. } if self.defers_lost_past(no, content.version.into()) => break,
                 Step::Record { content, end }
@@ -87,6 +102,11 @@ impl Store {
         again
     }
 
+    /// Whether a record deletes a prefix, or is removed by such a deletion. Neither waits for room.
+    fn is_of_deleted_prefix(&self, Content { key, .. }: &Content, record: Current) -> bool {
+        prefix_of(key).is_some() || self.prefix_deleter(self[record.run].name.kind, (key, record)).is_some()
+    }
+
     /// Whether a record is a tombstone that would remove a held write by its provisional version.
     fn waits_for_hold(&self, no: RunNo, Content { key, version, .. }: &Content) -> bool {
         let kind = self[no].name.kind;
@@ -112,6 +132,11 @@ impl Store {
             rivals.deleter = rivals.deleter.or(self.deletes((other, value), (key, new)).then_some(value));
             has_coarse |= value.version.is_coarse();
         }
+        rivals.deleter = self
+            .prefix_deleter(kind, (key, new))
+            .into_iter()
+            .chain(rivals.deleter)
+            .max_by_key(|it| self.rank(*it));
         has_coarse |= self.early.of_key(kind, plain_key(key)).any(|value| value.version.is_coarse());
         let must_wait = has_coarse && self.schema.is_bulk(kind) && self.waits_for_refining(key, new);
         if !must_wait {
@@ -149,6 +174,10 @@ impl Store {
             }
             _ => {}
         }
+        if prefix_of(key).is_some() {
+            // It may remove the values that wait for room.
+            self.values.put_off.extend(self.unentered(kind).collect::<Vec<_>>());
+        }
         if let Some(deleted) = deleted_key(key) {
             let below = self.entries_of_key(kind, deleted).filter(|entry| self.deletes((key, new), *entry));
             for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
@@ -161,7 +190,7 @@ impl Store {
         }
     }
 
-    fn give_way(&mut self, key: &str, loser: Current, winner: Current, again: &mut Vec<Content>) {
+    pub(super) fn give_way(&mut self, key: &str, loser: Current, winner: Current, again: &mut Vec<Content>) {
         again.extend(self.weigh_own_loss(key, loser, winner));
         let RunName { kind, origin, .. } = self[loser.run].name;
         if origin == self.me {
@@ -205,7 +234,7 @@ impl Store {
         // After damage, the winner may be a teammate's copy of a later write of this boot.
         let is_newer = self.is_of_this_boot(loser.run, loser.end) && !self.values.damage.has_hit_this_boot
             || self.is_fresher(loser, winner);
-        let again = is_newer.then(|| self.fetch(loser)).flatten();
+        let again = (is_newer && prefix_of(key).is_none()).then(|| self.fetch(loser)).flatten();
         if again.is_none() {
             tracing::warn!(
                 key,

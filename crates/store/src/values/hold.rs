@@ -7,7 +7,7 @@
 //! Invariants:
 //! - No held byte is sent, so no teammate ever sees a version that is then replaced.
 //! - Nothing supersedes a held write by its provisional version. The node's other records, and teammates' tombstones for
-//!   that key, are entered in the table only after the hold.
+//!   that key or any prefix, are entered in the table only after the hold.
 //! - A hold counts as ended only once that is durable.
 
 mod copying;
@@ -16,7 +16,7 @@ mod fresh;
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, NodeSet};
+use rille_types::{BootId, NodeId, NodeSet, TypeId};
 use rille_wire::{Answer, Greeting, MAX_VERSION, RunName, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -219,6 +219,12 @@ impl Store {
         let own = [self.current(kind, key, self.me), self.current(kind, &tombstone_key(key), self.me)];
         self.versions.is_pending(kind, key)
             || own.iter().flatten().any(|own| own.start >= self.held_from(own.run))
+    }
+
+    /// Whether a hold has any write of a type.
+    pub(super) fn has_held_writes(&self, kind: TypeId) -> bool {
+        let mut held = self.hold.iter().flat_map(|hold| hold.from.keys());
+        held.any(|no| self.get(*no).is_some_and(|run| run.name.kind == kind))
     }
 
     /// If the hold waits for an answer, the boot to ask about.

@@ -2,7 +2,7 @@
 //!
 //! Invariants, which `check_trees` asserts:
 //! - A bulk type's trees have exactly its entries in the table.
-//! - The table has nothing that a tombstone beside it removes.
+//! - The table has nothing that a tombstone beside it removes, nor what a deleted prefix does once that has been swept.
 
 pub(super) mod bound;
 pub(super) mod ceiling;
@@ -16,6 +16,7 @@ pub mod digest;
 mod ended;
 pub(super) mod enter;
 pub(super) mod hold;
+mod prefixes;
 pub(super) mod stale;
 mod steps;
 pub mod tombstone;
@@ -31,11 +32,14 @@ use self::contested::Contested;
 pub use self::current::Keyed;
 use self::damage::Damage;
 use self::digest::Digests;
+use self::prefixes::DeletedPrefixes;
 pub use self::steps::EntryBudget;
 
 /// What is kept in memory about the table of current values. The entries themselves are in the log.
 pub struct ValueTable {
     digests: Digests,
+    /// For each type.
+    prefixes: Vec<DeletedPrefixes>,
     /// The runs whose records wait for a later [step](steps).
     put_off: BTreeSet<RunNo>,
     contested: Contested,
@@ -48,6 +52,7 @@ impl ValueTable {
     pub(super) fn new(types: usize) -> Self {
         Self {
             digests: Digests::new(types),
+            prefixes: (0..types).map(|_| DeletedPrefixes::default()).collect(),
             put_off: BTreeSet::new(),
             contested: Contested::default(),
             damage: Damage::default(),
@@ -64,7 +69,9 @@ impl ValueTable {
     /// Whether anything waits for the next commit.
     pub fn wants_commit(&self) -> bool {
         // Steps take turns with commits, so that no commit has to save many steps' entries.
-        self.contested.wants_commit() || !self.put_off.is_empty()
+        self.contested.wants_commit()
+            || !self.put_off.is_empty()
+            || self.prefixes.iter().any(DeletedPrefixes::is_sweeping)
     }
 
     pub(super) fn begin_commit(&mut self) {

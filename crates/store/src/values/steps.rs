@@ -36,8 +36,8 @@ impl Store {
         self.values.put_off.iter().copied()
     }
 
-    /// Whether received values of a type wait for a later step.
+    /// Whether received values of a type wait for a later step, or a sweep does.
     pub fn is_entering(&self, kind: TypeId) -> bool {
-        self.put_off_runs().any(|no| self[no].name.kind == kind)
+        self.is_sweeping(kind) || self.put_off_runs().any(|no| self[no].name.kind == kind)
     }
 }

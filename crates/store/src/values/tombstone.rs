@@ -1,8 +1,8 @@
 //! Deleted keys of `latest` types.
 //!
 //! A *tombstone* is an empty value whose key is the deleted one and a zero byte, which no application can write. So it
-//! is saved, sent, held and repaired like any value, and a later write of the key does not replace it. It is kept for
-//! good, because a backup can bring back what it has deleted at any time.
+//! is saved, sent, held and repaired like any value, and a later write of the key does not replace it. It is kept until
+//! a [deleted prefix](super::prefixes) removes it, because a backup can bring back what it has deleted at any time.
 //!
 //! Invariant: the table has nothing below a key's highest tombstone but what may have been [written later](super::conflicts).
 
@@ -29,16 +29,18 @@ impl Store {
         self.rank_of(other.0, other.1).removes(self.rank_of(entry.0, entry.1))
     }
 
-    fn tombstones(&self, kind: TypeId, key: &str) -> impl Iterator<Item = (&str, Current)> {
-        self.entries_of_key(kind, key).filter(|(key, _)| deleted_key(key).is_some())
-    }
-
-    /// The highest tombstone of an application's key.
+    /// The highest tombstone of an application's key itself.
     pub fn tombstone(&self, kind: TypeId, key: &str) -> Option<Current> {
-        self.tombstones(kind, key).map(|(_, tombstone)| tombstone).max_by_key(|it| self.rank(*it))
+        let tombstones = self.entries_of_key(kind, key).filter(|(key, _)| deleted_key(key).is_some());
+        tombstones.map(|(_, tombstone)| tombstone).max_by_key(|it| self.rank(*it))
     }
 
-    /// The highest that is an `origin`'s write with this `version`, or can stand in for it.
+    /// The key that a `tombstone` of an application's key names: that one, or one that stands for a prefix of it.
+    pub fn key_deleted_by<'a>(&'a self, kind: TypeId, key: &'a str, tombstone: Current) -> &'a str {
+        self.deletions_over(kind, key).find(|(_, it)| *it == tombstone).map_or(key, |(key, _)| plain_key(key))
+    }
+
+    /// The highest of a key or its prefixes that is an `origin`'s write with this `version`, or can stand in for it.
     pub fn tombstone_over(
         &self,
         kind: TypeId,
@@ -47,15 +49,17 @@ impl Store {
         version: Version,
     ) -> Option<Current> {
         let is_over = |&(key, it): &(&str, Current)| {
-            it.version >= version && self.rank_of(key, it).may_follow(version, origin)
+            deleted_key(key).is_some()
+                && it.version >= version
+                && self.rank_of(key, it).may_follow(version, origin)
         };
-        self.tombstones(kind, key).filter(is_over).map(|(_, it)| it).max_by_key(|it| self.rank(*it))
+        self.entries_over(kind, key).filter(is_over).map(|(_, it)| it).max_by_key(|it| self.rank(*it))
     }
 
     /// The entry of a record's key and origin, unless a tombstone hides it.
     pub fn shown(&self, kind: TypeId, key: &str, origin: NodeId) -> Option<Current> {
         let (mut found, mut hider) = (None, None);
-        for (other, entry) in self.entries_of_key(kind, plain_key(key)) {
+        for (other, entry) in self.entries_over(kind, plain_key(key)) {
             let rank = self.rank_of(other, entry);
             if (other, rank.origin) == (key, origin) {
                 found = Some((entry, rank));
@@ -86,14 +90,27 @@ impl Store {
     /// Appends a copy of the tombstone that has this id in a neighbour's tree, if it [bears on](Self::deleted_by) an entry here. That entry gives its key.
     /// Like an own deletion, it may take some of the last room.
     pub fn copy_tombstone(&mut self, kind: TypeId, id: u64, version: Version) -> Option<Current> {
-        let is_valid = is_tombstone(id) && self.schema.team.everyone().contains(origin_of(id));
         let listed = Listed { id, version, checksum: [0; 2], is_passed: false };
         let is_lacking = self.tree(kind, Scope::All).coverage(&listed) == Coverage::Lacking;
-        let deleted = self.deleted_by(kind, id, version).filter(|_| is_lacking)?;
-        let fits = self.disk_room() > self.room_kept_from_deletion();
-        let key = tombstone_key(plain_key(&(is_valid && fits).then(|| self.fetch(deleted))??.key));
-        let content = Content { key, version: version.number(), payload: Payload::plain(Default::default()) };
-        Some(self.append_to_proxy_of(kind, origin_of(id), &content))
+        let deleted = self.deleted_by(kind, id, version).filter(|_| is_lacking && is_tombstone(id))?;
+        let key = self.may_append_tombstone(origin_of(id)).then(|| self.fetch(deleted))??.key;
+        self.append_tombstone(kind, plain_key(&key), origin_of(id), version)
+    }
+
+    fn may_append_tombstone(&self, origin: NodeId) -> bool {
+        self.schema.team.everyone().contains(origin) && self.disk_room() > self.room_kept_from_deletion()
+    }
+
+    pub(super) fn append_tombstone(
+        &mut self,
+        kind: TypeId,
+        key: &str,
+        origin: NodeId,
+        version: Version,
+    ) -> Option<Current> {
+        let (key, payload) = (tombstone_key(key), Payload::plain(Default::default()));
+        let content = Content { key, version: version.number(), payload };
+        self.may_append_tombstone(origin).then(|| self.append_to_proxy_of(kind, origin, &content))
     }
 
     /// If a record's key is a tombstone's, the values that its key has now.

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 
 use rille_log::RunNo;
 use rille_types::{MAX_NODES, NodeId, Version};
-use rille_wire::key::key_hash;
+use rille_wire::key::{key_hash, prefix_of};
 use rille_wire::{Contents, FAN_OUT, LIST_ENTRIES, Listed, TreeBucket};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -78,6 +78,11 @@ impl Leaf {
     }
 }
 
+/// Names the entry of a record's key and origin.
+pub fn id_of(key: &str, origin: NodeId) -> u64 {
+    key_hash(plain_key(key)) & !SLOT | u64::from(origin.0) | deleted_key(key).map_or(0, |_| TOMBSTONE)
+}
+
 pub fn is_tombstone(id: u64) -> bool {
     id & TOMBSTONE != 0
 }
@@ -109,8 +114,7 @@ impl ValueTree {
 
     /// Replaces or removes the entry of a record's key and origin.
     pub(super) fn set(&mut self, key: &str, origin: NodeId, new: Option<(Current, Checksum)>) {
-        let slot = u64::from(origin.0) | deleted_key(key).map_or(0, |_| TOMBSTONE);
-        let id = key_hash(plain_key(key)) & !SLOT | slot;
+        let (id, is_key) = (id_of(key, origin), prefix_of(key).is_none());
         let new = new.map(|(Current { version, run, start, end }, checksum)| {
             let len = (end - start).try_into().expect("a record is far shorter than 4 GiB");
             Leaf { id, version, end, len, run, checksum }
@@ -122,9 +126,9 @@ impl ValueTree {
         }
         let at = leaves.partition_point(|leaf| leaf.id < id);
         let old = leaves.get(at).copied().filter(|leaf| leaf.id == id);
-        self.conflicts -= u64::from(has_conflict(leaves, id));
+        self.conflicts -= u64::from(is_key && has_conflict(leaves, id));
         leaves.splice(at..at + usize::from(old.is_some()), new);
-        self.conflicts += u64::from(has_conflict(leaves, id));
+        self.conflicts += u64::from(is_key && has_conflict(leaves, id));
         let [old, new] = [old, new].map(|leaf| leaf.map_or(0, |leaf| leaf.fingerprint()));
         for sum in [sum, &mut self.sum] {
             *sum = sum.wrapping_sub(old).wrapping_add(new);

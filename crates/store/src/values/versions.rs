@@ -5,13 +5,17 @@
 //!
 //! Invariants:
 //! - A bulk record's version never changes. A write that needs a higher one is written again.
-//! - A write's version is above every version of its key that is in the table or on its way there. [So is its time](super::conflicts).
+//! - A write's version is above every version of its key that is in the table or on its way there, and every deletion of its prefixes.
+//!   A prefix's deletion is above all under it. [So is its time](super::conflicts).
 //! - Only a hold's end raises the team's epoch, or later the end of its [bound](super::bound). No version and no floor does, so a client cannot use the epochs up.
+
+use std::collections::BTreeMap;
 
 use rille_log::Log;
 use rille_types::{
     FIRST_VERSION, NodeId, NodeSet, Policy, Time, TypeId, VERSIONS_PER_MS, Version, version_at,
 };
+use rille_wire::key::{first_key, prefix_of};
 use rille_wire::{Floor, LAST_EPOCH, MAX_VERSION, Standing};
 use rustc_hash::FxHashMap;
 
@@ -38,6 +42,8 @@ pub struct Versions {
     /// For each type and key, the highest version that this node has written and not yet entered in the table. A
     /// deletion is also listed under its tombstone's key.
     pending: Vec<FxHashMap<String, u64>>,
+    /// The same for the deletions of prefixes, once more.
+    pending_prefixes: BTreeMap<(TypeId, String), u64>,
     /// The highest own version that a client has shown, and that this disk had not given out.
     shown: u64,
     /// The last version of a time-sensitive `none` type. A boot starts above those of its survivors.
@@ -59,6 +65,7 @@ impl Versions {
             tops: tops.into_iter().map(refined).collect(),
             risen: NodeSet::EMPTY,
             pending: vec![FxHashMap::default(); types],
+            pending_prefixes: BTreeMap::new(),
             shown: 0,
             last_local: 0,
         }
@@ -120,14 +127,22 @@ impl Versions {
         self.hear(me, self.at(0).into());
     }
 
-    /// Whether a write or a deletion of the key is on its way to the table.
+    /// Whether a write or a deletion of the key or a prefix of it is on its way to the table.
     pub fn is_pending(&self, kind: TypeId, key: &str) -> bool {
         self.pending(kind, key).is_some()
     }
 
     /// The highest version of those.
     pub(super) fn pending(&self, kind: TypeId, key: &str) -> Option<u64> {
-        self.pending[kind.index()].get(plain_key(key)).copied()
+        let prefixes = self
+            .pending_prefixes
+            .iter()
+            .filter(|((of, prefix), _)| *of == kind && first_key(key).starts_with(prefix));
+        prefixes
+            .map(|(_, version)| version)
+            .chain(self.pending[kind.index()].get(plain_key(key)))
+            .copied()
+            .reduce(join)
     }
 
     pub(super) fn is_deletion_pending(&self, kind: TypeId, key: &str) -> bool {
@@ -140,6 +155,11 @@ impl Versions {
 
     /// Notes that a write of this boot is in the table.
     pub(super) fn entered(&mut self, kind: TypeId, key: &str, version: u64) {
+        if let Some(name) = prefix_of(key).map(|prefix| (kind, prefix.to_owned()))
+            && self.pending_prefixes.get(&name).is_some_and(|pending| *pending <= version)
+        {
+            self.pending_prefixes.remove(&name);
+        }
         let pending = &mut self.pending[kind.index()];
         for key in deleted_key(key).into_iter().chain([key]) {
             if pending.get(key).is_some_and(|pending| *pending <= version) {
@@ -151,6 +171,7 @@ impl Versions {
     /// Forgets the writes of a type that damage has kept out of the table.
     pub(super) fn forget_pending(&mut self, kind: TypeId) {
         self.pending[kind.index()].clear();
+        self.pending_prefixes.retain(|(of, _), _| *of != kind);
     }
 }
 
@@ -179,13 +200,23 @@ impl Store {
     /// The version of a new write that is not time-sensitive, whose client has seen `after`. The caller must reserve its place next.
     pub fn stamp(&mut self, kind: TypeId, key: &str, after: u64, wall_ms: u64) -> u64 {
         let key = plain_key(key);
+        let under = prefix_of(key).and_then(|prefix| self.highest_under(kind, prefix));
         let pending = self.versions.pending(kind, key);
-        let known = self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending);
+        let known =
+            self.all_of_key(kind, key).map(|value| value.version.refined()).chain(pending).chain(under);
         let seen = known.fold(floor_of(after), join);
         self.review_bound_for_write(wall_ms);
         let version = [seen + 1, self.above_past()].into_iter().fold(self.versions.at(wall_ms), join);
         self.begin_write(kind, key, version);
         version
+    }
+
+    /// The lowest version that is as high and as late as each of the keys with a prefix, entered or on its way.
+    fn highest_under(&self, kind: TypeId, prefix: &str) -> Option<u64> {
+        let pending = self.versions.pending[kind.index()].iter().filter(|(key, _)| key.starts_with(prefix));
+        let known =
+            self.entries_under(kind, prefix).map(|(.., entry)| entry).chain(self.early.under(kind, prefix));
+        known.map(|value| value.version.refined()).chain(pending.map(|(_, version)| *version)).reduce(join)
     }
 
     /// What a time-sensitive write must beat, so that it is later than all that its node has `seen` of earlier epochs.
@@ -273,6 +304,10 @@ impl Store {
     pub fn begin_write(&mut self, kind: TypeId, key: &str, version: u64) {
         for key in deleted_key(key).into_iter().chain([key]) {
             let pending = self.versions.pending[kind.index()].entry(key.to_owned()).or_default();
+            *pending = version.max(*pending);
+        }
+        if let Some(prefix) = prefix_of(key) {
+            let pending = self.versions.pending_prefixes.entry((kind, prefix.to_owned())).or_default();
             *pending = version.max(*pending);
         }
         if self.schema.is_bulk(kind) {

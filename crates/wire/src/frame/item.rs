@@ -452,6 +452,8 @@ impl<'a> Item<'a> {
             | ItemKind::AskBucket
             | ItemKind::AskCopy
             | ItemKind::AskEnded
+            | ItemKind::Prefixed
+            | ItemKind::PrefixDeleted
             | ItemKind::Deleted => Self::Value(ValueItem::decode(input, kind, flags)?),
             ItemKind::AskLevel => Self::AskLevel { round: input.byte()? },
             ItemKind::Level => Self::Level {

@@ -112,6 +112,8 @@ kinds! {
     Level = 0xbc, flags: 1;
     Deleted = 0xbe, flags: 0;
     AskEnded = 0xbf, flags: 0;
+    Prefixed = 0x9a, flags: 1;
+    PrefixDeleted = 0x9c, flags: 0;
 
     // Skippable
     Type = 0xd0, flags: 2;

@@ -6,9 +6,10 @@ use rille_types::{BootId, NodeId, NodeSet, TypeId, VERSIONS_PER_EPOCH, Version};
 use serde::{Deserialize, Serialize};
 
 use super::nodes::{put_nodes, take_node, take_nodes};
-use super::tag::{Flags, ItemKind};
+use super::tag::{Flags, ItemKind, flags};
 use crate::MAX_VERSION;
 use crate::codec::{Put, Take};
+use crate::key::MAX_PREFIX_BYTES;
 
 /// The children of a bucket of key hashes.
 pub const FAN_OUT: usize = 8;
@@ -28,14 +29,23 @@ pub enum ValueItem {
     /// The digest of a type's values. `asks`: the listeners are to tell theirs. `has_backlog`: much of the type is on its way
     /// to the sender. `early`: a 31-bit sum over the values that it shows ahead of their turn, which no table has.
     Digest { kind: TypeId, digest: TypeDigest, early: u32, asks: bool, has_backlog: bool },
-    /// Asks `node` what it has in a bucket of a type's values.
-    AskBucket { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket },
+    /// Asks `node` what it has in a bucket of a type's values. `prefixes`: as in the sender's [`TypeDigest`].
+    AskBucket { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, prefixes: u32 },
     /// The answer to that.
-    Listing { node: NodeId, kind: TypeId, scope: Scope, bucket: TreeBucket, contents: Contents },
+    Listing {
+        node: NodeId,
+        kind: TypeId,
+        scope: Scope,
+        bucket: TreeBucket,
+        contents: Contents,
+        prefixes: u32,
+    },
     /// The sender lacks a version that `node` has listed. It would decline a record of more than `most_bytes`.
     AskCopy { node: NodeId, kind: TypeId, id: u64, version: Version, most_bytes: Option<NonZeroU64> },
     /// Answers that for a tombstone. A `node` that has no room for records makes the copy itself.
     Deleted { node: NodeId, kind: TypeId, id: u64, version: Version },
+    /// The same for the deletion of a prefix, which no entry of `node` would tell it.
+    PrefixDeleted { node: NodeId, kind: TypeId, origin: NodeId, prefix: String, version: Version },
 }
 
 /// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
@@ -79,17 +89,20 @@ pub struct Answer {
 pub enum Scope {
     All,
     Tombstones,
+    /// Those of prefixes. They go first, since a key's hash does not show what covers it.
+    Prefixes,
 }
 
 impl Scope {
-    pub const BOTH: [Self; 2] = [Self::All, Self::Tombstones];
+    pub const EACH: [Self; 3] = [Self::All, Self::Tombstones, Self::Prefixes];
 }
 
-/// The sums of a type's two trees. Both are zero for an empty table.
+/// The sums of a type's trees. All are zero for an empty table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TypeDigest {
     pub all: u32,
     pub tombstones: u32,
+    pub prefixes: u32,
 }
 
 /// The entries whose keys' hashes begin alike.
@@ -123,6 +136,17 @@ pub struct Listed {
 
 impl ValueItem {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let (prefixes, is_of_prefixes) = match *self {
+            Self::Digest { digest, .. } => (digest.prefixes, false),
+            Self::AskBucket { prefixes, scope, .. } | Self::Listing { prefixes, scope, .. } => {
+                (prefixes, scope == Scope::Prefixes)
+            }
+            _ => (0, false),
+        };
+        if prefixes != 0 || is_of_prefixes {
+            out.push(ItemKind::Prefixed.tag(&[is_of_prefixes]));
+            out.extend(prefixes.to_le_bytes());
+        }
         match self {
             Self::Standing { standing, digest, ended, asks } => {
                 out.push(ItemKind::Standing.tag(&[*asks]));
@@ -155,11 +179,11 @@ impl ValueItem {
                 out.extend(digest.all.to_le_bytes());
                 out.put_varint(u64::from(*early) << u32::BITS | u64::from(digest.tombstones));
             }
-            Self::AskBucket { node, kind, scope, bucket } => {
+            Self::AskBucket { node, kind, scope, bucket, .. } => {
                 out.extend([ItemKind::AskBucket.tag(&[*scope == Scope::Tombstones]), node.0, kind.0]);
                 bucket.encode(out);
             }
-            Self::Listing { node, kind, scope, bucket, contents } => {
+            Self::Listing { node, kind, scope, bucket, contents, .. } => {
                 let [is_list, has_more] = contents.flags();
                 out.extend([
                     ItemKind::Listing.tag(&[*scope == Scope::Tombstones, is_list, has_more]),
@@ -180,11 +204,38 @@ impl ValueItem {
                 out.extend(id.to_le_bytes());
                 out.put_varint(version.number());
             }
+            Self::PrefixDeleted { node, kind, origin, prefix, version } => {
+                out.extend([ItemKind::PrefixDeleted.tag(&[]), node.0, kind.0, origin.0]);
+                out.put_sized(prefix.as_bytes());
+                out.put_varint(version.number());
+            }
         }
+    }
+
+    /// Reads the sum of a type's deleted prefixes, and the item that it belongs to.
+    fn decode_prefixed(input: &mut Take, is_of_prefixes: bool) -> Option<Self> {
+        let (sum, (kind, number)) = (input.u32()?, ItemKind::of(input.byte()?)?);
+        let mut item = (kind != ItemKind::Prefixed).then(|| Self::decode(input, kind, flags(number)))??;
+        match &mut item {
+            Self::Digest { digest, .. } => digest.prefixes = sum,
+            Self::AskBucket { prefixes, scope, .. } | Self::Listing { prefixes, scope, .. } => {
+                (*prefixes, *scope) = (sum, if is_of_prefixes { Scope::Prefixes } else { *scope })
+            }
+            _ => return None,
+        }
+        Some(item)
     }
 
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
+            ItemKind::Prefixed => Self::decode_prefixed(input, flags[0])?,
+            ItemKind::PrefixDeleted => Self::PrefixDeleted {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                origin: take_node(input)?,
+                prefix: input.text().filter(|it| it.len() <= MAX_PREFIX_BYTES && !it.contains('\0'))?.into(),
+                version: input.wide_varint()?.into(),
+            },
             ItemKind::Standing => {
                 let word = input.varint()?;
                 let standing = Standing { epoch: word / 2, met: take_nodes(input)? };
@@ -208,7 +259,7 @@ impl ValueItem {
             ItemKind::Digest => {
                 let (kind, all, rare) = (TypeId(input.byte()?), input.u32()?, input.wide_varint()?);
                 let (digest, early) =
-                    (TypeDigest { all, tombstones: rare as u32 }, (rare >> u32::BITS) as u32);
+                    (TypeDigest { all, tombstones: rare as u32, prefixes: 0 }, (rare >> u32::BITS) as u32);
                 Self::Digest { kind, digest, early, asks: flags[0], has_backlog: flags[1] }
             }
             ItemKind::AskCopy => Self::AskCopy {
@@ -227,15 +278,17 @@ impl ValueItem {
             ItemKind::AskBucket => Self::AskBucket {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
-                scope: Scope::BOTH[usize::from(flags[0])],
+                scope: Scope::EACH[usize::from(flags[0])],
                 bucket: TreeBucket::decode(input)?,
+                prefixes: 0,
             },
             ItemKind::Listing => Self::Listing {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
-                scope: Scope::BOTH[usize::from(flags[0])],
+                scope: Scope::EACH[usize::from(flags[0])],
                 bucket: TreeBucket::decode(input)?,
                 contents: Contents::decode(input, flags)?,
+                prefixes: 0,
             },
             _ => return None,
         })
@@ -314,7 +367,6 @@ impl Contents {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::tag::flags;
 
     #[test]
     fn each_item_is_read_as_it_was_written_and_never_from_less() {
@@ -324,13 +376,28 @@ mod tests {
             ValueItem::AskEnded(1 << 20),
             ValueItem::Question(None),
             ValueItem::Question(Some(BootId::from_u64(77))),
-            ValueItem::AskBucket { node, kind, scope, bucket: TreeBucket::ROOT },
+            ValueItem::AskBucket { node, kind, scope, bucket: TreeBucket::ROOT, prefixes: 0 },
+            ValueItem::AskBucket {
+                node,
+                kind,
+                scope: Scope::Prefixes,
+                bucket: TreeBucket::ROOT,
+                prefixes: 0,
+            },
+            ValueItem::PrefixDeleted {
+                node,
+                kind,
+                origin: NodeId(3),
+                prefix: "é/".into(),
+                version: (1 << 62).into(),
+            },
             ValueItem::Listing {
                 node,
                 kind,
                 scope: Scope::All,
                 bucket: TreeBucket::ROOT,
                 contents: Contents::Sums([9; FAN_OUT]),
+                prefixes: 0,
             },
             ValueItem::AskCopy {
                 node,
@@ -348,7 +415,8 @@ mod tests {
             let entries = (0..LIST_ENTRIES as u64 * u64::from(flag)).map(entry).collect();
             let (bucket, contents) =
                 (TreeBucket { number: 0o1234, from: 77 }, Contents::List { entries, has_more: flag });
-            let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag) };
+            let prefixes = 7 * u32::from(flag);
+            let digest = TypeDigest { all: 0xdead_beef, tombstones: u32::MAX * u32::from(flag), prefixes };
             let ended = vec![EndedHold { node: NodeId(31), name: 1 << 20 }; 2 * usize::from(flag)];
             items.push(ValueItem::Standing { standing, digest: digest.tombstones, ended, asks: flag });
             items.push(ValueItem::Digest {
@@ -359,7 +427,7 @@ mod tests {
                 has_backlog: !flag,
             });
             items.push(ValueItem::Answer { node, answer });
-            items.push(ValueItem::Listing { node, kind, scope, bucket, contents });
+            items.push(ValueItem::Listing { node, kind, scope, bucket, contents, prefixes });
         }
         for item in items {
             let mut out = Vec::new();

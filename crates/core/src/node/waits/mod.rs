@@ -217,7 +217,7 @@ impl Node {
             false => self.judge_value(no, end, call),
         };
         if let Verdict::Doubtful(subject) | Verdict::Moved(_, subject) = &verdict
-            && self.waits.questions.get(&call).is_some_and(|question| question.is_above(subject))
+            && self.waits.questions.get(&call).is_some_and(|question| question.is_outdated(subject))
         {
             self.waits.questions.remove(&call);
         }
@@ -305,7 +305,7 @@ impl Node {
         // disk does not count.
         if let Some(theirs) = tombstone.filter(|theirs| store[theirs.run].name.origin != origin && !is_copied)
         {
-            let subject = value_subject(key, theirs, true);
+            let subject = value_subject(store.key_deleted_by(kind, key, theirs), theirs, true);
             return match is_named || store.roles().guests().contains(store[theirs.run].name.origin) {
                 true if (theirs.run, theirs.end) != (no, end) => Verdict::Moved(theirs, subject),
                 true => Verdict::Doubtful(subject),
@@ -329,8 +329,10 @@ impl Node {
                 Verdict::Lost
             };
         };
-        let (has_moved, subject) =
-            ((value.run, value.end) != (no, end), value_subject(key, value, own.is_none()));
+        let (has_moved, subject) = (
+            (value.run, value.end) != (no, end),
+            value_subject(store.key_deleted_by(kind, key, value), value, own.is_none()),
+        );
         // A node may have passed the place for a successor that it has yet to get. Only the boot that wrote the value is sure
         // to know of those, and a named node must get the successor itself. So must any, if only a guest may have it.
         let may_trust = is_whole

@@ -41,8 +41,12 @@ impl WaitQuestion {
     }
 
     /// Whether it asks about a higher version than `current`. Damage has then taken that one, and nobody may ever have it.
-    pub fn is_above(&self, current: &Subject) -> bool {
-        matches!((&self.subject, current), (Subject::Value { version: asked, .. }, Subject::Value { version, .. }) if asked > version)
+    /// Or whether a prefix has been deleted since, so that nobody may ever know its key.
+    pub fn is_outdated(&self, current: &Subject) -> bool {
+        matches!(
+            (&self.subject, current),
+            (Subject::Value { key: named, version: asked, .. }, Subject::Value { key, version, .. }) if asked > version || named != key
+        )
     }
 
     pub fn start_asking(&mut self) {

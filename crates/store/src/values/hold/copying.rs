@@ -3,6 +3,7 @@
 //! Invariant: the hold ends only after a whole lap in which no value was due, and none was on its way to the table.
 
 use rille_types::TypeId;
+use rille_wire::key::prefix_of;
 
 use super::Stage;
 use crate::values::coarse::refined;
@@ -39,8 +40,9 @@ impl Store {
             hold.lap.take().unwrap_or(CopyLap { next: (TypeId(0), String::new()), has_found: false });
         let (start, mut ready, mut next) = (refined(start), Vec::new(), None);
         let kinds = || self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
-        has_found |=
-            self.versions.has_pending_below(start) || kinds().any(|kind| self.has_unentered_held(kind));
+        let is_entered =
+            !self.versions.has_pending_below(start) && !kinds().any(|kind| self.has_unentered_held(kind));
+        has_found |= !is_entered;
         let entries = kinds().filter(|kind| *kind >= first_kind).flat_map(|kind| {
             self.entries(kind, if kind == first_kind { &first_key } else { "" })
                 .map(move |entry| (kind, entry))
@@ -49,14 +51,12 @@ impl Store {
             if count == STEP_ENTRIES || ready.len() == STEP_COPIES {
                 next = Some((kind, plain_key(key).to_owned()));
                 break;
-            } else if origin == self.me && self.is_due(value, start) {
-                // A value that is not held gets no copy, so its tombstone must not wait for one.
-                let is_final = |later: Current| {
-                    later.version.refined() >= start || later.start < self.held_from(later.run)
-                };
-                let is_outlived = self.written_after(kind, key).is_some_and(is_final);
-                has_found |= !is_outlived;
-                ready.extend(self.batch_of(kind, key, value, start));
+            } else if origin == self.me && self.is_due(key, value, start) {
+                has_found |= !self.is_outlived(kind, key, start);
+                if prefix_of(key).is_none_or(|prefix| is_entered && !self.has_due_under(kind, prefix, start))
+                {
+                    ready.extend(self.batch_of(kind, key, value, start));
+                }
             }
         }
         if next.is_none() && !has_found {
@@ -68,9 +68,30 @@ impl Store {
         ready
     }
 
-    /// Whether an own value has yet to be copied to the epoch that begins at `start`.
-    fn is_due(&self, value: Current, start: u64) -> bool {
-        value.version.refined() < start && value.start >= self.held_from(value.run) && self.is_intact(value)
+    /// Whether an own value of a record's key has yet to be copied to the epoch that begins at `start`.
+    fn is_due(&self, key: &str, value: Current, start: u64) -> bool {
+        value.version.refined() < start
+            && value.start >= self.held_from(value.run)
+            && self.is_intact(value)
+            && self.prefix_deleter(self[value.run].name.kind, (key, value)).is_none()
+    }
+
+    /// Whether a record's key is a tombstone's that a value has followed for good. One that is not held gets no copy, so its
+    /// tombstone must not wait for one.
+    fn is_outlived(&self, kind: TypeId, key: &str, start: u64) -> bool {
+        let is_final =
+            |later: Current| later.version.refined() >= start || later.start < self.held_from(later.run);
+        self.written_after(kind, key).is_some_and(is_final)
+    }
+
+    /// Whether a write that has followed the deletion of a prefix has yet to be copied. The deletion's copy would remove it.
+    fn has_due_under(&self, kind: TypeId, prefix: &str, start: u64) -> bool {
+        self.entries_under(kind, prefix).any(|(key, origin, value)| {
+            origin == self.me
+                && prefix_of(key) != Some(prefix)
+                && self.is_due(key, value, start)
+                && !self.is_outlived(kind, key, start)
+        })
     }
 
     /// If a record's key is a tombstone's, the own value that has followed it.
@@ -87,7 +108,8 @@ impl Store {
                 later.version.refined() >= start && !self.versions.is_deletion_pending(kind, plain_key(key));
             return is_ready.then(|| vec![(value, version.min(later.version.refined()))]);
         }
-        let tombstone = self.current(kind, &tombstone_key(key), self.me).filter(|it| self.is_due(*it, start));
+        let tombstone =
+            self.current(kind, &tombstone_key(key), self.me).filter(|it| self.is_due(key, *it, start));
         let deletion = tombstone.map(|it| (it, moved_to_epoch(it.version, start).min(version)));
         (!self.versions.is_pending(kind, key))
             .then(|| deletion.into_iter().chain([(value, version)]).collect())
