@@ -70,6 +70,26 @@ async fn a_write_or_a_deletion_that_is_read_after_a_later_write_runs_only_if_its
 }
 
 #[tokio::test]
+async fn a_write_and_the_deletion_of_its_prefix_do_not_undo_each_other_once_given_up() {
+    let (team, node) = team::alone();
+    for (prefix, deletes_first) in [("a", true), ("b", false)] {
+        let (detour, key) = (team.path().join(prefix), format!("{prefix}/1"));
+        let change = async |client: &Client, deletes| match deletes {
+            true => client.delete_prefix("map.coarse", prefix).await,
+            false => client.write("map.coarse", &key, "tile").await,
+        };
+        let listener = UnixListener::bind(&detour).unwrap();
+        let early = Client::new(detour);
+        let mut call = Box::pin(change(&early, deletes_first));
+        assert!(timeout(Duration::from_millis(200), &mut call).await.is_err());
+        change(&node.client(), !deletes_first).await.unwrap();
+        pass_on(listener, &node).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.client().get("map.coarse", &key).await.unwrap().record.is_some(), deletes_first);
+    }
+}
+
+#[tokio::test]
 async fn a_change_of_a_cursor_that_was_given_up_does_not_undo_a_later_one() {
     let (team, node) = team::alone();
     let client = node.client();

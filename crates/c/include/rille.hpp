@@ -226,6 +226,9 @@ public:
     Owned<rille_receipt> delete_key(Text kind, Text key, Timeout timeout = {}) const {
         return take<Owned<rille_receipt>>(rille_delete, kind.c_str, key.c_str, timeout.ms);
     }
+    Owned<rille_receipt> delete_prefix(Text kind, Text prefix, Timeout timeout = {}) const {
+        return take<Owned<rille_receipt>>(rille_delete_prefix, kind.c_str, prefix.c_str, timeout.ms);
+    }
     rille_replication wait_replicated(const rille_receipt &receipt, Timeout timeout = {}) const {
         rille_replication replication;
         detail::check(rille_wait_replicated(handle(), &receipt, timeout.ms, &replication));

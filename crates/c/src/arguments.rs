@@ -12,7 +12,7 @@ pub(crate) fn required<T>(name: &str, argument: Option<T>) -> Result<T> {
     argument.ok_or_else(|| Failure::invalid(format!("`{name}` is a null pointer")))
 }
 
-unsafe fn c_text<'a>(name: &str, pointer: *const c_char) -> Result<&'a CStr> {
+pub(crate) unsafe fn c_text<'a>(name: &str, pointer: *const c_char) -> Result<&'a CStr> {
     required(name, (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }))
 }
 

@@ -16,8 +16,8 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn text(&mut self, text: String) -> *const c_char {
-        let mut text = text.into_bytes();
+    pub fn text(&mut self, text: impl Into<Vec<u8>>) -> *const c_char {
+        let mut text = text.into();
         text.push(0);
         self.texts.push(text);
         self.texts[self.texts.len() - 1].as_ptr().cast()

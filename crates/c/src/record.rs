@@ -3,11 +3,14 @@
 use std::ffi::{c_char, c_void};
 use std::time::Duration;
 
-use rille_client::clock;
+use rille_client::{clock, prefix_in, prefix_key};
 
-use crate::arguments::{required, text};
+use crate::arguments::{c_text, required, text};
 use crate::error::Result;
 use crate::owned::Storage;
+
+/// Ends the key of a prefix's receipt, since a C string has no zero byte. No key has it.
+const ANY_REST: &[u8] = b"\xff";
 
 /// A record's identity, which is never used twice.
 #[repr(C)]
@@ -32,6 +35,7 @@ impl RecordId {
 #[repr(C)]
 pub struct Receipt {
     pub id: RecordId,
+    /// That of a deleted prefix is the prefix and the byte 0xff.
     pub key: *const c_char,
     pub version: u64,
 }
@@ -40,7 +44,10 @@ impl Receipt {
     pub(crate) fn new(receipt: rille_client::Receipt, storage: &mut Storage) -> Self {
         Self {
             id: RecordId::new(receipt.id, storage),
-            key: storage.text(receipt.key),
+            key: match prefix_in(&receipt.key) {
+                Some(prefix) => storage.text([prefix.as_bytes(), ANY_REST].concat()),
+                None => storage.text(receipt.key),
+            },
             version: receipt.version,
         }
     }
@@ -50,7 +57,11 @@ impl Receipt {
         let text = |name, pointer| unsafe { text(name, pointer) }.map(str::to_owned);
         let (kind, origin) = (text("receipt->id.kind", kind)?, text("receipt->id.origin", origin)?);
         let id = rille_client::RecordId { kind, origin, boot, seq };
-        Ok(rille_client::Receipt { id, key: text("receipt->key", key)?, version })
+        let key = match unsafe { c_text("receipt->key", key) }?.to_bytes().strip_suffix(ANY_REST) {
+            Some(prefix) => prefix_key(&String::from_utf8_lossy(prefix)),
+            None => text("receipt->key", key)?,
+        };
+        Ok(rille_client::Receipt { id, key, version })
     }
 }
 

@@ -57,6 +57,9 @@ pub enum EventKind {
     /// Records of an `all` or `none` stream, up to the record's `id`, expired, were pruned or were lost with a disk. It has
     /// no key and no payload.
     RilleGap = 3,
+    /// A deletion of every key that begins with the record's `key`. Their values with a higher `version` stay, and do not
+    /// come again.
+    RillePrefixDeletion = 4,
 }
 
 /// One step of a subscription.
@@ -71,7 +74,9 @@ impl Event {
         let (kind, record) = match event {
             rille_client::Event::Record(record) => (EventKind::RilleRecord, Record::new(record, storage)),
             rille_client::Event::Deletion(it) => {
-                (EventKind::RilleDeletion, Record::empty(it.id, it.key, it.version, storage))
+                let kind =
+                    if it.is_prefix { EventKind::RillePrefixDeletion } else { EventKind::RilleDeletion };
+                (kind, Record::empty(it.id, it.key, it.version, storage))
             }
             rille_client::Event::Gap(id) => {
                 (EventKind::RilleGap, Record::empty(id, String::new(), 0, storage))

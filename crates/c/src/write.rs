@@ -132,6 +132,25 @@ pub unsafe extern "C" fn rille_delete(
     }
 }
 
+/// Like `rille_delete`, for all keys that begin with `prefix`, which may have 100 bytes. One record takes the place of their
+/// values and deletions, and frees their room. Any thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn rille_delete_prefix(
+    client: Option<&Client>,
+    kind: *const c_char,
+    prefix: *const c_char,
+    timeout_ms: i32,
+    receipt: *mut *const Receipt,
+) -> Code {
+    unsafe {
+        offer(receipt, |storage| {
+            let client = required("client", client)?;
+            let delete = client.inner.delete_prefix(text("kind", kind)?, text("prefix", prefix)?);
+            Ok(Receipt::new(client.call(timeout_ms, delete)?, storage))
+        })
+    }
+}
+
 /// Waits until another node has fsynced the record, or none will, across restarts of this node. Any thread.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn rille_wait_replicated(

@@ -78,6 +78,12 @@ static void records() {
     while (change->kind == RILLE_RECORD) change = tiles.next();
     EXPECT(change->kind == RILLE_DELETION && change->record.key == "3/é"s && change->record.version == deletion->version);
 
+    rover.write("map.coarse", "3/5", "swept");
+    const auto swept = rover.delete_prefix("map.coarse", "3/");
+    while (change->kind != RILLE_PREFIX_DELETION) change = tiles.next();
+    EXPECT(change->record.key == "3/"s && change->record.version == swept->version && swept->key == "3/\xff"s);
+    EXPECT(rover.wait_received(*swept, "lander") == RILLE_REPLICATED && lander.get("map.coarse", "3/5").size() == 0);
+
     std::vector<std::string> keys;
     std::vector<rille_new_record> batch;
     for (int number = 10'000; number < 13'000; number++) keys.push_back("4/" + std::to_string(number));

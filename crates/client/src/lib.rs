@@ -61,6 +61,8 @@ pub use proto::{Newcomer, Policy, RecordId, Status, Task, Transfer, Urgency};
 pub use read::{Level, Scan, Value, Values};
 pub use record::{Deletion, Event, NewRecord, Receipt, Record};
 #[doc(hidden)]
+pub use rille_types::{prefix_in, prefix_key};
+#[doc(hidden)]
 pub use socket::Socket;
 pub use subscription::{Start, Subscription};
 pub use token::Token;

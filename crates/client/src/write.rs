@@ -100,6 +100,12 @@ impl Client {
         self.take_deletion_receipt(delete.await?)
     }
 
+    /// The highest deletion of a prefix of `key` that this client has seen, or zero.
+    #[doc(hidden)]
+    pub fn prefix_floor(&self, kind: &str, key: &str) -> u64 {
+        self.floors().of_prefixes(kind, key)
+    }
+
     fn take_deletion_receipt(
         &self,
         proto::Receipt { id, key, version, .. }: proto::Receipt,

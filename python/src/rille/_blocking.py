@@ -160,6 +160,7 @@ class Client:
     write = _block(AsyncClient.write)
     write_batch = _block(AsyncClient.write_batch)
     delete = _block(AsyncClient.delete)
+    delete_prefix = _block(AsyncClient.delete_prefix)
     wait_replicated = _block(AsyncClient.wait_replicated)
     wait_received = _block(AsyncClient.wait_received)
     confirm = _block(AsyncClient.confirm)

@@ -13,7 +13,7 @@ from ._asyncio_transport import AsyncioTransport
 from ._commands import AsyncRequests, Reply
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
-from ._progress import Floors, refined, token_from_bytes
+from ._progress import stored_key, Floors, refined, token_from_bytes
 from ._records import (
     Confirmation,
     Receipt,
@@ -93,6 +93,18 @@ class AsyncClient:
         reply = await self._connection.call_in_order("Delete", request, proto.Receipt, once=True)
         self._floors.note_deletion(kind, key, reply.id.origin, reply.version)
         return Receipt(id_from(reply.id), key, reply.version)
+
+    async def delete_prefix(self, kind: str, prefix: str) -> Receipt:
+        """The same for all keys that begin with `prefix`, which may have 100 bytes.
+
+        One record takes the place of their values and deletions, and frees their room.
+        """
+        _check_key(prefix)
+        after = self._floors.highest_under(kind, prefix)
+        request = partial(proto.DeleteRequest, kind=kind, key=prefix, after=after)
+        reply = await self._connection.call_in_order("DeletePrefix", request, proto.Receipt, once=True)
+        self._floors.note_deletion(kind, reply.key, reply.id.origin, reply.version)
+        return Receipt(id_from(reply.id), reply.key, reply.version)
 
     async def wait_replicated(self, receipt: Receipt, *, timeout: float | None = None) -> bool | None:
         """Waits until another node has fsynced the record. False means that it is lost, and None unknown."""
@@ -425,14 +437,14 @@ class AsyncClient:
         if unchecked is not None and not (page.HasField("next") and page.next < unchecked):
             page.next = unchecked
             del page.records[sum(record.key < unchecked for record in page.records) :]
-        self._lift_floors(page.records, page.deletions)
+        self._apply_floors(page)
         return page
 
     async def _get(self, kind: str, each_origin: bool, key: str) -> proto.Values:
         floors = self._floors.of_key(kind, key)
         request = proto.GetRequest(kind=kind, key=key, each_origin=each_origin, floors=floors)
         values = await self._connection.call("Get", request, proto.Values)
-        self._lift_floors(values.records, values.deletions)
+        self._apply_floors(values)
         return values
 
     async def _read_key(self, kind: str, key: str, *, each_origin: bool) -> Values:
@@ -443,12 +455,20 @@ class AsyncClient:
         read.level_with, read.conflicts = levels_from(values), conflicts_from(values)
         return read
 
-    def _lift_floors(self, seen: Iterable[proto.Record], deletions: Iterable[proto.Deletion]) -> None:
-        for deletion in deletions:
-            self._floors.note_deletion(deletion.id.kind, deletion.key, deletion.id.origin, deletion.version)
-        for value in seen:
-            if value.policy == proto.POLICY_LATEST:
-                self._floors.lift(value.id.kind, value.key, value.id.origin, value.version)
+    def _apply_floors(self, values: proto.Values) -> None:
+        floors, deleted = self._floors, []
+        for deletion in values.deletions:
+            floors.note_deletion(deletion.id.kind, stored_key(deletion), deletion.id.origin, deletion.version)
+        for index, value in enumerate(values.records):
+            # A node on an old disk may lack the deletion of a prefix, of which it is shown no floor.
+            if (
+                value.policy == proto.POLICY_LATEST
+                and not floors.lift(value.id.kind, value.key, value.id.origin, value.version)
+                and value.version < floors.of_prefixes(value.id.kind, value.key)
+            ):
+                deleted.append(index)
+        for index in reversed(deleted):
+            del values.records[index]
 
     async def _ask(
         self,

@@ -4,6 +4,7 @@ Both are stored as a tag, which names the content and the format's version, and 
 Rust client uses the same bytes.
 """
 
+import math
 import os
 import threading
 from collections import defaultdict
@@ -16,10 +17,13 @@ from sortedcontainers import SortedList
 
 from . import rille_pb2 as proto
 from ._errors import Invalid
-from ._records import RecordId
+from ._records import Deletion, RecordId
 
 # The most keys whose floors one request carries, so that requests stay small however much a client has seen.
 KEYS_IN_REQUEST = 1024
+
+# Follows a deleted prefix in its receipt and in saved floors. No key can contain it.
+_ANY_REST = "\0…"
 
 _TOKEN_TAG = b"RT1"
 _FLOORS_TAG = b"RF1"
@@ -80,6 +84,11 @@ def refined(version: int) -> int:
     return first + (version << 10) if 0 < version < first else version
 
 
+def stored_key(deletion: Deletion | proto.Deletion) -> str:
+    """Its key, or the one that stands for its prefix."""
+    return deletion.key + _ANY_REST if deletion.is_prefix else deletion.key
+
+
 class Floors:
     """The highest version seen of `latest` values, for each type, key and origin.
 
@@ -93,6 +102,8 @@ class Floors:
         )
         # By type and key, the highest deletion seen, which is a floor for every origin.
         self._deletions: defaultdict[str, dict[str, int]] = defaultdict(dict)
+        # The same for prefixes, by their lengths. Each takes the place of the lower floors under it.
+        self._prefixes: dict[str, dict[int, dict[str, int]]] = {}
         self._sorted: defaultdict[str, SortedList[str]] = defaultdict(SortedList)
         # Keys that `_sorted` may lack. Sorting costs more than all the rest, and a writer never needs it.
         self._unsorted: defaultdict[str, list[str]] = defaultdict(list)
@@ -101,6 +112,8 @@ class Floors:
         """Notes a version. Returns False if it is below the floor."""
         with _lock:
             if version < self._deletions[kind].get(key, 0):
+                return False
+            if kind in self._prefixes and version < self.of_prefixes(kind, key):
                 return False
             versions = self._versions[kind][origin]
             if key not in versions:
@@ -112,21 +125,42 @@ class Floors:
             return True
 
     def note_deletion(self, kind: str, key: str, origin: str, version: int) -> None:
-        self.lift(kind, key, origin, version)
+        """`key` may stand for a prefix."""
+        if not key.endswith(_ANY_REST):
+            self.lift(kind, key, origin, version)
         self._bar(kind, key, version)
 
     def _bar(self, kind: str, key: str, version: int) -> None:
+        first = key.removesuffix(_ANY_REST)
         with _lock:
-            self._deletions[kind][key] = max(version, self._deletions[kind].get(key, 0))
+            if version <= self.of_prefixes(kind, first):
+                return
+            if first == key:
+                self._deletions[kind][key] = max(version, self._deletions[kind].get(key, 0))
+                return
+            self._prefixes.setdefault(kind, {}).setdefault(len(first), {})[first] = version
+            self._drop(kind, first, below=version)
+
+    def of_prefixes(self, kind: str, key: str) -> int:
+        """The highest deletion seen of a key's prefixes, or zero."""
+        with _lock:
+            lengths = [*self._prefixes.get(kind, {}).items()]
+            return max((prefixes.get(key[:length], 0) for length, prefixes in lengths), default=0)
+
+    def highest_under(self, kind: str, prefix: str) -> int:
+        """What the deletion of a prefix must beat."""
+        with _lock:
+            keys = [prefix, *self._with_prefix(kind, prefix, ""), *self._prefixes_under(kind, prefix)]
+            return max(self.highest(kind, key) for key in keys)
 
     def has_any(self, kind: str) -> bool:
         with _lock:
-            return bool(self._versions[kind])
+            return bool(self._versions[kind]) or kind in self._prefixes
 
     def highest(self, kind: str, key: str) -> int:
         """The highest version of a key from any origin, or zero."""
-        highest = 0
         with _lock:
+            highest = self.of_prefixes(kind, key) if kind in self._prefixes else 0
             for versions in [*self._versions[kind].values()]:
                 highest = max(highest, versions.get(key, 0))
         return highest
@@ -158,11 +192,26 @@ class Floors:
 
     def forget(self, kind: str, prefix: str) -> None:
         with _lock:
-            for key in list(self._with_prefix(kind, prefix, "")):
-                self._sorted[kind].remove(key)
-                self._deletions[kind].pop(key, None)
-                for versions in [*self._versions[kind].values()]:
+            self._drop(kind, prefix, below=math.inf)
+
+    def _drop(self, kind: str, prefix: str, *, below: float) -> None:
+        """Drops the floors under a prefix that are below a version."""
+        tables = [self._deletions[kind], *self._versions[kind].values()]
+        for key in list(self._with_prefix(kind, prefix, "")):
+            for versions in tables:
+                if versions.get(key, below) < below:
                     versions.pop(key, None)
+            if not any(key in versions for versions in [*self._versions[kind].values()]):
+                self._sorted[kind].discard(key)
+        for longer in self._prefixes_under(kind, prefix):
+            if (prefixes := self._prefixes[kind][len(longer)]).get(longer, below) < below:
+                prefixes.pop(longer, None)
+
+    def _prefixes_under(self, kind: str, prefix: str) -> list[str]:
+        lengths = [*self._prefixes.get(kind, {}).items()]
+        longer = (key for length, keys in lengths if length > len(prefix) for key in [*keys])
+        itself = (prefix for _, keys in lengths if prefix in keys)
+        return [*itself, *(key for key in longer if key.startswith(prefix))]
 
     def to_bytes(self) -> bytes:
         with _lock:
@@ -173,6 +222,11 @@ class Floors:
                 proto.Floor(kind=kind, key=key, version=version)
                 for kind, keys in [*self._deletions.items()]
                 for key, version in sorted(keys.items())
+            ]
+            deletions += [
+                proto.Floor(kind=kind, key=prefix + _ANY_REST, version=version)
+                for kind, lengths in [*self._prefixes.items()]
+                for prefix, version in sorted(each for keys in [*lengths.values()] for each in [*keys.items()])
             ]
         return _FLOORS_TAG + proto.Floors(floors=floors, deletions=deletions).SerializeToString()
 

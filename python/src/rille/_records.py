@@ -92,9 +92,16 @@ class Deletion(Gap):
 
     key: str
     version: int
+    is_prefix: bool = False
+    """Whether every key that begins with `key` is meant. Their later values stay, and do not come again."""
+
+    def removes(self, key: str, version: int) -> bool:
+        """Whether it removes this version of a key."""
+        return version < self.version and (key.startswith(self.key) if self.is_prefix else key == self.key)
 
     def __repr__(self) -> str:
-        return f"Deletion(place={self.place!r}, key={self.key!r}, version={self.version})"
+        prefix = ", is_prefix=True" if self.is_prefix else ""
+        return f"Deletion(place={self.place!r}, key={self.key!r}, version={self.version}{prefix})"
 
 
 class _Read:
@@ -164,7 +171,7 @@ def record_from(message: proto.Record) -> Record:
 
 def deletion_from(message: proto.Deletion) -> Deletion:
     deletion = Deletion(id_from(message.id))
-    deletion.key, deletion.version = message.key, message.version
+    deletion.key, deletion.version, deletion.is_prefix = message.key, message.version, message.is_prefix
     return deletion
 
 

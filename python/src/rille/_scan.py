@@ -93,7 +93,7 @@ class AsyncScan:
 
     def _is_outdated(self, record: Record) -> bool:
         """Whether a newer value, a deletion of the key or a suspend has come since this one was read."""
-        if record._missed():
+        if record._missed() or record.version < self._floors.of_prefixes(record.id.kind, record.key):
             return True
         floors = self._floors.above(record.id.kind, record.key, record.version)
         return any(floor > self._read.get((record.key, origin), 0) for origin, floor in floors)

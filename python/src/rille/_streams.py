@@ -11,7 +11,7 @@ from . import _clock
 from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import CatchingUp, Error, Invalid
-from ._progress import KEYS_IN_REQUEST, Floors, Given, Token
+from ._progress import KEYS_IN_REQUEST, Floors, Given, Token, stored_key
 from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
@@ -184,8 +184,9 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                     return Gap(place)
                 deletion = deletion_from(event.deletion)
                 # Even below its origin's floor it removes the values of others.
-                self._floors.note_deletion(place.kind, deletion.key, place.origin, deletion.version)
-                if self._given.is_news(deletion.place, deletion.key, deletion.version, is_deletion=True):
+                key = stored_key(deletion)
+                self._floors.note_deletion(place.kind, key, place.origin, deletion.version)
+                if self._given.is_news(deletion.place, key, deletion.version, is_deletion=True):
                     return deletion
                 continue
             if version == 0:

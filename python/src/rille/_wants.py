@@ -7,7 +7,7 @@ from google.protobuf.message import Message
 
 from . import rille_pb2 as proto
 from ._connection import Connection
-from ._progress import KEYS_IN_REQUEST, Floors
+from ._progress import KEYS_IN_REQUEST, Floors, stored_key
 from ._records import Deletion, Record, deletion_from, record_from
 from ._streams import ResumingStream
 
@@ -47,6 +47,13 @@ class AsyncWant(ResumingStream[Record | Deletion]):
             origin = (change.place if isinstance(change, Deletion) else change.id).origin
             kind, key, version = self._kind, change.key, change.version
             given = (version, origin, type(change))
+            if isinstance(change, Deletion) and change.is_prefix:
+                self._floors.note_deletion(kind, stored_key(change), origin, version)
+                if self._given.get(stored_key(change)) == given:
+                    continue
+                self._given = {it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])}
+                self._given[stored_key(change)] = given
+                return change
             if self._floors.highest(kind, key) > version:
                 continue
             if self._floors.lift(kind, key, origin, version) and self._given.get(key) != given:

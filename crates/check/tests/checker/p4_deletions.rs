@@ -206,3 +206,27 @@ fn the_copy_of_a_held_deletion_is_not_taken_for_a_lost_one_of_the_same_version()
         .deliver(&Record { id, version: lost.version + rille_types::VERSIONS_PER_EPOCH, ..held }, &[A, B, C]);
     story.keeps_all();
 }
+
+/// A writes a value, and B deletes a prefix.
+fn swept(prefix: &str) -> (Story, Record, Record) {
+    let mut story = Story::new();
+    let value = story.write(A, TILE);
+    let deletion =
+        story.at(1.0).begin(B, TILE, &rille_types::prefix_key(prefix), Digest::DELETION, Phase::Run);
+    story.save(&deletion);
+    story.deliver(&deletion, &[A, B, C]);
+    (story, value, deletion)
+}
+
+#[test]
+fn a_deleted_prefix_is_owed_in_place_of_the_values_under_it_and_of_no_others() {
+    swept("ke").0.keeps_all();
+    swept("key/").0.breaks(Promise::P4, "did not end with");
+}
+
+#[test]
+fn no_value_comes_after_the_deletion_of_its_prefix() {
+    let (mut story, value, _) = swept("ke");
+    story.at(2.0).deliver(&value, &[C]);
+    story.breaks(Promise::P4, "had deleted its prefix");
+}

@@ -17,9 +17,12 @@ pub fn delete(team: &mut Script, node: usize, key: &str) -> Receipt {
 
 /// Every origin's values on a node, each as its key and payload.
 pub fn values(team: &mut Script, node: usize) -> Vec<String> {
-    let keys = Keys::Prefix { prefix: String::new(), from: None };
-    let read = Read { kind: LATEST, keys, each_origin: true, floors: Vec::new() };
-    let records = team.nodes[node].read(team.now, &read).unwrap().records;
+    let (mut rest, mut records) = (Some(Keys::Prefix { prefix: String::new(), from: None }), Vec::new());
+    while let Some(keys) = rest {
+        let page = team.read_each(node, LATEST, keys.clone());
+        records.extend(page.records);
+        rest = keys.from(page.next);
+    }
     records.iter().map(|value| format!("{}={}", value.key, String::from_utf8_lossy(&value.payload))).collect()
 }
 

@@ -172,15 +172,15 @@ fn a_large_prefix_is_hidden_at_once_and_its_sweep_outlasts_a_crash() {
 }
 
 #[test]
-fn a_deletion_passes_a_backlog_and_no_neighbour_is_in_step_without_it() {
+fn a_deletion_passes_a_backlog() {
     let mut team = Script::new(2, None);
     write_many(&mut team, 0, "a/", 100);
     team.run(7);
     team.group(&[]);
-    backlog(&mut team, 0);
+    (0..3).for_each(|key| _ = team.write(0, LATEST, &key.to_string(), &vec![7; 5_000_000]));
     delete_prefix(&mut team, 0, "a/");
     team.group(&[0, 1]);
-    team.run(5);
+    team.run(4);
     assert_eq!(team.get(1, LATEST, "a/00000"), None);
     assert!(team.nodes[0].status(team.now).peers[0].owed_key > 0, "the backlog has drained");
 }
@@ -342,16 +342,16 @@ fn a_full_node_takes_the_deletion_of_a_prefix_from_itself_and_from_a_teammate() 
 #[test]
 fn deleted_prefixes_free_the_room_of_deleted_keys() {
     let mut team = Script::new(2, Some(1 << 20));
-    for day in 0..10 {
-        for number in 0..300 {
-            let key = format!("{day}/{number:0198}");
+    for day in 0..30 {
+        for number in 0..100 {
+            let key = format!("{day}/{number:0197}");
             team.write(0, LATEST, &key, b"");
             delete(&mut team, 0, &key);
         }
         delete_prefix(&mut team, 0, &format!("{day}/"));
         team.run(3);
     }
-    assert!((0..2).all(|node| team.export(node, LATEST).len() == 10));
+    assert!((0..2).all(|node| team.export(node, LATEST).len() == 30));
 }
 
 #[test]
@@ -364,4 +364,21 @@ fn a_prefix_is_short_and_of_a_lasting_latest_type() {
     }
     assert!(matches!(refusal(LATEST, &"k".repeat(101)), Refusal::TooLarge(_)));
     assert!(team.nodes[0].delete(team.now, 1, LATEST, &prefix_key("a"), 0).is_err());
+}
+
+#[test]
+fn an_emptied_node_catches_up_while_prefixes_are_deleted_all_the_time() {
+    let mut team = Script::new(2, None);
+    write_many(&mut team, 0, "kept/", 5000);
+    team.run(7);
+    let churn = |team: &mut Script, day: usize| {
+        team.write(0, LATEST, &format!("{day}/1"), b"x");
+        team.write(0, LATEST, "busy", b"x");
+        delete_prefix(team, 0, &format!("{day}/"));
+        (0..50).for_each(|_| team.step());
+    };
+    (0..200).for_each(|day| churn(&mut team, day));
+    team.replace_disk(1, SimDisk::new(9));
+    (200..300).for_each(|day| churn(&mut team, day));
+    assert!(team.nodes[1].status(team.now).catching_up.is_empty() && is_in_step(&mut team, 1));
 }

@@ -7,6 +7,7 @@ use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
+use super::ids::{is_of, next_id};
 use super::notes::{FileId, Manifest, Source, id_text, name_hash, now_ms};
 use super::worker::Worker;
 use crate::api::{Subject, refusal};
@@ -117,7 +118,15 @@ impl Worker {
                 "too many files are being given to the node; give fewer at once",
             ));
         }
-        let id = getrandom::u64().map_err(|error| Status::internal(error.to_string()))?.max(1);
+        let random = getrandom::u32().map_err(|error| Status::internal(error.to_string()))?;
+        let me = self.shared.identity.me;
+        let own = self
+            .catalog
+            .manifests
+            .iter()
+            .filter(|(id, (it, _))| is_of(**id, me) && it.origin == self.catalog.me);
+        let last = self.last_id.or_else(|| own.max_by_key(|(_, (it, _))| it.rank()).map(|(id, _)| *id));
+        let id = *self.last_id.insert(next_id(me, last, random));
         self.uploads.begin(&self.shelf, id, file.size).map_err(disk_failure)?;
         Ok(id)
     }

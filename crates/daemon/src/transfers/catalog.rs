@@ -1,14 +1,16 @@
 //! The team's notes on files, as far as this node has them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rille_client::proto::peer::Link;
 use rille_client::{Client, Record, Status, check_file_name};
-use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, TypeId, epoch_of};
+use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, TypeId, Version, epoch_of};
 
 use super::askers::Askers;
+use super::ids::{ids_under, is_of, widest_block};
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
 use super::table::{OfFile, Table};
 
@@ -99,11 +101,42 @@ impl Catalog {
         Some(notes.into_iter().filter_map(|note| self.learn(&note).map(|_| note.id.origin)).collect())
     }
 
-    /// Deletes every node's note on a file.
-    pub async fn delete(&mut self, id: FileId) -> rille_client::Result<()> {
-        self.client.delete(FILE_NOTES, &id_text(id)).await?;
-        self.forget(id);
+    /// Deletes every node's notes on some own files: by prefix where a block has no other file, listed or `unlisted`.
+    pub async fn delete(
+        &mut self,
+        mut ids: BTreeSet<FileId>,
+        unlisted: &BTreeSet<FileId>,
+    ) -> rille_client::Result<()> {
+        while let Some(&id) = ids.first() {
+            let is_kept = |block: RangeInclusive<FileId>| {
+                let mut listed = self.manifests.range(block.clone());
+                listed.any(|(id, _)| !ids.contains(id)) || unlisted.range(block).next().is_some()
+            };
+            let is_ordered = self.team.node_id(&self.me).is_some_and(|me| is_of(id, me));
+            let block = match widest_block(id, is_kept).filter(|_| is_ordered) {
+                // A log that is behind may lack the block's other files.
+                Some(prefix) if self.client.get(FILE_NOTES, &id_text(id)).await.is_ok() => {
+                    self.client.delete_prefix(FILE_NOTES, &prefix).await.map(|_| ids_under(&prefix))?
+                }
+                _ => self.client.delete(FILE_NOTES, &id_text(id)).await.map(|_| None)?,
+            };
+            ids.extract_if(block.unwrap_or(id..=id), |_| true).for_each(|id| self.forget(id));
+        }
         Ok(())
+    }
+
+    /// Those of some ids that have a note.
+    pub fn noted(&self, ids: RangeInclusive<FileId>) -> impl Iterator<Item = FileId> {
+        self.manifests
+            .range(ids.clone())
+            .map(|(id, _)| *id)
+            .chain(self.progress.range(ids).map(|(id, _)| *id))
+    }
+
+    /// Whether a [read](Self::read) has shown that a prefix of an own file's id was deleted after it was sent.
+    pub fn is_swept(&self, id: FileId, file: &Manifest) -> bool {
+        let deletion = Version::from(self.client.prefix_floor(FILE_NOTES, &id_text(id)));
+        (deletion.epoch(), deletion.wall_ms()) > file.rank()
     }
 
     pub fn forget(&mut self, id: FileId) {

@@ -18,6 +18,7 @@ mod catalog;
 mod check;
 mod copy;
 mod early;
+mod ids;
 mod listing;
 mod names;
 mod notes;

@@ -8,7 +8,7 @@ use rille_types::{file_lane, offer_lane};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// Names a file. It is random, and never 0.
+/// [Names](super::ids) a file. It is never 0.
 pub type FileId = u64;
 
 /// Stands for a type and a name. It is saved.

@@ -211,6 +211,10 @@ impl Sender {
         if file.manifest.epoch.is_some() && catalog.source(id).is_none() && catalog.read(id).await.is_none() {
             return Ok(());
         }
+        if catalog.source(id).is_none() && catalog.is_swept(id, &file.manifest) {
+            self.files.remove(&id);
+            return shelf.remove_all(id);
+        }
         let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
         file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
         file.take_epoch(catalog, shelf, id)?;
@@ -262,7 +266,8 @@ impl Sender {
     }
 
     /// Tells the team of this node's files that it has lost with a disk, and forgets the oldest of those that have ended.
-    pub async fn tidy(&mut self, catalog: &mut Catalog) -> Result<()> {
+    /// `unlisted`: the ids that are in use besides.
+    pub async fn tidy(&mut self, catalog: &mut Catalog, unlisted: &BTreeSet<FileId>) -> Result<()> {
         let own = || catalog.manifests.iter().filter(|(_, (it, _))| it.origin == catalog.me);
         // The next file must outrank that one, whatever the clock says.
         let last = own().max_by_key(|(_, (manifest, _))| manifest.sent_ms).map(|(id, _)| *id);
@@ -270,6 +275,7 @@ impl Sender {
         let mut ended: Vec<_> =
             ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
         ended.sort_by_cached_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
+        let mut forgotten = BTreeSet::new();
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
             let waits = |node| {
                 catalog
@@ -290,7 +296,7 @@ impl Sender {
                     .named(&manifest.kind, &manifest.name)
                     .any(|(_, it)| it.manifest.rank() < manifest.rank())
             {
-                catalog.delete(id).await?;
+                forgotten.insert(id);
                 self.closed.remove(&id);
             } else if source == Source::Delivered
                 && !self.closed.contains(&id)
@@ -301,7 +307,7 @@ impl Sender {
                 self.closed.extend(written.map(|_| id));
             }
         }
-        Ok(())
+        Ok(catalog.delete(forgotten, &self.files.keys().chain(unlisted).copied().collect()).await?)
     }
 
     /// The file whose turn it is, if a chunk may be written now.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rille_client::proto::{FilePiece, FileRequest};
-use rille_client::{Client, Event, Record, Start, Subscription, Transfer};
+use rille_client::{Client, Deletion, Event, Record, Start, Subscription, Transfer};
 use rille_types::FILE_NOTES;
 use tokio::sync::mpsc;
 use tokio::task::coop::consume_budget;
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::catalog::Catalog;
 use super::early::Early;
+use super::ids::ids_under;
 use super::notes::{FileId, Piece, Stage, id_text, parse_id};
 use super::receiver::Receiver;
 use super::room::RoomWait;
@@ -37,6 +38,8 @@ pub struct Worker {
     pub sender: Sender,
     pub receiver: Receiver,
     pub uploads: Uploads,
+    /// That of the last upload that this has begun.
+    pub last_id: Option<FileId>,
     /// The files whose states are damaged, until their manifests are here.
     pub damaged: BTreeSet<FileId>,
     pub room_waits: Vec<RoomWait>,
@@ -88,6 +91,7 @@ impl Worker {
             sender,
             receiver,
             uploads,
+            last_id: None,
             damaged: BTreeSet::new(),
             still: BTreeMap::new(),
             order: Order::default(),
@@ -177,9 +181,15 @@ impl Worker {
         let kinds = team.types.iter().filter(|def| def.files).map(|def| &def.name);
         let chunks = client.subscribe(kinds, Start::Cursor(FILE_NOTES.into())).await?;
         let mut past = client.replay([FILE_NOTES], Start::beginning()).await?;
+        let mut prefixes = Vec::new();
         while let Some(note) = past.next().await? {
-            self.take_note(note, false)?;
+            match note {
+                Event::Deletion(deletion) if deletion.is_prefix => prefixes.push(deletion),
+                note => self.take_note(note, false)?,
+            }
         }
+        // Only the manifests show which files are later than those.
+        prefixes.iter().try_for_each(|deletion| self.take_prefix_deletion(deletion))?;
         self.damaged.clone().into_iter().try_for_each(|id| self.repair(id))?;
         // Only now, since this node's note may say that it has had a file.
         self.refresh().await?;
@@ -215,15 +225,31 @@ impl Worker {
                     self.note_news(id, &record.id.origin)?;
                 }
             }
-            Event::Deletion(deletion) => {
-                let Some(id) = parse_id(&deletion.key) else { return Ok(()) };
-                self.catalog.forget(id);
-                if self.sender.files.remove(&id).is_some() {
-                    self.shelf.remove_all(id)?;
-                }
-                self.receiver.note_deletion(&self.shelf, id)?;
-            }
+            Event::Deletion(deletion) if deletion.is_prefix => self.take_prefix_deletion(&deletion)?,
+            Event::Deletion(deletion) => parse_id(&deletion.key).map_or(Ok(()), |id| self.forget(id))?,
             Event::Gap(_) => {}
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, id: FileId) -> Result<()> {
+        self.catalog.forget(id);
+        if self.sender.files.remove(&id).is_some() {
+            self.shelf.remove_all(id)?;
+        }
+        self.receiver.note_deletion(&self.shelf, id)
+    }
+
+    /// The sender judges its own files, since the version of a held manifest says nothing.
+    fn take_prefix_deletion(&mut self, deletion: &Deletion) -> Result<()> {
+        let Some(ids) = ids_under(&deletion.key) else { return Ok(()) };
+        let incoming = self.receiver.files.range(ids.clone()).map(|(id, _)| *id);
+        for id in self.catalog.noted(ids).chain(incoming).collect::<BTreeSet<_>>() {
+            match self.catalog.versions.get(&id) {
+                Some(version) if *version >= deletion.version => {}
+                _ if self.sender.files.contains_key(&id) => self.catalog.forget(id),
+                _ => self.forget(id)?,
+            }
         }
         Ok(())
     }
@@ -315,7 +341,8 @@ impl Worker {
         self.follow_askers(&ids);
         self.save_ahead(&ids);
         self.shared.set_file_problems(self.problems());
-        let tidied = self.sender.tidy(&mut self.catalog).await;
+        let unlisted = self.uploads.0.keys().chain(&self.damaged).copied().collect();
+        let tidied = self.sender.tidy(&mut self.catalog, &unlisted).await;
         tidied.and(if is_retired { Ok(()) } else { self.settle_orphans().await })
     }
 
