@@ -77,6 +77,9 @@ typedef enum {
   // Records of an `all` or `none` stream, up to the record's `id`, expired, were pruned or were lost with a disk. It has
   // no key and no payload.
   RILLE_GAP = 3,
+  // A deletion of every key that begins with the record's `key`. Their values with a higher `version` stay, and do not
+  // come again.
+  RILLE_PREFIX_DELETION = 4,
 } rille_event_kind;
 
 // The state of the link to a teammate.
@@ -427,6 +430,7 @@ typedef struct {
 // Proof of a saved write. A program may also make one of a record's `id`, `key` and `version`.
 typedef struct {
   rille_record_id id;
+  // That of a deleted prefix is the prefix and the byte 0xff.
   const char *key;
   uint64_t version;
 } rille_receipt;
@@ -806,6 +810,14 @@ rille_code rille_delete(const rille_client *client,
                         const char *key,
                         int32_t timeout_ms,
                         const rille_receipt **receipt);
+
+// Like `rille_delete`, for all keys that begin with `prefix`, which may have 100 bytes. One record takes the place of their
+// values and deletions, and frees their room. Any thread.
+rille_code rille_delete_prefix(const rille_client *client,
+                               const char *kind,
+                               const char *prefix,
+                               int32_t timeout_ms,
+                               const rille_receipt **receipt);
 
 // Waits until another node has fsynced the record, or none will, across restarts of this node. Any thread.
 rille_code rille_wait_replicated(const rille_client *client,

@@ -50,7 +50,13 @@ impl Bulk {
         version: Version,
         most_bytes: Option<NonZeroU64>,
     ) {
-        let Some(value) = cx.store.tree(kind, Scope::All).get(id) else { return };
+        let Some(value) = cx.store.tree(kind, Scope::All).get(id) else {
+            if cx.store.digest(kind).prefixes != 0 {
+                self.matching.push(node, ValueItem::Gone { node, kind, id });
+                self.teller.hasten(cx.now, NodeSet::of(node));
+            }
+            return;
+        };
         let is_needed = value.version > version || is_tombstone(id) || self.has_passed(cx.store, node, value);
         let is_under_way = (self.copies.under_way.get(&(kind, id)))
             .is_some_and(|copy| copy.version >= version && !self.has_passed(cx.store, node, *copy));
@@ -97,7 +103,7 @@ impl Bulk {
     ) {
         if cx.store.has_prefix_deletion(kind, prefix, origin, version) {
             let id = id_of(&tombstone_key(&prefix_key(prefix)), origin);
-            self.matching.cross_off(cx.now, (kind, Scope::Prefixes), id, version);
+            self.matching.note_absorbed(cx.now, kind, id, version);
         } else if (is_full(cx.store, kind) || cx.store.unentered(kind).next().is_some())
             && let Some(copy) = cx.store.copy_prefix_deletion(kind, prefix, origin, version)
         {

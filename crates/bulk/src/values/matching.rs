@@ -8,19 +8,18 @@
 //! values whose places the node has passed, since the rest will come in their turn. A walk of the tombstones waits for each.
 //! A full node can take only those of its own keys, so it leaves the others.
 //!
-//! A key's hash does not show that a deleted prefix covers it. So the prefixes have a walk of their own, and the others wait for that.
-//!
 //! Invariants:
-//! - A walk of values or tombstones rests only on what the peer has listed while the two had the same deleted prefixes.
 //! - A match rests only on values that are in the table, so no restart makes it forget what it has skipped.
 //! - A tree has one walk at most, so that one neighbour makes the copies. Those whose digests differ take turns.
+
+mod prefixes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rille_store::Store;
 use rille_store::values::tree::{Coverage, is_tombstone};
-use rille_types::{NodeId, NodeSet, Time, TypeId, Version};
+use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rille_wire::bucket::Bucket;
 use rille_wire::rate::Rate;
 use rille_wire::{Contents, Draft, Item, Listed, Scope, TreeBucket, ValueItem};
@@ -87,9 +86,10 @@ struct Walk {
     peer: NodeId,
     /// If it is to make the node level, the round of that question.
     level_round: Option<u8>,
-    /// This node's sum of deleted prefixes when it began, and whether the peer's last answer had another.
-    prefixes: u32,
-    is_incomparable: bool,
+    /// Whether it has gone on while the two had other [deleted prefixes](prefixes).
+    is_loose: bool,
+    /// When it first had to wait for the same ones.
+    waits_since: Option<Time>,
     /// Whether it has found a value that this node has skipped. From then on it is worth any air.
     is_fruitful: bool,
     /// Whether it has left something that this node lacks: for want of room, or because the successor is probably in a backlog.
@@ -106,15 +106,15 @@ struct Walk {
 }
 
 impl Comparison {
-    fn begin(&mut self, now: Time, peer: NodeId, level_round: Option<u8>, prefixes: u32) {
+    fn begin(&mut self, now: Time, peer: NodeId, level_round: Option<u8>) {
         self.end();
         self.differing.remove(peer);
         self.walked_at.insert(peer, now);
         self.walk = Some(Walk {
             peer,
             level_round,
-            prefixes,
-            is_incomparable: false,
+            is_loose: false,
+            waits_since: None,
             is_fruitful: false,
             has_left_any: false,
             outdated_at: None,
@@ -202,20 +202,6 @@ impl Matching {
         }
     }
 
-    /// Notes that a node has answered with other deleted prefixes. It is asked again.
-    pub(super) fn note_incomparable(&mut self, tree: Tree, node: NodeId) {
-        let walk = self.trees.get_mut(&tree).and_then(|comparison| comparison.walk.as_mut());
-        walk.into_iter().filter(|walk| walk.peer == node).for_each(|walk| walk.is_incomparable = true);
-    }
-
-    /// Stops waiting for an entry, up to a version, which has turned out to be superseded here.
-    pub(super) fn cross_off(&mut self, now: Time, tree: Tree, id: u64, version: Version) {
-        if let Some(walk) = self.trees.get_mut(&tree).and_then(|comparison| comparison.walk.as_mut()) {
-            walk.lacking.retain(|(entry, _)| entry.id != id || entry.version > version);
-            (walk.moved_at, walk.stalls) = (now, 0);
-        }
-    }
-
     /// Notes that a node's digest shows nothing that this one lacks.
     pub(super) fn note_covered(&mut self, tree: Tree, node: NodeId) {
         let Some(comparison) = self.trees.get_mut(&tree) else { return };
@@ -244,7 +230,7 @@ impl Matching {
                 "{kind:?} is compared with {peer:?}"
             );
             assert!(
-                level_round.is_none() || scope == Scope::All,
+                level_round.is_none() || scope != Scope::Tombstones,
                 "tombstones alone are to make {kind:?} level"
             );
         }
@@ -350,52 +336,48 @@ impl Bulk {
         if cx.store.hold_stage().is_some() || cx.store.is_entering(kind) {
             return;
         }
-        let unmatched = if scope == Scope::All { self.level.unmatched(cx, kind) } else { Vec::new() };
+        let closing = self.matching.closing(kind);
+        let unmatched = match scope {
+            Scope::All if closing.is_some() => return,
+            Scope::All => self.level.unmatched(cx, kind),
+            Scope::Prefixes if closing.is_some() => Vec::from_iter(
+                self.level.unmatched(cx, kind).into_iter().filter(|node| Some(*node) == closing),
+            ),
+            _ => Vec::new(),
+        };
         let (comparison, peers) = (self.matching.trees.entry(tree).or_default(), comparable(cx, kind));
         let (round, gap) = (self.level.round(), ASK_GAP.max(self.intervals.fast_beacon * 2));
         let next = (comparison.differing & peers).iter().min_by_key(|node| comparison.walked_at.get(node));
-        let stands = |walk: &Walk| walk.moved_at + gap * SILENT_GAPS <= cx.now;
-        let is_stuck = comparison.walk.as_ref().is_some_and(|walk| walk.is_incomparable && stands(walk));
         let is_wanted = |walk: &Walk| match walk.level_round {
-            Some(begun) => begun == round && unmatched.contains(&walk.peer) && !is_stuck,
+            Some(begun) => begun == round && unmatched.contains(&walk.peer),
             None => {
-                // A peer that has left is taken for a neighbour for seconds. One that has listed a prefix may have absorbed it since.
-                let is_silent = (walk.lacking.is_empty() || scope == Scope::Prefixes) && stands(walk);
+                // A peer that has left is taken for a neighbour for seconds.
+                let is_silent = walk.lacking.is_empty() && walk.moved_at + gap * SILENT_GAPS <= cx.now;
                 unmatched.is_empty() && peers.contains(walk.peer) && !(is_silent && next.is_some())
             }
         };
-        let prefixes = cx.store.digest(kind).prefixes;
         if !comparison.walk.as_ref().is_some_and(is_wanted) {
             comparison.end();
-            let turn = |node: &&NodeId| comparison.walked_at.get(node).copied().filter(|_| is_stuck);
-            match (unmatched.iter().min_by_key(turn), next) {
-                (Some(&peer), _) => comparison.begin(cx.now, peer, Some(round), prefixes),
-                (None, Some(peer)) => comparison.begin(cx.now, peer, None, prefixes),
-                (None, None) => return,
+            match (unmatched.first(), next) {
+                (Some(&peer), _) if scope == Scope::All => comparison.begin(cx.now, peer, Some(round)),
+                (_, Some(peer)) => comparison.begin(cx.now, peer, None),
+                (_, None) => return,
             }
         }
-        let &Walk { peer, level_round, prefixes: begun_with, .. } =
-            comparison.walk.as_ref().expect("it goes on, or has just begun");
-        if begun_with != prefixes && scope != Scope::Prefixes {
-            comparison.begin(cx.now, peer, level_round, prefixes);
-        }
+        let peer = comparison.walk.as_ref().expect("it goes on, or has just begun").peer;
         let is_at_rest = (cx.store.runs_of(kind))
             .all(|(no, run)| self.prefix_of(peer, no).min(cx.store.known_end(no)) == run.prefix());
         let matched = self.matching.advance(cx, tree, gap, is_at_rest);
-        if let Some(Walk { level_round: Some(_), .. }) = matched {
-            self.level.note_matched(cx.store, kind, NodeSet::of(peer));
+        match matched {
+            Some(Walk { is_loose: true, level_round, .. }) => {
+                self.matching.close(cx.now, kind, peer, level_round)
+            }
+            Some(Walk { level_round: Some(_), .. }) => {
+                self.level.note_matched(cx.store, kind, NodeSet::of(peer))
+            }
+            _ => {}
         }
         self.teller.hasten(cx.now, self.matching.addressees());
-    }
-
-    /// Returns whether a node has the same deleted prefixes, by the sum that it has told. If not, this one looks for any that it lacks.
-    pub(super) fn compare_prefixes(&mut self, cx: &Context, node: NodeId, kind: TypeId, theirs: u32) -> bool {
-        let is_same = theirs == cx.store.digest(kind).prefixes;
-        match is_same || theirs == 0 {
-            true => self.matching.note_covered((kind, Scope::Prefixes), node),
-            false => self.matching.note_differing((kind, Scope::Prefixes), node),
-        }
-        is_same
     }
 
     pub(super) fn take_listing(
@@ -421,7 +403,7 @@ impl Bulk {
                 walk.open.insert(next, cx.now);
             }
         }
-        (walk.moved_at, walk.is_incomparable) = (cx.now, false);
+        walk.moved_at = cx.now;
         let (mut rivals, most_bytes) = (Vec::new(), cx.store.largest_kept());
         for entry @ &Listed { id, version, is_passed, .. } in theirs.entries() {
             // Behind a backlog, a deletion is not to wait its turn, and a skipped value's successor is probably coming.

@@ -68,9 +68,11 @@ impl Bulk {
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
-                match scope == Scope::Prefixes || self.compare_prefixes(cx, from, kind, prefixes) {
-                    true => self.take_listing(cx, from, (kind, scope), bucket, contents),
-                    false => self.matching.note_incomparable((kind, scope), from),
+                if scope == Scope::Prefixes
+                    || self.compare_prefixes(cx, from, kind, prefixes)
+                    || self.matching.goes_on_loosely(cx.now, (kind, scope), from)
+                {
+                    self.take_listing(cx, from, (kind, scope), bucket, contents);
                 }
             }
             ValueItem::AskCopy { node, kind, id, version, most_bytes }
@@ -90,6 +92,12 @@ impl Bulk {
                     && let Some(kind) = ours(kind) =>
             {
                 self.take_prefix_deletion(cx, (kind, origin), prefix, version);
+            }
+            ValueItem::Gone { node, kind, id }
+                if node == me
+                    && let Some(kind) = ours(kind) =>
+            {
+                self.matching.note_gone(cx.now, kind, from, id);
             }
             _ => {}
         }

@@ -211,6 +211,7 @@ fn the_copy_of_a_held_deletion_is_not_taken_for_a_lost_one_of_the_same_version()
 fn swept(prefix: &str) -> (Story, Record, Record) {
     let mut story = Story::new();
     let value = story.write(A, TILE);
+    story.deliver(&value, &[A, B]);
     let deletion =
         story.at(1.0).begin(B, TILE, &rille_types::prefix_key(prefix), Digest::DELETION, Phase::Run);
     story.save(&deletion);

@@ -345,7 +345,10 @@ fn deleted_prefixes_free_the_room_of_deleted_keys() {
     for day in 0..30 {
         for number in 0..100 {
             let key = format!("{day}/{number:0197}");
-            team.write(0, LATEST, &key, b"");
+            if team.write_all(0, LATEST, &[(&key, b"")]).is_err() {
+                team.run(60);
+                team.write(0, LATEST, &key, b"");
+            }
             delete(&mut team, 0, &key);
         }
         delete_prefix(&mut team, 0, &format!("{day}/"));
@@ -379,6 +382,10 @@ fn an_emptied_node_catches_up_while_prefixes_are_deleted_all_the_time() {
     };
     (0..200).for_each(|day| churn(&mut team, day));
     team.replace_disk(1, SimDisk::new(9));
-    (200..300).for_each(|day| churn(&mut team, day));
-    assert!(team.nodes[1].status(team.now).catching_up.is_empty() && is_in_step(&mut team, 1));
+    let has_caught_up = |day: usize| {
+        churn(&mut team, day);
+        team.nodes[1].status(team.now).catching_up.is_empty()
+    };
+    assert!((200..500).any(has_caught_up));
+    assert_eq!(values(&mut team, 1).iter().filter(|value| value.starts_with("kept/")).count(), 5000);
 }

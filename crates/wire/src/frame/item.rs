@@ -454,6 +454,7 @@ impl<'a> Item<'a> {
             | ItemKind::AskEnded
             | ItemKind::Prefixed
             | ItemKind::PrefixDeleted
+            | ItemKind::Gone
             | ItemKind::Deleted => Self::Value(ValueItem::decode(input, kind, flags)?),
             ItemKind::AskLevel => Self::AskLevel { round: input.byte()? },
             ItemKind::Level => Self::Level {

@@ -114,6 +114,7 @@ kinds! {
     AskEnded = 0xbf, flags: 0;
     Prefixed = 0x9a, flags: 1;
     PrefixDeleted = 0x9c, flags: 0;
+    Gone = 0x9d, flags: 0;
 
     // Skippable
     Type = 0xd0, flags: 2;

@@ -46,6 +46,8 @@ pub enum ValueItem {
     Deleted { node: NodeId, kind: TypeId, id: u64, version: Version },
     /// The same for the deletion of a prefix, which no entry of `node` would tell it.
     PrefixDeleted { node: NodeId, kind: TypeId, origin: NodeId, prefix: String, version: Version },
+    /// The answer of a node that has deleted prefixes, and no longer has the entry.
+    Gone { node: NodeId, kind: TypeId, id: u64 },
 }
 
 /// What a node knows of the team's past. Neighbours tell each other, and each keeps the most of both.
@@ -204,6 +206,10 @@ impl ValueItem {
                 out.extend(id.to_le_bytes());
                 out.put_varint(version.number());
             }
+            Self::Gone { node, kind, id } => {
+                out.extend([ItemKind::Gone.tag(&[]), node.0, kind.0]);
+                out.extend(id.to_le_bytes());
+            }
             Self::PrefixDeleted { node, kind, origin, prefix, version } => {
                 out.extend([ItemKind::PrefixDeleted.tag(&[]), node.0, kind.0, origin.0]);
                 out.put_sized(prefix.as_bytes());
@@ -229,6 +235,11 @@ impl ValueItem {
     pub(super) fn decode(input: &mut Take, item: ItemKind, flags: Flags) -> Option<Self> {
         Some(match item {
             ItemKind::Prefixed => Self::decode_prefixed(input, flags[0])?,
+            ItemKind::Gone => Self::Gone {
+                node: take_node(input)?,
+                kind: TypeId(input.byte()?),
+                id: u64::from_le_bytes(input.array()?),
+            },
             ItemKind::PrefixDeleted => Self::PrefixDeleted {
                 node: take_node(input)?,
                 kind: TypeId(input.byte()?),
@@ -375,6 +386,7 @@ mod tests {
         let mut items = vec![
             ValueItem::AskEnded(1 << 20),
             ValueItem::Question(None),
+            ValueItem::Gone { node, kind, id: u64::MAX },
             ValueItem::Question(Some(BootId::from_u64(77))),
             ValueItem::AskBucket { node, kind, scope, bucket: TreeBucket::ROOT, prefixes: 0 },
             ValueItem::AskBucket {
