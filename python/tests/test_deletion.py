@@ -62,7 +62,7 @@ def test_a_deleted_prefix_is_told_once_and_takes_the_place_of_the_floors_under_i
     client = alone.client
     client.write_batch(("map.coarse", key, b"tile") for key in ["a/1", "a/2", "a/3", "b"])
     client.delete("map.coarse", "a/3")
-    tiles, want = client.subscribe("map.coarse", from_now=True), client.want("map.coarse", "a/1")
+    tiles, want = client.subscribe("map.coarse", now=True), client.want("map.coarse", "a/1")
     assert isinstance(want.next(LONG), rille.Record)
     scan = iter(client.scan("map.coarse"))
     assert next(scan).key == "a/1"

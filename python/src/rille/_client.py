@@ -13,7 +13,7 @@ from ._asyncio_transport import AsyncioTransport
 from ._commands import AsyncRequests, Reply
 from ._connection import Connection, Deadline, repeated
 from ._errors import Invalid, Retired
-from ._progress import stored_key, Floors, refined, token_from_bytes
+from ._progress import Floors, refined, stored_key, token_from_bytes
 from ._records import (
     Confirmation,
     Receipt,

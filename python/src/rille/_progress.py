@@ -226,7 +226,9 @@ class Floors:
             deletions += [
                 proto.Floor(kind=kind, key=prefix + _ANY_REST, version=version)
                 for kind, lengths in [*self._prefixes.items()]
-                for prefix, version in sorted(each for keys in [*lengths.values()] for each in [*keys.items()])
+                for prefix, version in sorted(
+                    each for keys in [*lengths.values()] for each in [*keys.items()]
+                )
             ]
         return _FLOORS_TAG + proto.Floors(floors=floors, deletions=deletions).SerializeToString()
 

@@ -219,7 +219,8 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 values = proto.Values()
             self._skipped.remove(slot)
             for record in map(record_from, values.records):
-                if record.id.origin == origin and not record.is_expired():
+                is_deleted = record.version < self._floors.of_prefixes(kind, key)
+                if record.id.origin == origin and not record.is_expired() and not is_deleted:
                     self._floors.lift(*slot, record.version)
                     if self._token and values.HasField("key_mark"):
                         self._token.advance(

@@ -51,7 +51,9 @@ class AsyncWant(ResumingStream[Record | Deletion]):
                 self._floors.note_deletion(kind, stored_key(change), origin, version)
                 if self._given.get(stored_key(change)) == given:
                     continue
-                self._given = {it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])}
+                self._given = {
+                    it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])
+                }
                 self._given[stored_key(change)] = given
                 return change
             if self._floors.highest(kind, key) > version:

@@ -73,12 +73,13 @@ impl Store {
     /// Notes whether a record's key has a conflict that the tree cannot see, as it takes a deleted prefix.
     pub(super) fn review_prefix_conflict(&mut self, kind: TypeId, key: &str) {
         let (key, rank) = (plain_key(key), |(key, entry)| self.rank_of(key, entry));
-        let has_conflict = |ranks: Vec<Rank>| conflict_among(ranks.iter(), |rank| **rank).is_some();
-        let is_unseen = prefix_of(key).is_none()
-            && self.deletions_over(kind, key).next().is_some()
-            && self.entries_of_key(kind, key).next().is_some()
-            && has_conflict(self.entries_over(kind, key).map(rank).collect())
-            && !has_conflict(self.entries_of_key(kind, key).map(rank).collect());
+        let has_conflict =
+            |own: &[Rank], over: &[Rank]| conflict_among(own.iter().chain(over), |rank| **rank).is_some();
+        let over: Vec<_> = self.deletions_over(kind, key).map(rank).collect();
+        let is_unseen = prefix_of(key).is_none() && !over.is_empty() && {
+            let own: Vec<_> = self.entries_of_key(kind, key).map(rank).collect();
+            !own.is_empty() && has_conflict(&own, &over) && !has_conflict(&own, &[])
+        };
         let conflicts = &mut self.values.prefixes[kind.index()].conflicts;
         if is_unseen {
             conflicts.insert(key.into())

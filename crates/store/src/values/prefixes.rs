@@ -135,7 +135,7 @@ impl Store {
             for (key, _, entry) in self.entries(kind, &from).take_while(|(key, ..)| key.starts_with(&*prefix))
             {
                 let is_new_key = entries.last().is_none_or(|(last, _)| plain_key(last) != plain_key(key));
-                if !budget.spend(entry.end - entry.start) && is_new_key {
+                if !budget.spend_on_sweep(entry.end - entry.start) && is_new_key {
                     next = Some(plain_key(key).to_owned());
                     break;
                 }

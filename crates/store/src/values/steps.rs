@@ -24,8 +24,17 @@ impl EntryBudget {
 
     /// Takes a record's share. Returns false if nothing was left.
     pub(super) fn spend(&mut self, bytes: u64) -> bool {
+        self.spend_on(1, bytes)
+    }
+
+    /// The same for an entry that is swept, which takes far more searches of the table.
+    pub(super) fn spend_on_sweep(&mut self, bytes: u64) -> bool {
+        self.spend_on(4, bytes)
+    }
+
+    fn spend_on(&mut self, records: u32, bytes: u64) -> bool {
         let has_some = self.records > 0 && self.bytes > 0;
-        (self.records, self.bytes) = (self.records.saturating_sub(1), self.bytes.saturating_sub(bytes));
+        (self.records, self.bytes) = (self.records.saturating_sub(records), self.bytes.saturating_sub(bytes));
         has_some
     }
 }
