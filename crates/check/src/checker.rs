@@ -48,6 +48,7 @@ pub struct Checker {
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
     held_unread: Vec<(Time, RecordId, NodeSet)>,
     latest: Latest,
+    prefixes: p4_prefixes::ShownPrefixes,
     holdings: Holdings,
     last_writes: LastWrites,
     starvation: Starvation,
@@ -80,6 +81,7 @@ impl Checker {
             values_unread: Vec::new(),
             held_unread: Vec::new(),
             latest: Latest::default(),
+            prefixes: Default::default(),
             holdings: Holdings::default(),
             last_writes: LastWrites::default(),
             deadline: Deadline::default(),
@@ -317,14 +319,8 @@ impl Checker {
                 if self.is_latest(call.kind) {
                     self.latest.deletions.note(&self.facts, at, entry.origin, &entry, version);
                     self.latest.deletions.note_saved(&self.facts, &entry);
-                    let (deletions, called) = (&self.latest.deletions, (entry.write.called, entry.origin));
-                    p4_prefixes::shown(
-                        &self.facts,
-                        deletions,
-                        &mut self.violations,
-                        called,
-                        (&entry, version),
-                    );
+                    let called = (entry.write.called, entry.origin);
+                    self.prefixes.judge(&self.facts, &mut self.violations, called, (&entry, version));
                     self.latest.saved(&self.facts, &mut self.violations, at, &call, &entry);
                     self.last_writes.shown(&self.facts, at, call.origin, &entry);
                 } else {
@@ -384,8 +380,12 @@ impl Checker {
         let entry = self.reported(at, node, record)?;
         if self.is_latest(entry.kind) {
             self.latest.deletions.note(&self.facts, at, node, &entry, record.version);
-            let (deletions, value) = (&self.latest.deletions, (&entry, record.version));
-            p4_prefixes::shown(&self.facts, deletions, &mut self.violations, (at, node), value);
+            self.prefixes.handed_over(
+                &self.facts,
+                &mut self.violations,
+                (at, node),
+                (&entry, record.version),
+            );
             self.last_writes.shown(&self.facts, at, node, &entry);
         }
         Some(entry)

@@ -85,26 +85,12 @@ impl Deletions {
         over.flat_map(|name| &self.by_key[name])
     }
 
-    /// Those that `node`'s application had seen before `at`, each with its version and a time at which it did.
-    pub fn prefixes_known(
-        &self,
-        facts: &Facts,
-        node: NodeId,
-        slot: usize,
-        at: Time,
-    ) -> impl Iterator<Item = (Entry, u64, Time)> {
-        self.of_prefixes(facts, slot).filter_map(move |Deletion { version, entry, seen }| {
-            let &(first, last) = seen.get(&node).filter(|(first, _)| *first < at)?;
-            Some((*entry, *version, if last < at { last } else { first }))
-        })
-    }
-
     /// Notes a saved write. Within the conditions, no copy of a deletion that its writer had seen may cover it.
     pub fn note_saved(&mut self, facts: &Facts, Entry { origin, write, .. }: &Entry) {
-        let known = self.prefixes_known(facts, *origin, write.slot as usize, write.called);
-        let known: Vec<_> = known
-            .map(|(it, ..)| ((write.slot as usize, write.version), (it.write.slot, it.write.called)))
-            .collect();
+        let was_seen = |it: &&Deletion| it.seen.get(origin).is_some_and(|(first, _)| *first < write.called);
+        let known = self.of_prefixes(facts, write.slot as usize).filter(was_seen).map(|it| it.entry.write);
+        let known: Vec<_> =
+            known.map(|it| ((write.slot as usize, write.version), (it.slot, it.called))).collect();
         self.followers.extend(known);
     }
 
