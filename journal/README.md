@@ -30,6 +30,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [epochs](epochs.md) | The same. | A hold until a teammate has answered, and then a new epoch. |
 | [lifting](lifting.md) | How does a write that has missed a fault win by its time? | Whichever node found it beside an earlier one copied it into that one's epoch. Taken out again. |
 | [conflicts](conflicts.md) | What becomes of a later write that loses by its epoch? | Reads give it beside the winner, and no deletion destroys it. |
+| [prefixes](prefixes.md) | How do deleted keys and ended files free their room? | One tombstone for a prefix, which absorbs those under it. |
 | [late-losers](late-losers.md) | What becomes of a later time-sensitive write that loses to a lead? | Reads compare the ages, and report it. |
 | [version-limits](version-limits.md) | How does `chown -R` after a crash start no epoch? | The disk notes limits for its versions, under a file's birth time. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
