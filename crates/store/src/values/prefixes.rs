@@ -131,15 +131,16 @@ impl Store {
     pub fn sweep(&mut self, kind: TypeId, budget: &mut EntryBudget) -> Vec<Content> {
         let mut again = Vec::new();
         while let Some((prefix, from)) = self.values.prefixes[kind.index()].sweeps.pop_first() {
-            let (mut entries, mut next) = (Vec::<(String, Current)>::new(), None);
+            let (mut entries, mut next) = (Vec::new(), None);
+            let mut last = None;
             for (key, _, entry) in self.entries(kind, &from).take_while(|(key, ..)| key.starts_with(&*prefix))
             {
-                let is_new_key = entries.last().is_none_or(|(last, _)| plain_key(last) != plain_key(key));
+                let is_new_key = last.replace(plain_key(key)) != Some(plain_key(key));
                 if !budget.spend_on_sweep(entry.end - entry.start) && is_new_key {
                     next = Some(plain_key(key).to_owned());
                     break;
                 }
-                entries.push((key.to_owned(), entry));
+                entries.extend((!self.follows_prefixes(kind, key, entry)).then(|| (key.to_owned(), entry)));
             }
             // What this step removes of the prefix's own deletions does not make it begin anew.
             entries.into_iter().for_each(|(key, entry)| self.sweep_entry(kind, &key, entry, &mut again));
@@ -151,6 +152,13 @@ impl Store {
             }
         }
         again
+    }
+
+    /// Whether an entry is both higher and later than the deletions of its prefixes, so that a sweep has nothing to do for it.
+    fn follows_prefixes(&self, kind: TypeId, key: &str, Current { version, .. }: Current) -> bool {
+        let follows = |other: Version| version.number() > other.number() && version.time() > other.time();
+        !self.prefixes(kind).conflicts.contains(plain_key(key))
+            && self.deletions_over(kind, key).all(|(_, deletion)| follows(deletion.version))
     }
 
     fn sweep_entry(&mut self, kind: TypeId, key: &str, entry: Current, again: &mut Vec<Content>) {
