@@ -64,4 +64,24 @@ A file that stays listed costs at most 15 tombstones and 30 prefixes.
 
 ## Figures
 
-FIGURES
+Each is one run of real nodes on a busy server.
+
+| | before | now |
+| --- | --- | --- |
+| 20,000 files of 200 bytes through budgets of 4 MiB | It stopped after about 3,000, by an earlier study. | All arrive, and none is refused. The log takes 0.9 to 1.7 MB, and a node 9 to 12 MB of heap, from the 2,000th on. |
+| Deletions left after 300 forgotten files, beside an offered one | 301 | 46 |
+| The call, for 10,000 keys; for 300,000 | | 13 ms; 90 ms |
+| The slowest pose's write meanwhile, against the second before | | 39 against 19 ms; 97 against 50 ms |
+| The call in Python, from a client with a floor for each key | | 93 ms; 1.9 s |
+| A start with 300,000 later keys under a deleted prefix | 0.95 s without one | 0.93 s. A tester had measured 2 s, when the sweep looked each key up again. |
+
+## What the checks found
+
+`scripts/same-reports` gives the same 60 reports as before. Seeds 1 to 1,500 of `--focus prefixes` deleted about 20,000 prefixes. Seven were only late, and one refused a time-sensitive write. Two more failed:
+
+- 211: a step of 4,096 swept entries was too much work.
+- 353: a subscription gave a value after the receipt of its deletion, while the disk failed to read that back. The clients hold such a value back, and a key's deletion does the same. The checker had counted from the receipt, and now counts from when the node has shown the deletion.
+
+Python's replay gave a deleted value as a straggler, which its test found.
+
+MUTANTS

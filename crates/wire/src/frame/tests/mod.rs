@@ -24,6 +24,8 @@ fn item(tag: u8, rng: &mut Pcg64) -> Option<Vec<u8>> {
     }));
     if is_skippable(tag) {
         bytes[1] = 100;
+    } else if ItemKind::of(tag)?.0 == ItemKind::Prefixed {
+        bytes[5] = [ItemKind::Digest, ItemKind::AskBucket, ItemKind::Listing][rng.random_range(0..3)] as u8;
     }
     let mut input = Take(&bytes);
     Item::decode(&mut input, &mut Said::default())?;
