@@ -84,4 +84,11 @@ Each is one run of real nodes on a busy server.
 
 Python's replay gave a deleted value as a straggler, which its test found.
 
-MUTANTS
+| broken on purpose | swarm seeds that object |
+| --- | --- |
+| A deletion counts only during its sweep | 9 of 11 |
+| It counts for every key | 9 of 11 |
+| It removes all that it hides | 10 of 111 |
+| Its held copy does not wait for later writes | 0 of 111, as that takes over 2,048 held writes |
+| Its stamp ignores the entries under it | 0 of 111, as the simulator's client gives `after` |
+| A teammate's does not wait for the hold | 0 of 111 |
