@@ -68,10 +68,8 @@ impl Bulk {
                 if node == me
                     && let Some(kind) = ours(kind) =>
             {
-                if scope == Scope::Prefixes
-                    || self.compare_prefixes(cx, from, kind, prefixes)
-                    || self.matching.goes_on_loosely(cx.now, (kind, scope), from)
-                {
+                let is_alike = scope == Scope::Prefixes || self.compare_prefixes(cx, from, kind, prefixes);
+                if is_alike || self.matching.goes_on_loosely(cx.now, (kind, scope), from) {
                     self.take_listing(cx, from, (kind, scope), bucket, contents);
                 }
             }
