@@ -1,6 +1,6 @@
 # Pipes
 
-Pipes are to replace [trains](trains.md). They are built, in [a patch](patches/pipes.patch) for `git am`, and not yet merged: see [what stands in the way](#before-it-merges). All figures are of modelled radios.
+Pipes have replaced [trains](trains.md). All figures are of modelled radios.
 
 ## The problem
 Bulk was broadcast at the base rate, where unicast is up to fifty times as fast. Trains served one neighbour at a time, and were off with `"auto"` and among hidden nodes.
@@ -44,27 +44,34 @@ These too are from before the cures:
 
 Those swarm seeds were also used to find faults. Five of the 48 delivered over three points less than with trains, and one of `networks` had 16 late in place of 8.
 
-## Before it merges
-An independent test found four faults, whose scenarios are in the patch's `crates/sim/tests/pipes`. Figures are for seeds 143001 and 143002.
+## What two independent tests found
+The scenarios are in `crates/sim/tests/pipes`. Each range is of 4 to 20 seeds.
 
-| scenario | trains | pipes at first | cure | now |
+| scenario | trains | pipes at first | cause | now |
 | --- | --- | --- | --- | --- |
-| `moving-links`: fast links move every 1.3 s | 0 late; 6.1, 4.8 Mbit/s | 1, 1 late | For 3 s after a fall, all senders share 9 frames. | 0 late; 4.8, 4.3 Mbit/s |
-| `long-delay`: 40 ms, and 20 of jitter | 2.0, 1.9 Mbit/s | 1.1, 1.0 | No search where a window for each round trip cannot beat broadcast. Vain probes are paid for. | 1.9, 2.0 |
-| `star-of-14` | picture 51, 50 | 43, 45 | A few frames of a type that goes first stay broadcast. | **41, 44: not cured** |
-| `one-fast-pair` among eight | worst node 1.8, 1.7 | 0.3, 1.1 | Broadcasts get more than half where over three listeners are not fed. | **0.8, 0.7: not cured** |
+| `one-fast-pair` among eight: worst node | 1.6 to 3.0 | 0.6 to 2.2 | The pair's bid for its pipe replaced that for its broadcasts, and was worth a 24th of the others'. It still drew its part of the repairs, so holes stood for seconds. A pipe now never lowers a bid. | 1.8 to 2.1 |
+| `star-of-14`: picture; Mbit/s | 52 to 54; 2.0 to 2.7 | 41 to 44; 2.6 | That bid again, which gave 46 to 48. And 13 leaves fed the hub, which had a 14th of the window to pass it on. A pipe's price now rises with its listener's intake. | 53 to 55; 3.8 to 5.5 |
+| `moving-links`, every 1.3 s: Mbit/s | 4.9 to 7.0 | 4.6 to 5.0, late on most seeds | For 3 s after a fall, all senders share 9 frames. | 4.1 to 5.7, 1 late in 12 seeds |
+| `long-delay`: 40 ms, and 20 of jitter | 1.9 | 1.0 | No search where a window for each round trip cannot beat broadcast. | 2.0 |
+| Eight nodes on 250 kbps, whose poses take 70% of the air: late in 20 seeds | 6 | 17, then 361 with a quicker search | No air to catch up after a fall. Such a channel has no eager search, and pipes only for long backlogs. | 19; 11 and 11 on new seeds |
+| `few-moving-links`: worst node; Mbit/s | 7.9; 3.0 | 4.2; 2.3 | The limit on broadcasts went by the gauge, and those who had bytes by pipes all sent different stripes. | 4.5; 3.6 to 4.4 |
 
-Next steps:
+**No split gives a node without a fast link all that it had.** It gets *b* × *x*, where broadcasts carry *b* and have the share *x* of the air. A pipe takes its air from *x*.
+Where trains were off, as with `"auto"`, *x* was one. With *u* of *n* nodes unfed, the product of all rates is highest at *x* = *u* / *n*. Pipes leave a half, and 1 − 1.5 / *u* from four on. Trains left 4%.
 
-1. Trace the last two. Their tests in the patch fail. Take out either cure that then proves to gain nothing.
-2. Build and run the tests. Those in `sim/pipes.rs`, `link_rates` and `timely` last ran before the cures, and four failed:
-   - Two had found their pipes too slowly. Played as scenarios, they now pass their limits.
-   - One of `timely` probably failed by a charge for broadcasts, which has been taken out.
-   - The line of fast links had 11.6 Mbit/s, and its new test asks for 14.
+Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air to spare, had 23 late in 20 seeds, against 13. With 30 ms of jitter, vain probes cost a tenth of the first 30 s.
 
-   The four tests above have not been compiled. The swarm's tests, `networks-92` as a regression, and real processes have not been run. The wire's new items have no test of their own.
-3. Play Kestrel on more seeds, to tell its 0.8 points from chance, and the swarm on new ones.
-4. In `channel.md`, add the smaller window after a fall and the larger share for many listeners.
+| further try | result |
+| --- | --- |
+| Price in proportion to intake, which gives listeners equal air | `access-point` for 50 s: 42, against 44 with the square root or none. `star-of-14` needs at least the root: 2.5 delivered without, 5.8 with. |
+| A margin of two before a pipe beats a broadcast | `star-of-14` opened no pipe, paid for the search, and delivered 1.7. |
+| Three alike, short spacings as proof of a fast link | Jitter that keeps the order bunches frames to no spacing at all, each time: goodput fell to a third. The proof is now a burst that is answered sooner than so many broadcasts could be. |
+| Vain probes put the next scout off by 25 times their air | An access point's own probes wait in its queue. It took its links for slow, and searched no more for two minutes: 44 in place of 61. |
+| The cost of a flood is measured only while no pipe runs | Pipes that began first kept it unknown, and `routed-mesh` stayed at 12. Nodes now tell their pipes' air. |
+| A link is slow by that cost | Fallen links passed for a flood, and then no link was slow: `moving-links` had 1.5 Mbit/s. |
+| A broadcast's rate is the highest that a listener tells | An access point gets it by fast unicast. With `"auto"` its queue grew to 400 ms. The second highest counts. |
+| All scout the first node first | The hub's pose waited 520 ms behind twenty answers. Each now begins behind its own place, and a listener admits few at once. |
+| 21 frames for all senders | Of 32 runs with three falls of all links, 7 had late records. With 15, 5 had, and with a pause after a fall too, 2. Goodput was the same. |
 
 ## What differs from the prototype
 | prototype | now | why |
@@ -73,7 +80,7 @@ Next steps:
 | A lone frame four times a second gave the round trip. | Each direction's least lag, over all frames. | On a busy channel both legs of one trip are seldom free. |
 | All broadcast bulk kept 3% beside any pipe. | Listeners say whether they are fed. Broadcasts leave those out, and keep up to half of the air for the rest. | A node without a fast link would starve, and findings would wait behind maps. |
 | A bid of its own for fast links. | An ordinary bid, whose worth follows the cost. | It deletes a special case of the election. |
-| Six frames for each node. | Also 21 for all senders around. | When all links of eight senders fell at once, 7 of 6,573 deliveries were late with 24, and none with 18. |
+| Six frames for each node. | Also 15 for all senders around. | When all links of eight senders fell at once, 7 of 6,573 deliveries were late with 24, and none with 18. |
 | One distance for all recipients. | One for each of four, in broadcasts, and through other radios. | |
 
 ## What failed

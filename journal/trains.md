@@ -1,5 +1,7 @@
 # Fast unicast beside broadcast
 
+[Pipes](pipes.md) replaced trains in 0.8.0.
+
 This replaces the prototype at the end of [several-radios](several-radios.md) (a8e12144).
 
 ## The problem

@@ -93,6 +93,16 @@ impl Air {
             (_, Event::Straggler { to, frame }) => return Some((frame, NodeSet::of(to))),
         };
         (0..sent.forwarders_drops).for_each(|_| self.note_drop(now, radio, judge));
+        tracing::trace!(
+            "air {} {radio} {} {} {} {} {} {}",
+            sent.end.0,
+            sent.frame.from.0,
+            sent.frame.to.map_or(-1, |to| i32::from(to.0)),
+            sent.airtime.as_micros(),
+            sent.frame.payload.len(),
+            sent.frame.tag.1.bulk,
+            sent.heard.len()
+        );
         let frame = rille_check::Frame {
             radio,
             payload_bytes: sent.frame.payload.len() as u32,

@@ -57,6 +57,8 @@ pub struct Lottery<'a> {
     no: RunNo,
     view: &'a View,
     seed: u64,
+    /// The run's origin, unless that is retired.
+    origin: Option<NodeId>,
     /// The node that goes before all others, if any.
     first: Option<NodeId>,
     /// The same for bytes that were lost on their way.
@@ -86,6 +88,7 @@ impl<'a> Lottery<'a> {
             no,
             view,
             seed,
+            origin,
             first,
             repairer,
             unsent,
@@ -98,7 +101,8 @@ impl<'a> Lottery<'a> {
 
     /// Whose job it is to send the bytes of `span` at `offset` to each of `want`.
     pub fn draw(&mut self, span: &SpreadSpan, holders: NodeSet, want: NodeSet, offset: u64) -> Duties {
-        if offset >= self.unsent {
+        // The listener of a pipe has chosen its sender.
+        if offset >= self.unsent || self.cx.is_direct {
             return Duties { mine: want, ..Duties::default() };
         }
         let (winners, links) = (self.winners(offset / STRIPE_BYTES), self.cx.radio);
@@ -124,7 +128,9 @@ impl<'a> Lottery<'a> {
             let may_be_lost = |source: &NodeId| {
                 span.flying.contains(node) || *source == me && self.cx.links.own().nth(1).is_some()
             };
-            let first = first.or(self.repairer.filter(may_be_lost));
+            // Those who have had bytes by pipes would all send different stripes, of which a listener can use only the first.
+            let is_new = links.piping.is_in_use && !span.flying.contains(node);
+            let first = first.or(self.repairer.filter(may_be_lost)).or(self.origin.filter(|_| is_new));
             let first = first.filter(|first| *first == me || near.contains(*first) && is_good(*first));
             if first == Some(self.cx.store.me) {
                 duties.mine.insert(node);

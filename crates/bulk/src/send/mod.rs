@@ -7,6 +7,7 @@ pub(super) mod fairness;
 pub(super) mod large;
 pub(super) mod mix;
 pub(super) mod offer;
+mod pipes;
 pub(super) mod route;
 pub(super) mod sources;
 pub(super) mod survey;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, PerNode};
+use rille_types::{NodeSet, PerNode, TypeId};
 use rille_wire::intervals::Class;
 
 use super::duty::scramble;
@@ -12,7 +12,7 @@ use crate::{Bulk, Context};
 /// How many runs of one type each listener is offered at a time, which bounds the search for a mix.
 const RUNS_A_LISTENER: u8 = 8;
 /// About what a void takes on the wire.
-const VOID_BYTES: u64 = 16;
+pub(super) const VOID_BYTES: u64 = 16;
 
 /// Bytes that some listeners lack.
 #[derive(Clone, Debug)]
@@ -58,14 +58,11 @@ pub struct Offers {
     pub(crate) voids: Vec<(RunNo, Range<u64>)>,
     /// The bytes beyond where busy surveys stopped, which probably hold more offers.
     pub unsurveyed: u64,
+    /// The listeners that lack any, and about how many bytes, with those that are left to pipes.
+    pub backlog: (NodeSet, u64),
 }
 
 impl Offers {
-    /// The listeners for whose sake they would be sent.
-    pub fn wanting(&self) -> NodeSet {
-        self.bytes.iter().filter(|offer| offer.leads).fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want)
-    }
-
     /// Roughly how many bytes there are to send.
     pub fn size(&self) -> u64 {
         let leaders = self.bytes.iter().filter(|offer| offer.leads);
@@ -77,14 +74,33 @@ impl Offers {
 impl Bulk {
     /// What could be sent to `listeners`.
     pub fn offers(&mut self, cx: &Context, listeners: NodeSet, claims_only: bool) -> Offers {
+        self.collect(cx, listeners, NodeSet::ANYBODY, claims_only)
+    }
+
+    /// The same for a pipe, which has been granted these `origins`.
+    pub fn offers_from(&mut self, cx: &Context, listeners: NodeSet, origins: NodeSet) -> Offers {
+        self.collect(cx, listeners, origins, false)
+    }
+
+    fn collect(&mut self, cx: &Context, listeners: NodeSet, origins: NodeSet, claims_only: bool) -> Offers {
         self.add_views(cx);
         let mut offers =
             Offers { bytes: Vec::with_capacity(if claims_only { 0 } else { 256 }), ..Offers::default() };
         let setting = setting(cx, listeners);
-        for kind in cx.store.schema.ids().filter(|kind| !claims_only || *kind == cx.store.schema.claims) {
-            self.gather(cx, kind.index(), listeners & cx.radio.takers(kind), setting, &mut offers);
+        // Claim messages are for everybody at once, so no pipe carries them.
+        let is_offered =
+            |kind: &TypeId| if *kind == cx.store.schema.claims { !cx.is_direct } else { !claims_only };
+        for kind in cx.store.schema.ids().filter(is_offered) {
+            self.gather(cx, kind.index(), (listeners & cx.radio.takers(kind), origins), setting, &mut offers);
         }
         if !claims_only {
+            let wanting = offers.bytes.iter().fold(NodeSet::EMPTY, |nodes, offer| nodes | offer.want);
+            // A pipe may be the cheapest way for bytes that another node has the duty to broadcast.
+            let rests =
+                offers.bytes.iter().map(|offer| cx.store[offer.run].top().saturating_sub(offer.range.start));
+            let rest = rests.max().filter(|_| cx.radio.piping.is_in_use).unwrap_or(0);
+            offers.backlog = (wanting, rest.max(offers.size() + offers.unsurveyed));
+            offers.leave_to_pipes(cx);
             self.offer_wanted(cx, listeners, &mut offers);
         }
         offers
@@ -93,11 +109,18 @@ impl Bulk {
     /// Adds the offers of one type's active runs, oldest first, until every listener has enough to choose from.
     ///
     /// Those may never end. So the other runs take turns as a *guest*, which stays on offer until some of it has been sent.
-    fn gather(&mut self, cx: &Context, kind: usize, listeners: NodeSet, setting: u64, offers: &mut Offers) {
+    fn gather(
+        &mut self,
+        cx: &Context,
+        kind: usize,
+        (listeners, origins): (NodeSet, NodeSet),
+        setting: u64,
+        offers: &mut Offers,
+    ) {
         let mut active = std::mem::take(&mut self.active[kind]);
         let (mut open, mut runs, mut finished) = (listeners, PerNode::filled(0), Vec::new());
         let (guest, mut next_guest, mut is_guest_wanted) = (self.guests[kind], None, false);
-        for &no in active.iter() {
+        for &no in active.iter().filter(|no| origins.contains(cx.store[**no].name.origin)) {
             let is_guest = open != listeners && guest == Some(no);
             if open != listeners {
                 let turn = (self.views[no as usize].guest_rank(cx.store[no].top(), listeners - open), no);
@@ -151,7 +174,7 @@ impl Bulk {
     }
 
     /// The neighbours that lack part of a run, up to where this node has it.
-    fn lacking(&self, cx: &Context, no: RunNo) -> NodeSet {
+    pub(super) fn lacking(&self, cx: &Context, no: RunNo) -> NodeSet {
         let (view, top) = (&self.views[no as usize], cx.store[no].top());
         (cx.sharing(no) & view.known).iter().filter(|node| view.nodes[node.index()].prefix < top).collect()
     }
@@ -162,7 +185,7 @@ fn setting(cx: &Context, listeners: NodeSet) -> u64 {
     let sessions = listeners.iter().map(|node| cx.links.session(node));
     let words = sessions.flat_map(|session| [session.hears.bits(), session.since.0.into()]);
     let words = [listeners.bits(), cx.links.heard.bits()].into_iter().chain(words);
-    words.fold(cx.radio.radio as u64, |digest, word| {
+    words.fold(cx.radio.radio as u64 * 2 + u64::from(cx.is_direct), |digest, word| {
         scramble(digest ^ word as u64) ^ scramble(!((word >> 64) as u64))
     })
 }

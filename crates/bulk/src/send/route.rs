@@ -57,7 +57,19 @@ impl Bulk {
         if store.has_carriers(no) {
             routes.takers &= routes.owed;
         }
+        // A pipe takes a carried run only along the cheapest way in airtime, where that is known.
+        let has_room = |node: &NodeId| self.views[no as usize].nodes[node.index()].limit.is_none();
+        let next_hop = |target| {
+            let node = cx.radio.piping.next_hop(target).filter(|_| cx.is_direct && store.has_carriers(no));
+            node.filter(|node| carriers.contains(*node) && has_room(node))
+        };
+        let (mut piped, mut next_hops) = (NodeSet::EMPTY, NodeSet::EMPTY);
         for target in ways::lacking(store, no).iter() {
+            if let Some(node) = next_hop(target) {
+                piped.insert(target);
+                next_hops.insert(node);
+                continue;
+            }
             if self.ways.doubted.contains(target) {
                 routes.takers = direct;
             }
@@ -73,6 +85,7 @@ impl Bulk {
                 }
             }
         }
+        routes.takers = (routes.takers - piped) | next_hops;
         routes
     }
 

@@ -116,7 +116,10 @@ impl Bulk {
         let summary_delay = self.summary_delay(cx, no);
         let flight_time = cx.radio.intervals.flight_time(summary_delay);
         let round_trip = lacking.iter().map(|node| cx.links.round_trip_to(node)).min().unwrap_or_default();
-        let gathers = class != Class::Claims && cx.radio.intervals.broadcast && cx.links.neighbours.len() > 2;
+        let gathers = class != Class::Claims
+            && cx.radio.intervals.broadcast
+            && !cx.is_direct
+            && cx.links.neighbours.len() > 2;
         // Only fsynced records leave their origin.
         let top =
             if cx.store.is_current(no) { run.settled.last().map_or(0, |range| range.end) } else { run.top() };

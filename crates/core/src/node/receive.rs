@@ -120,6 +120,7 @@ impl Node {
                 return None;
             }
         };
+        self.note_fed(radio, None, items, size);
         if is_question && !preamble.hears.contains(me) {
             self.links[radio].press(now, from);
         }

@@ -27,8 +27,6 @@ const SPARSE_PACE: Duration = ms(220);
 const SCRAP_GAP: Duration = ms(125);
 /// A bid earns the slots for its backlog within six rounds. Relayed parts cannot wait so long, and bid for this many frames.
 const SPARE_FRAMES: u64 = 64;
-/// A fast link is looked for from this backlog on, which is 13 s of 1 Mbps. Finding one takes seconds.
-const TRAIN_FRAMES: u64 = 1000;
 
 /// What waits for the outlets, beside what `urgent` and `bulk` keep.
 pub struct Outbox {
@@ -157,6 +155,7 @@ impl Node {
         {
             return None;
         }
+        self.follow_pipes(now, radio);
         self.poll_scheduler(now, radio).or_else(|| self.poll_direct(now, radio))
     }
 
@@ -294,11 +293,8 @@ impl Node {
         let left = if is_sent { size.saturating_sub(grant.bytes as u64) } else { size };
         self.radios[radio].scheduler.medium.set_backlog(grant.outlet, if due <= now { left } else { 0 });
         self.outbox.outlets[outlet].quiet_until = due;
-        if is_sent && grant.to.is_none() && size >= frame * TRAIN_FRAMES {
-            let (scheduler, sharers) =
-                (&mut self.radios[radio].scheduler, self.links[radio].neighbours.len() + 1);
-            scheduler.trains.note_bulk(now, &scheduler.medium, offers.wanting(), sharers);
-        }
+        let (wanting, bytes) = offers.backlog;
+        self.radios[radio].scheduler.pipes.note_backlog(wanting, bytes / frame, offers.has_critical());
         is_sent.then_some(offers)
     }
 

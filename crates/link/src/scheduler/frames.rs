@@ -65,6 +65,7 @@ impl Scheduler {
         }
         let count = self.medium.count(grant.outlet);
         self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(count, draft));
+        self.pipes.fill(draft);
         // While a throng meets, every lag is still falling.
         if !links.is_thronged(now) {
             self.medium.fill_lag(now, links, grant.audience, draft);
@@ -75,6 +76,7 @@ impl Scheduler {
 
     /// Notes that the frame of a grant has left.
     pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
+        self.pipes.sent(now, &self.medium, sent);
         let (Self { medium, access, auto_rate, .. }, rate) = (self, links.rate(grant.audience));
         let air = medium.airtime(rate, sent.frame.len());
         let own_air = medium.airtime(rate, sent.frame.len() - sent.optional_bytes);
@@ -101,7 +103,7 @@ impl Scheduler {
     /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
-        let Self { medium, access, trains, auto_rate, .. } = self;
+        let Self { medium, access, pipes, auto_rate, .. } = self;
         match (auto_rate, wait) {
             (Some(auto_rate), Some(wait)) if now - heard.arrived < STALE_TIME => {
                 auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor())
@@ -109,7 +111,7 @@ impl Scheduler {
             (Some(auto_rate), None) => auto_rate.hear_stranger(heard),
             _ => {}
         }
-        trains.hear_broadcast(heard.arrived, heard.bid());
+        pipes.hear_broadcast(medium, links, heard, wait);
         let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
         match access {

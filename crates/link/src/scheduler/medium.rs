@@ -12,7 +12,7 @@ use super::gauge::Gauge;
 use super::latency::Latency;
 use super::outlet::Outlet;
 use super::pacer::{Conditions, Pacer};
-use super::share::{self, OwnShare, Worth};
+use super::share::{self, OwnShare, PipeBid, Worth};
 use super::slotted::grid::Grid;
 use super::slowdown::Slowdown;
 use super::unicast::Awaited;
@@ -66,10 +66,13 @@ pub struct Medium {
     pub(super) contention: Duration,
     /// Until when this node bids for its time-sensitive parts, because they did not fit its slots.
     pub(super) pressed_until: Time,
-    /// Whether it bids for [trains](super::trains).
-    pub(super) has_fast_link: bool,
+    /// What its [pipes](super::pipes) ask for, and the share of the air that they leave to broadcasts while any around here have a backlog.
+    pub(super) pipe_bid: Option<PipeBid>,
+    pub(super) left_by_pipes: Option<f64>,
     /// Whether this node or one that it knows of has bulk to send.
     pub(super) is_busy: bool,
+    /// How many do, counting this one in any case.
+    pub(super) bidders: u32,
     is_alone: bool,
     /// Whether any node is known to write time-sensitive records.
     pub(super) has_writers: bool,
@@ -104,8 +107,10 @@ impl Medium {
             queue_frames: if intervals.broadcast { tuning.hidden_target } else { tuning.queue_target },
             contention: Duration::ZERO,
             pressed_until: Time::ZERO,
-            has_fast_link: false,
+            pipe_bid: None,
+            left_by_pipes: None,
             is_busy: false,
+            bidders: 1,
             is_alone: true,
             has_writers: false,
             lag_told: (Time::ZERO, me),
@@ -152,12 +157,15 @@ impl Medium {
         bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.intervals.broadcast { self.tuning.burst } else { 0.3 };
         let committed = self.grid.frames_committed(&self.intervals, &self.tuning);
+        // A node's bid for its pipes hides that for its broadcasts, so all bidders get the same.
+        self.bidders = bids.values().filter(|bid| bid.backlog > 0).count() as u32;
+        let left_by_pipes = self.left_by_pipes.map(|left| left / f64::from(self.bidders));
         let share = self.own_share.among(self.me, known, bids, committed, &self.tuning);
         let starved = self.pacer.advance(
             now,
             &Conditions {
-                // The air that it has won is for its trains, and its broadcasts fare as the others' do.
-                share: if self.has_fast_link { share / self.tuning.rarest } else { share },
+                share,
+                left_by_pipes,
                 known: known.len(),
                 team_size: links.crowd().map_or(self.teammates.len() + 1, |crowd| crowd.max(known.len())),
                 has_slots: self.intervals.broadcast,
@@ -238,10 +246,10 @@ impl Medium {
     pub(super) fn bid(&self, now: Time, links: &Links) -> Bid {
         let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
         let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
+        let bid = Bid { worth: self.worth.of(links), backlog };
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
-            false if self.has_fast_link => Bid { worth: Bid::FAST, backlog: Bid::MOST_BACKLOG },
-            false => Bid { worth: self.worth.of(links), backlog },
+            false => self.pipe_bid.map_or(bid, |pipes| pipes.beside(bid, self.is_guarded)),
         }
     }
 
@@ -285,7 +293,7 @@ impl Medium {
 
     /// Whether this node has bulk to send.
     pub fn has_backlog(&self) -> bool {
-        self.outlets.iter().any(|outlet| outlet.backlog > 0)
+        self.pipe_bid.is_some() || self.outlets.iter().any(|outlet| outlet.backlog > 0)
     }
 
     /// Notes what a byte of the last frame for `audience` was worth.

@@ -11,7 +11,7 @@
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
 //! | `auto_rate` | Is a radio whose rate is not declared slower than the nominal one? | The `byte_time` of its frames |
 //! | `trial` | What may be sent until that is known? | The closest frames |
-//! | `trains` | Is unicast to one neighbour far faster than broadcast? | Its answers |
+//! | `pipes` | Which neighbours get their bulk by fast unicast? | Their answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
 //! | `ration` | What does bulk get in spite of a queue? | Time, and the air of reports |
@@ -36,6 +36,7 @@ mod medium;
 mod outlet;
 mod pacer;
 mod pauses;
+mod pipes;
 mod ration;
 mod share;
 mod slotted;
@@ -43,7 +44,6 @@ mod slowdown;
 mod spacing;
 #[cfg(test)]
 mod tests;
-mod trains;
 mod trial;
 mod tuning;
 mod unicast;
@@ -55,8 +55,9 @@ use self::auto_rate::AutoRate;
 use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
+use self::pipes::Pipes;
+pub use self::pipes::{Burst, PipeTurn, Piping, Waiting};
 use self::slotted::Slotted;
-use self::trains::Trains;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
 use crate::Links;
@@ -66,7 +67,7 @@ const EARLY: f64 = 0.3;
 
 pub struct Scheduler {
     pub medium: Medium,
-    pub trains: Trains,
+    pub pipes: Pipes,
     access: Access,
     /// Only if the rate is not declared.
     auto_rate: Option<AutoRate>,
@@ -118,7 +119,7 @@ impl Scheduler {
         };
         Self {
             medium: Medium::new(size, links, tuning, me, now),
-            trains: Trains::default(),
+            pipes: Pipes::new(size, links, now),
             access,
             auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, &links.intervals)),
             timer: None,
@@ -131,7 +132,7 @@ impl Scheduler {
         pacer.check_invariants();
         delay.check_invariants();
         self.auto_rate.iter().for_each(AutoRate::check_invariants);
-        self.trains.check_invariants(&self.medium);
+        self.pipes.check_invariants();
         if let Access::Slotted(slotted) = &self.access {
             slotted.check_invariants(&self.medium);
         }
@@ -144,7 +145,10 @@ impl Scheduler {
     pub fn poll(&mut self, now: Time, links: &Links, demands: &[Demand], traffic: &Traffic) -> Option<Grant> {
         self.medium.has_writers = traffic.origins > 1 || traffic.last_written.is_some();
         match &mut self.access {
-            Access::Slotted(slotted) => slotted.advance(now, &mut self.medium, links),
+            Access::Slotted(slotted) => {
+                self.pipes.advance(now, &mut self.medium, links);
+                slotted.advance(now, &mut self.medium, links);
+            }
             Access::Unicast(unicast) => unicast.advance(now, &mut self.medium, links, traffic),
             Access::Dedicated(_) => {}
         }
@@ -178,6 +182,21 @@ impl Scheduler {
         Some(grant)
     }
 
+    /// What a pipe is to send now, if anything. Only a broadcast radio has pipes.
+    pub fn poll_pipes(&mut self, now: Time, links: &Links) -> Option<PipeTurn> {
+        let Self { medium, pipes, access: Access::Slotted(slotted), .. } = self else { return None };
+        pipes.poll(now, medium, links, &|from, air| slotted.pipe_slot(medium, from, air))
+    }
+
+    /// The next frame for the neighbour whose [turn](PipeTurn::Bulk) it is, given what that lacks of its granted origins and of all.
+    pub fn burst(&mut self, now: Time, to: NodeId, waiting: [Waiting; 2]) -> Option<Burst> {
+        let burst = self.pipes.burst(now, &self.medium, to, waiting)?;
+        if let Access::Slotted(slotted) = &mut self.access {
+            slotted.sent_direct(now, &self.medium, burst.air);
+        }
+        Some(burst)
+    }
+
     /// The rate that the radio has been measured at, if it does not go by that yet.
     pub fn new_rate(&self) -> Option<Rate> {
         self.auto_rate.as_ref().map(AutoRate::rate).filter(|rate| *rate != self.medium.intervals.base_rate)
@@ -186,6 +205,7 @@ impl Scheduler {
     /// Follows `links` to that rate.
     pub fn retime(&mut self, now: Time, links: &Links) {
         self.medium.retime(now, &links.intervals);
+        self.pipes.retime();
         if let Access::Slotted(slotted) = &mut self.access {
             slotted.retime(now, &mut self.medium);
         }
@@ -193,7 +213,7 @@ impl Scheduler {
 
     /// When to poll again if nothing else happens.
     pub fn poll_at(&self) -> Time {
-        self.timer.map_or(Time::NEVER, |timer| timer.at).min(self.trains.poll_at())
+        self.timer.map_or(Time::NEVER, |timer| timer.at).min(self.pipes.poll_at())
     }
 
     /// A line for traces.

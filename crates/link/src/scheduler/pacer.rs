@@ -44,6 +44,8 @@ pub struct Conditions {
     /// Whether slots keep the team within the declared rate, and whether they let far nodes send at once.
     pub has_slots: bool,
     pub has_reuse: bool,
+    /// This node's share of the air beside busy pipes. They make no queue that would hold broadcasts back.
+    pub left_by_pipes: Option<f64>,
     /// The queue, and the wait for teammates out of hearing, in multiples of the queue's target.
     pub queue: f64,
     pub contention: f64,
@@ -161,7 +163,7 @@ impl Pacer {
         }
         if excess > 0.0 {
             self.load = (self.load.min(most) + change).max(LEAST_LOAD);
-        } else if now < self.any_limited_until && self.load < most {
+        } else if now < self.any_limited_until && self.load < most && around.left_by_pipes.is_none() {
             // The longer there has been no queue, the further off the limit is.
             self.load += change * (now - self.queued_at).as_secs_f64().clamp(1.0, self.tuning.boost);
         }
@@ -171,7 +173,8 @@ impl Pacer {
             true => learnt / (around.latency + self.tuning.slow_start),
             false => -elapsed.as_secs_f64() / (around.latency + self.tuning.slow_start) / 2.0,
         };
-        let (wanted, safe) = (around.share * total, 0.8 / around.team_size as f64);
+        let wanted = (around.share * total).min(around.left_by_pipes.unwrap_or(f64::MAX));
+        let safe = 0.8 / around.team_size as f64;
         self.slow_start = (self.slow_start * doublings.exp2()).min(wanted.min(1.0) * 2.0).max(safe);
         if now < self.starts_at {
             (self.slow_start, self.credit) = (safe, self.credit.min(0.0));
@@ -200,6 +203,11 @@ impl Pacer {
     /// Has bulk begin anew at `time`, slowly and without savings.
     pub fn start_at(&mut self, time: Time) {
         self.starts_at = time;
+    }
+
+    /// Lowers the load to `most` at once. The queue would take seconds to.
+    pub fn limit_load(&mut self, most: f64) {
+        self.load = self.load.min(most.log2()).max(LEAST_LOAD);
     }
 
     /// Whether the load is within half a doubling of its least.

@@ -9,6 +9,8 @@ use crate::Links;
 /// A bid's worth rises by this much each time that the value of a byte doubles, and is this for a value of one.
 const WORTH_PER_DOUBLING: f64 = 12.0;
 const WORTH_OF_ONE: f64 = 128.0;
+/// The value that the cheapest pipe bids. It is like a usual broadcast's, since those that still bid beside it are for listeners that no pipe feeds.
+const PIPE_VALUE: f64 = 2.0;
 
 /// The frames that each step of a bid's backlog stands for, and from how many on it is the last, which has no limit.
 const BACKLOG_FRAMES: [f64; Bid::MOST_BACKLOG as usize] =
@@ -44,7 +46,33 @@ impl Worth {
     /// The number of listeners is known at once and lasts, while what a frame is worth to each is a noisy guess.
     pub fn of(&self, links: &Links) -> u8 {
         let value = self.value + (links.neighbours.len().max(1) as f64).log2() * self.listener_power;
-        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::FAST - 1)) as u8
+        (value * WORTH_PER_DOUBLING + WORTH_OF_ONE).clamp(1.0, f64::from(Bid::PRESSED - 1)) as u8
+    }
+}
+
+/// What a node's pipes ask for.
+#[derive(Clone, Copy)]
+pub struct PipeBid {
+    /// How many times dearer they are than the cheapest around.
+    pub dearness: f64,
+    /// The air of their backlog, in full frames at the base rate.
+    pub frames: u64,
+}
+
+impl PipeBid {
+    /// The node's bid, if its `broadcasts` would have this one. Its listeners count on those for repairs, so pipes never lower it.
+    pub fn beside(self, broadcasts: Bid, is_guarded: bool) -> Bid {
+        let worth = (WORTH_OF_ONE + (PIPE_VALUE / self.dearness).log2() * WORTH_PER_DOUBLING).max(1.0) as u8;
+        let backlog = backlog(self.frames).max(broadcasts.backlog);
+        match broadcasts.backlog {
+            0 => Bid { worth, backlog },
+            // Only between guarded slots does a pipe need any.
+            _ if !is_guarded => broadcasts,
+            Bid::MOST_BACKLOG => Bid { worth: worth.max(broadcasts.worth), backlog },
+            // A dear pipe's backlog must not be bid at the worth of a few broadcasts.
+            _ if self.dearness > PIPE_VALUE => broadcasts,
+            _ => Bid { worth, backlog },
+        }
     }
 }
 
@@ -62,12 +90,8 @@ pub fn shares(nodes: NodeSet, bids: &PerNode<Bid>, frames: f64, tuning: &Tuning)
     let mut open: NodeSet = nodes.iter().filter(|&node| bids[node].backlog > 0).collect();
     let worths = open.iter().map(|node| bids[node].worth);
     let (best, mut weights) =
-        (worths.filter(|worth| *worth < Bid::FAST).max().unwrap_or(0), PerNode::filled(0.0));
+        (worths.filter(|worth| *worth < Bid::PRESSED).max().unwrap_or(0), PerNode::filled(0.0));
     open.iter().for_each(|node| weights[node] = weight(bids[node].worth, best, tuning));
-    // Beside a fast link, all other bids together fare as the poorest does beside the best.
-    let fast: NodeSet = open.iter().filter(|&node| bids[node].worth == Bid::FAST).collect();
-    let slow: f64 = (open - fast).iter().map(|node| weights[node]).sum();
-    fast.iter().for_each(|node| weights[node] = slow.max(1.0) * tuning.rarest);
     let most = |node: NodeId| {
         BACKLOG_FRAMES.get(usize::from(bids[node].backlog)).map_or(1.0, |backlog| backlog / frames)
     };

@@ -299,6 +299,7 @@ fn bulk_keeps_its_ration_though_a_long_queue_is_reported_for_good() {
         known: 2,
         team_size: 2,
         has_slots: true,
+        left_by_pipes: None,
         has_reuse: false,
         queue: 10.0,
         contention: 0.0,

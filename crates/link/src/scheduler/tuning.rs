@@ -118,6 +118,19 @@ tuning! {
     /// A new record or a retransmission waits this long for the home slot. New records also share a frame for this long.
     hold = 0.04,
 
+    /// The frames of a node's pipes that are not answered take this long at the rate of broadcasts.
+    pipe_window = 0.08,
+    /// Those of all nodes around here fill this many such windows.
+    pipe_windows = 2.5,
+    /// A pipe's cost is at least this share of its round trip.
+    pipe_trip = 0.4,
+    /// A dear pipe's share of the air falls with this power of its cost.
+    pipe_power = 2.5,
+    /// The most that broadcasts of bulk take while pipes have a backlog, unless they serve many.
+    pipe_rest = 0.5,
+    /// A pipe's price follows this power of what its listener gets. With one, listeners get equal air, and 4% less arrives.
+    pipe_fairness = 0.5,
+
     /// Without broadcast, the share that the team's frames for new values may take.
     value_share = 0.4,
     /// The share in which writers of time-sensitive records probe for absent nodes.

@@ -17,6 +17,7 @@ mod link_rates;
 mod links;
 mod memory;
 mod overload;
+mod pipes;
 mod planted_bugs;
 mod problems;
 mod quiet_relays;

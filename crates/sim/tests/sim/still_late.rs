@@ -97,6 +97,11 @@ fn a_sudden_fall_of_the_rate_is_still_late() {
 }
 
 #[test]
+fn a_fall_of_all_fast_links_is_still_late() {
+    expect_break_within(1..=16, Promise::P6, "", "all-fast-links-fall");
+}
+
+#[test]
 fn a_start_on_slow_unicast_is_still_late() {
     expect_break(Promise::P6, "slow-unicast-starts-on-auto");
 }

@@ -341,6 +341,8 @@ impl<'a> Item<'a> {
             | ItemKind::Pause
             | ItemKind::Speed
             | ItemKind::Rate
+            | ItemKind::Pipes
+            | ItemKind::Padding
             | ItemKind::Direct => Self::Schedule(Schedule::decode(input, kind, number)?),
             ItemKind::Part => Self::Part(Part::decode(input, flags)?),
             ItemKind::Has

@@ -10,6 +10,7 @@ mod item;
 mod label;
 mod nodes;
 mod past;
+mod pipes;
 mod preamble;
 mod probe;
 mod recall;
@@ -34,11 +35,12 @@ pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use nodes::extra_set_bytes;
 pub use past::{ClockState, FeedName, HandoverState, PastItem};
+pub use pipes::{Cost, Direct, DirectKind, FineClock, PipeAnswer, PipeNews, PipeQuestion};
 pub use preamble::{Congestion, Preamble};
 pub use probe::{Probe, ShortKey, Subject};
 pub use recall::RecallItem;
 pub use runs::*;
-pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, Direct, DirectKind, FrameReceipt, Schedule, TableEntry};
+pub use schedule::{Bid, CLOCK_TICK_MICROS, Clock, FrameReceipt, Schedule, TableEntry};
 pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use sighting::Sighting;
 pub use urgent::*;
@@ -115,6 +117,14 @@ impl Draft {
 
     pub fn room(&self) -> usize {
         self.limit.saturating_sub(self.buffer.len() + self.reserved)
+    }
+
+    /// Fills the frame with zeros, up to a size of `bytes`.
+    pub fn pad(&mut self, bytes: usize) {
+        // The item takes three bytes itself.
+        if let Some(zeros) = bytes.saturating_sub(self.size()).min(self.room()).checked_sub(3) {
+            self.push(&Item::Schedule(Schedule::Padding(zeros.try_into().unwrap_or(u16::MAX))));
+        }
     }
 
     /// Lets the frame grow by at most `bytes` more.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::nodes::{HearsForm, put_nodes, take_node, take_nodes};
+use super::pipes::{Direct, PipeNews};
 use super::seal::{TICK_MICROS, take_subtick};
 use super::tag::ItemKind;
 use crate::codec::Take;
@@ -42,31 +43,14 @@ pub enum Schedule {
         step: u8,
     },
     Direct(Direct),
+    Pipes(PipeNews),
+    /// So many zeros, which make a frame long enough to be timed.
+    Padding(u16),
     /// Asks `node` to pause its bulk, because its frames wait in its radio.
     Pause {
         node: NodeId,
         millis: u8,
     },
-}
-
-/// The first item of a frame for one node on a broadcast radio.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Direct {
-    pub to: NodeId,
-    pub kind: DirectKind,
-    /// Of the train that it belongs to or answers. Zero is for a scout, which is answered only if it is quick.
-    pub count: u8,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DirectKind {
-    /// More of its train follows.
-    More,
-    /// It ends its train, and is answered.
-    Last,
-    /// The answers: that frame came far faster than a broadcast can, or did not.
-    Quick,
-    Slow,
 }
 
 /// Without broadcast, names the newest frame that has come from the addressee.
@@ -125,8 +109,6 @@ pub struct Bid {
 impl Bid {
     /// The worth of a node whose time-sensitive records need more than its home slot.
     pub const PRESSED: u8 = u8::MAX;
-    /// That of one which is sending bulk over a fast link.
-    pub const FAST: u8 = u8::MAX - 1;
     pub const MOST_BACKLOG: u8 = 15;
 }
 
@@ -180,8 +162,12 @@ impl Schedule {
                 out.extend([ItemKind::Rate.tag(&[]), *step]);
                 out.extend(number.to_le_bytes());
             }
-            Self::Direct(Direct { to, kind, count }) => {
-                out.extend([ItemKind::Direct.numbered(*kind as u8), to.0, *count])
+            Self::Direct(direct) => direct.encode(out),
+            Self::Pipes(news) => news.encode(out),
+            Self::Padding(bytes) => {
+                out.push(ItemKind::Padding.tag(&[]));
+                out.extend(bytes.to_le_bytes());
+                out.resize(out.len() + usize::from(*bytes), 0);
             }
             Self::Idle { is_mutual } => out.push(ItemKind::Idle.tag(&[*is_mutual])),
             Self::Lag { node, ticks } => {
@@ -232,10 +218,11 @@ impl Schedule {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
             }
             ItemKind::Rate => Self::Rate { step: input.byte()?, number: u32::from_le_bytes(input.array()?) },
-            ItemKind::Direct => {
-                use DirectKind::{Last, More, Quick, Slow};
-                let kind = [More, Last, Quick, Slow][usize::from(flags)];
-                Self::Direct(Direct { to: take_node(input)?, kind, count: input.byte()? })
+            ItemKind::Direct => Self::Direct(Direct::decode(input, flags)?),
+            ItemKind::Pipes => Self::Pipes(PipeNews::decode(input)?),
+            ItemKind::Padding => {
+                let bytes = u16::from_le_bytes(input.array()?);
+                input.bytes(bytes.into()).map(|_| Self::Padding(bytes))?
             }
             ItemKind::Idle => Self::Idle { is_mutual: flags == 1 },
             ItemKind::Lag => Self::Lag { node: take_node(input)?, ticks: number(input.bytes(3)?) as u32 },

@@ -48,6 +48,8 @@ kinds! {
     Hearing = 0x4e, flags: 0;
     Speed = 0x4f, flags: 0;
     Direct = 0x50, flags: 2;
+    Padding = 0x7e, flags: 0;
+    Pipes = 0x7f, flags: 0;
     Rate = 0x49, flags: 0;
 
     // Time-sensitive records

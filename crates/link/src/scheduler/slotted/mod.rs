@@ -132,6 +132,22 @@ impl Slotted {
         }
     }
 
+    /// The first time from `from` on at which a pipe may take `air`, and how much it may take then.
+    pub fn pipe_slot(&self, medium: &Medium, from: Time, air: Duration) -> (Time, Duration) {
+        if !medium.is_guarded {
+            return (from, Duration::MAX);
+        }
+        let at = self.slots.next_fit(from.max(self.own_queue.drained_at()), air, false);
+        (at, self.slots.air_left(at))
+    }
+
+    /// Notes a pipe's frame, which takes `air` of a guarded slot.
+    pub fn sent_direct(&mut self, now: Time, medium: &Medium, air: Duration) {
+        if medium.is_guarded {
+            self.own_queue.push(now, air, true);
+        }
+    }
+
     /// Notes a frame. `wait`: how long it waited for the channel, if its sender has a session.
     pub fn hear(&mut self, now: Time, medium: &Medium, links: &Links, heard: &Heard, wait: Option<Duration>) {
         self.hear_clock(now, medium, links, heard, wait);

@@ -32,6 +32,8 @@ const THRONGED_QUEUES_A_HOME: f64 = 3.0;
 const POOR_RISK: f64 = 0.3;
 /// A frame that is cut shorter than this is mostly headers.
 const LEAST_CUT_BYTES: usize = 400;
+/// A backlog of up to this many frames is short.
+const SHORT_FRAMES: u64 = 3;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
 /// On a slowed channel a last call leaves outside a slot no sooner than this after the last frame. Closer ones ruin so many of hidden
@@ -180,8 +182,12 @@ impl Asking<'_> {
     }
 
     /// Whether bulk leaves without an election. Nobody has bid, and the radio keeps the frame apart from home frames.
+    /// So does a short backlog beside busy pipes, since the winners then leave most bodies without a broadcast.
     fn needs_no_slot(&self) -> bool {
-        self.demand.is_prompting && !self.medium.is_guarded && self.medium.is_idle(self.now)
+        let Self { medium, now, outlet, demand, .. } = *self;
+        let is_short = (1..=SHORT_FRAMES * medium.intervals.frame_bytes as u64).contains(&outlet.backlog);
+        !medium.is_guarded
+            && (demand.is_prompting && medium.is_idle(now) || is_short && medium.left_by_pipes.is_some())
     }
 
     /// The next frame outside the home slot.
