@@ -377,3 +377,17 @@ fn a_node_that_has_become_a_relay_withdraws_the_claim_that_it_gave_up() {
     team.run(20);
     assert_eq!(answer(&mut team, 0, Request::Claim("pit".into())), Some(Outcome::Granted { fence: 2 }));
 }
+
+#[test]
+fn voters_at_the_far_end_of_a_line_are_not_called_out_of_range() {
+    let mut team = Script::new(7, None);
+    team.line_up();
+    team.stuck_disks = vec![3, 4, 5, 6];
+    assert_eq!(answer(&mut team, 0, Request::Claim("task".into())), None);
+    team.run(10);
+    let text = problems(&team, 0);
+    assert!(
+        text.contains(r#"yet to answer: "n3", "n4", "n5", "n6"."#) && !text.contains("Out of range"),
+        "{text}"
+    );
+}

@@ -56,3 +56,19 @@ fn the_end_of_a_line_of_relays_is_named_within_thirty_seconds() {
 fn the_far_corner_of_a_fleet_is_named_within_thirty_seconds() {
     watch(Scenario::parse(include_str!("../../../../scenarios/fleet.toml")).unwrap(), "east-64", 30);
 }
+
+#[test]
+#[should_panic(expected = "it is still called up")]
+fn the_end_of_a_slow_line_is_not_called_up_thirty_seconds_after_it_has_stopped() {
+    let body = r#"duration = "10m"
+        radio = { rate_bps = 20_000, broadcast = false }
+        topology = [{ lines = [["a", "b", "c", "d", "e", "f"]] }]
+        fault = [{ at = "240s", node = "f", kind = "kill", for = "5m" }]"#;
+    let mut simulation = start(&scenario("abcdef", body)).skip_invariants();
+    let states = Vec::from_iter((1..=27).map(|step| {
+        simulation.run_until(seconds(step * 10));
+        judge(&simulation.bulletins(NodeId(0)).unwrap()).nodes[5].state
+    }));
+    assert_eq!(states[23], NodeState::Up);
+    assert_ne!(states[26], NodeState::Up, "it is still called up");
+}

@@ -113,15 +113,16 @@ impl Node {
             ),
             obstacle => {
                 let (_, missing) = self.claims.watch.stall.filter(|(since, _)| now - *since >= LONG_WAIT)?;
-                format!("Claims cannot be granted here just now. {}", self.explain_stall(obstacle, missing))
+                format!("Claims cannot be granted here just now. {}", self.explain_stall(now, obstacle, missing))
             }
         })
     }
 
-    fn explain_stall(&self, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
+    fn explain_stall(&self, now: Time, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
         let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
         let (voters, majority) = (machine.roster().voters().len(), machine.roster().majority());
-        let (near, absent) = (missing & self.in_range(), missing - self.in_range());
+        let absent = self.links.out_of_reach(now, missing - self.in_range());
+        let near = missing - absent;
         let recovering = near & machine.recovering();
         // A minority can retire nobody, and its request would stand when it meets the others again.
         let advice = match voters - absent.len() >= majority {
@@ -138,7 +139,7 @@ impl Node {
         };
         let details = [
             (recovering, "Started, and unable to vote until more teammates have answered", ""),
-            (near - recovering, "In range, and yet to answer", ""),
+            (near - recovering, "In reach, and yet to answer", ""),
             (absent, "Out of range", advice),
         ];
         let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
