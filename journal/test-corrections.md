@@ -867,7 +867,7 @@ A model that had written none of a8693744, 93631975 and deeb86b1 read these thre
   The new models of closing drop the checks for "listed wrongly", "not listed" and a saved request after any `Close`, even a refused one.
 - **The checker's rule that a list has left a task out** is **weaker, and wider than its cause**. It rightly excuses a task that was released and granted again while the list was made.
   But `held_throughout` also excuses any revocation in that time, though it names another fencing number. And `is_closing` excuses a task for good once anybody has asked to close its prefix, even after the answer `StillHeld`.
-  A history without revocations and closings loses only the first case. That is [mended](#four-errors-of-the-checker).
+  A history without revocations and closings loses only the first case. That is [mended](#five-errors-of-the-checker).
 A model that had written none of it found this **eased, for a known issue that has its row**. Nothing bounds the late records of those two seeds, and no other seed is excused.
 They hide no regression. With eight new seeds each, the two files had 952 late records, against 1,102 on 2b3f69f2 and 959 on 0.7.0. The second alone had 239, 227 and 163, with 3 to 90 in a run.
 
@@ -899,7 +899,7 @@ A model that had written none of this accepted it. The checker demands `is_late`
 `a_node_that_never_meets_the_new_disk_has_its_word_for_the_order` demands that the doubt ends.
 The replay in `a_new_disks_first_record_follows_a_break_…` now demands "unknown" in the four cases of 16 in which the new disk restarts before it hears of the lost boot. It demanded a plain break.
 
-## Four errors of the checker
+## Five errors of the checker
 
 Each has a test in `crates/check/tests` that fails on the old rule. The three seeds are now regressions.
 
@@ -908,6 +908,7 @@ Each has a test in `crates/check/tests` that fails on the old rule. The three se
 | `disks-151000125` | A cursor repeated a record, rightly as late. The checker skipped the repeat and kept its mark, which it charged to the same record after a wipe, 16 s later. The node was right. | Repeats are judged by their own marks, which is stricter. |
 | `hops-150008` | Damage hit a record that had been logged, before its turn. | The simulator shows the disk before each damage. Only what it had then is excused, and only in that boot. Records that were due by then are now judged too. |
 | `roles-150036` | A wait for a record counted from when its node was still a relay. | It counts from when that has heard of its promotion. An observer's counts as before. |
+| A value that a cursor gave again, 49 s after it had first come | The repeat counted as the end of a wait. | Only a first delivery does, or any after a lost disk. No second reader has seen this one. |
 | "left out of the list" | Any revocation excused it, and so did a closing that had been refused. | Only a revocation that may take that grant does. |
 ## Exporting a running node
 

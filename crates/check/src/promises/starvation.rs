@@ -51,6 +51,10 @@ impl Starvation {
         }
         let (Facts { setup, world, .. }, class) = (facts, self.class(facts, entry));
         let since = std::mem::replace(&mut class.last_delivery, at).max(entry.write.called);
+        // A cursor may repeat a value.
+        if entry.write.given.contains(node) && world.last_loss(node).is_none() {
+            return;
+        }
         // A node that has lost its disk gets records again, which it did not lack before. Nor did a relay.
         let since =
             since.max(world.last_loss(node).unwrap_or(Time::ZERO)).max(world.keepers.reads_since(node));

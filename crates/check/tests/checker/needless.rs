@@ -225,3 +225,15 @@ fn a_lost_disk_excuses_a_standstill_only_while_a_teammate_is_away() {
     stalled(&[(A, B)]).keeps_all();
     stalled(&[(A, B), (A, C), (B, C)]).breaks(Promise::Service, "nothing of its urgency moved");
 }
+
+#[test]
+fn a_value_that_a_cursor_repeats_has_not_been_waited_for() {
+    let mut story = Story::unsettled();
+    let value = story.at(1.0).write_version(A, 7);
+    story.deliver(&value, &[B]);
+    story.at(50.0).deliver(&value, &[B]);
+    assert_eq!(story.checker.violation_count(), 0);
+    let value = story.write_version(A, 8);
+    story.at(100.0).deliver(&value, &[B]);
+    story.breaks(Promise::Service, "nothing of its urgency moved");
+}
