@@ -49,7 +49,7 @@ A walk sees only hashes, so it cannot tell that a neighbour's value lies under a
 The first rule was that walks count only while both nodes have the same prefixes, and begin anew when those change. It starved: with ten deletions a second, the sums never agreed, and an emptied node never caught up.
 Now a walk waits 2.5 s for the same sum, and then goes on. The peer says which entries are gone, and a walk of its prefixes comes last.
 
-One window is left. A prefix that is absorbed during that last walk can be missed together with its absorber, if the peer has over five. The node is then level one comparison early.
+One window is left, which is reasoned and has not been seen. A prefix that is absorbed during that last walk can be missed together with its absorber, if the peer has over five. The node is then level one comparison early.
 
 Sums of prefixes travel only if they are not zero, so a team that deletes none sends the same bytes as before.
 
@@ -92,3 +92,6 @@ Python's replay gave a deleted value as a straggler, which its test found.
 | Its held copy does not wait for later writes | 0 of 111, as that takes over 2,048 held writes |
 | Its stamp ignores the entries under it | 0 of 111, as the simulator's client gives `after` |
 | A teammate's does not wait for the hold | 0 of 111 |
+
+Tests in `calls` fail for each of the last three. They also do if a full node is not told the prefix, if values under it wait for room, if no entry is said to be gone, or if a wait keeps its old question.
+**No test fails** without the last walk of prefixes, the wait for equal sums, or the end of the writer's chains. The last two only save air.

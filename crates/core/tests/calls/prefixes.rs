@@ -228,14 +228,17 @@ fn waits_for_the_values_under_a_deletion_end_with_it() {
         team.run(2);
         team.in_range[0] = false;
         // No teammate ever learns so long a key.
-        let receipt = team.write(0, LATEST, &"k".repeat(200), &[1; 5_000_000]);
+        let receipt = team.write(0, LATEST, &"k".repeat(200), b"skipped");
+        team.write(0, LATEST, &"k".repeat(200), &[1; 5_000_000]);
         let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
         let named = team.nodes[0].wait_received(team.now, receipt, NodeId(2)).unwrap();
+        team.in_range[0] = true;
+        (0..400).for_each(|_| team.step());
         team.wall_ms += 1000;
         delete_prefix(&mut team, deleter, &"k".repeat(100));
         assert_all_have(&mut team, &[]);
         assert_eq!(team.answers(0), [any, named].map(Notice::Replicated));
-        assert!(team.nodes[2].counters().bulk_useful < 2_000_000, "deleted by {deleter}");
+        assert!(team.nodes[2].counters().bulk_useful < 4_000_000, "deleted by {deleter}");
     }
 }
 
@@ -375,7 +378,8 @@ fn an_emptied_node_catches_up_while_prefixes_are_deleted_all_the_time() {
     write_many(&mut team, 0, "kept/", 5000);
     team.run(7);
     let churn = |team: &mut Script, day: usize| {
-        team.write(0, LATEST, &format!("{day}/1"), b"x");
+        // A walk finds such values, most of which never arrive.
+        team.write(0, LATEST, &format!("{}/1", day + 20), &vec![1; if day < 200 { 1 } else { 600_000 }]);
         team.write(0, LATEST, "busy", b"x");
         delete_prefix(team, 0, &format!("{day}/"));
         (0..50).for_each(|_| team.step());
