@@ -29,6 +29,9 @@ pub struct Args {
     /// For an observer: skip the `all` records that were written before it meets the team. Subscribers are told of the gap
     #[arg(long)]
     from_now: bool,
+    /// The most that this node may store, such as 20GB, whatever its team file and the team's revisions say
+    #[arg(long, value_name = "SIZE", value_parser = rille_types::parse_budget)]
+    disk_budget: Option<u64>,
     /// For tests: add this to the wall clock, such as -3h
     #[arg(long, hide = true, allow_hyphen_values = true, default_value = "0s")]
     clock_offset: OffsetText,
@@ -56,7 +59,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let socket = args.socket.map(|path| if path.is_dir() { path.join(NodeDir::SOCKET) } else { path });
     rille_daemon::run(
         &NodeDir::new(args.dir),
-        Options { metrics: args.metrics.0, socket, from_now: args.from_now, skew },
+        Options {
+            metrics: args.metrics.0,
+            socket,
+            from_now: args.from_now,
+            disk_budget: args.disk_budget,
+            skew,
+        },
     )?;
     Ok(ExitCode::SUCCESS)
 }

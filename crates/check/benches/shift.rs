@@ -64,6 +64,7 @@ fn setup() -> Setup {
         compress: false,
         files: false,
         retention: Default::default(),
+        read_only: false,
     };
     let limits = Some(UrgentLimits::new(Duration::from_secs(2), None, None, &radio));
     let (name, policy, urgency) = ("pose".to_owned(), Policy::Latest, Urgency::TimeSensitive);

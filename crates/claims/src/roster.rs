@@ -9,7 +9,7 @@ use rille_types::{Address, MAX_NODES, MAX_VOTERS, NodeId, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
 use crate::roster_format::RosterFormat;
-use crate::{Closed, Config, MOST_CLOSED};
+use crate::{Closed, Config, MOST_CLOSED, Revision};
 
 /// The team between two changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Roster {
     pub newcomers: Vec<Newcomer>,
     /// The prefixes of the tasks that the team has forgotten.
     pub closed: Closed,
+    /// The team's settings.
+    pub revision: Revision,
 }
 
 /// A node that a change adds.
@@ -62,6 +64,8 @@ pub struct Change {
     pub disk_faults: Option<usize>,
     /// A prefix of tasks that are to be forgotten, and never granted again.
     pub close: Option<String>,
+    /// The revision that is to follow the present one.
+    pub revise: Option<Revision>,
 }
 
 impl Change {
@@ -92,6 +96,7 @@ impl Roster {
             disk_faults: None,
             newcomers: Vec::new(),
             closed: Closed::default(),
+            revision: Revision::default(),
         }
     }
 
@@ -154,6 +159,9 @@ impl Roster {
         let mut next = self.without(retired);
         change.roles.iter().try_for_each(|(node, role)| next.set_role(*node, *role))?;
         change.close.iter().try_for_each(|prefix| next.closed.insert(prefix))?;
+        if let Some(wanted) = &change.revise {
+            next.revision = self.revision.followed_by(wanted)?.clone();
+        }
         change.add.iter().try_for_each(|newcomer| next.add(newcomer))?;
         let stayers = (next.voters() & self.voters()).len();
         if stayers == 0 {
@@ -241,8 +249,8 @@ impl Roster {
 
     /// Whether `next` differs by more than its number.
     pub(crate) fn differs_from(&self, next: &Self) -> bool {
-        (self.size, self.roles, self.retired, self.disk_faults, &self.closed)
-            != (next.size, next.roles, next.retired, next.disk_faults, &next.closed)
+        (self.size, self.roles, self.retired, self.disk_faults, &self.closed, self.revision.number)
+            != (next.size, next.roles, next.retired, next.disk_faults, &next.closed, next.revision.number)
     }
 
     /// The teammates that `next` makes voters, if the present ones are no majority without them.
@@ -257,7 +265,7 @@ impl Roster {
 
     /// How many of its voters must be running for the team to go on working under `next`.
     ///
-    /// Dropping the retired, closing names and lowering `disk_faults` make nothing harder. Any other change must leave a majority.
+    /// Dropping the retired, closing names, revisions and lowering `disk_faults` make nothing harder. Any other change must leave a majority.
     /// An addition must also leave, with the new voters, enough to recover if all restart, as they do when the team grows.
     pub(crate) fn needed_for(&self, next: &Self, config: &Config) -> usize {
         if (self.size, self.roles) == (next.size, next.roles) {

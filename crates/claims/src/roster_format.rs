@@ -8,7 +8,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use rille_types::{Address, NodeSet, Role, Roles};
 use serde::{Deserialize, Serialize};
 
-use crate::{Closed, Newcomer, Roster};
+use crate::{Closed, Newcomer, Revision, Roster};
 
 #[derive(Serialize, Deserialize)]
 pub struct RosterFormat {
@@ -41,6 +41,14 @@ enum Settings {
         demoted: NodeSet,
         closed: Closed,
     },
+    WithRevision {
+        disk_faults: Option<usize>,
+        roles: Roles,
+        first_roles: Vec<Role>,
+        demoted: NodeSet,
+        closed: Closed,
+        revision: Revision,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,10 +79,13 @@ impl From<AddressFormat> for Option<Address> {
 
 impl From<Roster> for RosterFormat {
     fn from(
-        Roster { number, size, roles, demoted, retired, disk_faults, newcomers, closed }: Roster,
+        Roster { number, size, roles, demoted, retired, disk_faults, newcomers, closed, revision }: Roster,
     ) -> Self {
         let first_roles: Vec<_> = newcomers.iter().map(|newcomer| newcomer.role).collect();
         let settings = match roles == Roles::default() && first_roles.iter().all(Role::is_default) {
+            _ if revision.number > 0 => {
+                Settings::WithRevision { disk_faults, roles, first_roles, demoted, closed, revision }
+            }
             _ if closed != Closed::default() => {
                 Settings::WithClosed { disk_faults, roles, first_roles, demoted, closed }
             }
@@ -90,9 +101,10 @@ impl From<Roster> for RosterFormat {
 
 impl From<RosterFormat> for Roster {
     fn from(RosterFormat { number, size, unretired, settings, newcomers }: RosterFormat) -> Self {
-        let closed = match &settings {
-            Settings::WithClosed { closed, .. } => closed.clone(),
-            _ => Closed::default(),
+        let (closed, revision) = match &settings {
+            Settings::WithClosed { closed, .. } => (closed.clone(), Revision::default()),
+            Settings::WithRevision { closed, revision, .. } => (closed.clone(), revision.clone()),
+            _ => Default::default(),
         };
         let (disk_faults, roles, first_roles, demoted) = match settings {
             Settings::Plain => Default::default(),
@@ -101,7 +113,8 @@ impl From<RosterFormat> for Roster {
                 (disk_faults, roles, first_roles, NodeSet::EMPTY)
             }
             Settings::WithDemoted { disk_faults, roles, first_roles, demoted }
-            | Settings::WithClosed { disk_faults, roles, first_roles, demoted, .. } => {
+            | Settings::WithClosed { disk_faults, roles, first_roles, demoted, .. }
+            | Settings::WithRevision { disk_faults, roles, first_roles, demoted, .. } => {
                 (disk_faults, roles, first_roles, demoted)
             }
         };
@@ -118,6 +131,7 @@ impl From<RosterFormat> for Roster {
             disk_faults,
             newcomers,
             closed,
+            revision,
         }
     }
 }

@@ -39,6 +39,7 @@ mod given;
 pub mod plain;
 mod read;
 mod record;
+mod revisions;
 mod saved;
 mod socket;
 mod subscription;

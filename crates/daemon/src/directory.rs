@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
 use rille_log::FsDisk;
 use rille_types::{
-    Deployment, NewcomerFile, NodeDir, NodeId, Team, TeamFile, TeamKey, TeamKeys, Transport, parse_toml,
-    read_text_file,
+    Deployment, FileError, NewcomerFile, NodeDir, NodeId, RevisionFile, Team, TeamFile, TeamKey, TeamKeys,
+    Transport, parse_toml, read_text_file,
 };
 
 use crate::growth::is_chosen;
@@ -20,7 +20,7 @@ use crate::keys::{read_unrevoked_keys, write_keys};
 use crate::moves::keep_signs_of_move;
 
 /// Far above any real team file, key or name.
-const MAX_FILE_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_FILE_BYTES: u64 = 1 << 20;
 /// How long a start waits for readers of the log. `rille backup` locks it only to read the last segment.
 const READER_TIME: Duration = Duration::from_secs(5);
 pub(crate) const OWNER_ONLY: u32 = 0o600;
@@ -40,24 +40,33 @@ pub struct Identity {
     pub(crate) files: TeamFiles,
 }
 
-/// A team file and the list of newcomers beside it, as they were when they were read.
+/// A team file, and the list of newcomers and the revision beside it, as they were when they were read.
 #[derive(Clone)]
 pub(crate) struct TeamFiles {
     path: PathBuf,
     text: String,
+    pub own: TeamFile,
     pub newcomers: NewcomerFile,
+    pub revision: Option<RevisionFile>,
+    /// The node's budget, whatever those say.
+    disk_budget: Option<u64>,
 }
 
 impl TeamFiles {
-    fn read(dir: &NodeDir) -> Result<Self> {
-        let path = dir.team_file();
-        let text = read_text(&path)?;
-        Ok(Self { path, text, newcomers: read_newcomers(dir)? })
+    fn read(path: &Path, newcomers: NewcomerFile, revision: Option<RevisionFile>) -> Result<Self> {
+        let text = read_text(path)?;
+        let own = parse_toml(&text, Ok).with_context(|| path.display().to_string())?;
+        Ok(Self { path: path.into(), text, own, newcomers, revision, disk_budget: None })
     }
 
     pub fn check(&self) -> Result<Deployment> {
-        parse_toml(&self.text, |file: TeamFile| file.check_with(&self.newcomers))
-            .with_context(|| self.path.display().to_string())
+        let (path, newcomers) = (self.path.display(), &self.newcomers);
+        let own = parse_toml(&self.text, |file: TeamFile| file.check_with(newcomers))
+            .with_context(|| path.to_string())?;
+        let Some(revision) = &self.revision else { return Ok(own) };
+        revision.over(&self.own, newcomers).check_with(newcomers).map_err(|mistake| {
+            anyhow!("{path} does not fit revision {} of the team: {}", revision.number, mistake.cause)
+        })
     }
 }
 
@@ -71,13 +80,29 @@ impl Identity {
     fn new(files: TeamFiles, me: NodeId, keys: Arc<Mutex<TeamKeys>>) -> Result<Self> {
         let deployment = files.check()?;
         let transports = deployment.transports.iter().map(|radio| radio[me.index()].clone()).collect();
-        let team = Arc::new(deployment.team_of(me));
+        let team = deployment.team_of(me);
+        let team = Arc::new(Team { disk_budget: files.disk_budget.or(team.disk_budget), ..team });
         Ok(Self { team, me, keys, transports, files })
     }
 
     /// The same node in a team that has grown. Files that have been edited since wait for the next start.
     pub(crate) fn with_newcomers(&self, newcomers: NewcomerFile) -> Result<Self> {
         Self::new(TeamFiles { newcomers, ..self.files.clone() }, self.me, self.keys.clone())
+    }
+
+    /// The same for another revision.
+    pub(crate) fn with_revision(&self, revision: RevisionFile) -> Result<Self> {
+        Self::new(TeamFiles { revision: Some(revision), ..self.files.clone() }, self.me, self.keys.clone())
+    }
+
+    /// The same node with a budget that no revision changes, if one is given.
+    pub(crate) fn with_budget(self, disk_budget: Option<u64>) -> Result<Self> {
+        Self::new(TeamFiles { disk_budget, ..self.files }, self.me, self.keys)
+    }
+
+    /// The number of the revision that it runs on, or 0 for its own team file.
+    pub fn revision(&self) -> u32 {
+        self.files.revision.as_ref().map_or(0, |revision| revision.number)
     }
 
     /// Reads the team file and the node's name, which is all that reading its log takes.
@@ -88,7 +113,7 @@ impl Identity {
 
     fn read_files(dir: &NodeDir) -> Result<(TeamFiles, NodeId)> {
         check_is_node(dir)?;
-        let files = TeamFiles::read(dir)?;
+        let files = TeamFiles::read(&dir.team_file(), read_newcomers(dir)?, read_revision(dir)?)?;
         let team = files.check()?.team;
         let name = read_text(&dir.name_file())?;
         let name = name.trim_end_matches(['\r', '\n']);
@@ -144,6 +169,7 @@ pub fn furnish_newcomer(dir: &NodeDir, teammate: &NodeDir, name: &str, has_run: 
     furnish_node(dir, &files.text, &files.newcomers, &read_unrevoked_keys(teammate)?, name)?;
     // However long another list is, it may have been left by another team.
     write_newcomers(dir, &files.newcomers)?;
+    write_revision(dir, files.revision.map(|it| RevisionFile { left_out: Vec::new(), ..it }).as_ref())?;
     let mark = dir.first_start_file();
     if has_run { remove_file(&mark) } else { replace_file(&mark, "", READABLE) }
 }
@@ -187,9 +213,21 @@ pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result
     replace_file(&dir.newcomer_file(), newcomers.to_toml(), READABLE)
 }
 
+fn read_revision(dir: &NodeDir) -> Result<Option<RevisionFile>> {
+    let (path, fix) = (dir.revision_file(), "remove it, and the node gets the revision from the team again");
+    let text = Some(read_optional_text(&path)?).filter(|text| !text.is_empty());
+    let damaged = |error: FileError| anyhow!("{} is damaged: {}\n  fix: {fix}", path.display(), error.cause);
+    text.map(|text| RevisionFile::parse(&text).map_err(damaged)).transpose()
+}
+
+pub(crate) fn write_revision(dir: &NodeDir, revision: Option<&RevisionFile>) -> Result<()> {
+    let path = dir.revision_file();
+    revision.map_or_else(|| remove_file(&path), |revision| replace_file(&path, revision.to_toml(), READABLE))
+}
+
 /// The text of a team file, and what it says for a team that has grown by `newcomers`.
 pub fn read_team_file(path: &Path, newcomers: &NewcomerFile) -> Result<(String, Deployment)> {
-    let files = TeamFiles { path: path.into(), text: read_text(path)?, newcomers: newcomers.clone() };
+    let files = TeamFiles::read(path, newcomers.clone(), None)?;
     files.check().map(|deployment| (files.text, deployment))
 }
 
@@ -252,7 +290,8 @@ pub fn is_running(dir: &NodeDir) -> bool {
     !File::open(dir.path()).is_ok_and(|handle| handle.try_lock_shared().is_ok())
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String> {
+/// Reads a file that is no larger than any team file.
+pub fn read_text(path: &Path) -> Result<String> {
     read_text_file(path, MAX_FILE_BYTES).with_context(|| format!("cannot read {}", path.display()))
 }
 

@@ -17,6 +17,7 @@ use crate::directory::Identity;
 use crate::growth::Growth;
 use crate::heap;
 use crate::link::Link;
+use crate::revisions::Uptake;
 use crate::shared::Shared;
 
 /// A flood of datagrams must leave room for timers and applications.
@@ -33,6 +34,7 @@ pub struct Driver {
     commits: Commits,
     trim_at: Time,
     growth: Growth,
+    revisions: Uptake,
     link_problems: Vec<String>,
 }
 
@@ -47,14 +49,15 @@ enum End {
 /// Why the driver has returned.
 pub enum Exit {
     Stopped,
-    /// The team has grown, and the node's directory says so by now.
-    Outgrown(Box<Identity>, Option<Handover>, Option<Legacy>),
+    /// The team has grown or has a new revision, and the node's directory says so by now.
+    Changed(Box<Identity>, Option<Handover>, Option<Legacy>),
 }
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, link: Link) -> io::Result<Self> {
         let (alarm, commits) = (Alarm::new(shared.clock)?, Commits::new()?);
         Ok(Self {
+            revisions: Uptake::new(&shared.identity),
             shared,
             link,
             alarm,
@@ -65,8 +68,9 @@ impl Driver {
         })
     }
 
-    /// Drives one boot after another, until `stop` or until the team grows.
+    /// Drives one boot after another, until `stop` or until the team changes.
     pub async fn run(mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<Exit> {
+        self.show_problems();
         let exit = loop {
             match self.drive_boot(stop.as_mut()).await? {
                 End::Exit(exit) => break exit,
@@ -87,7 +91,7 @@ impl Driver {
         };
         let reason = match exit {
             Exit::Stopped => "the node is stopping",
-            Exit::Outgrown(..) => "the team has grown, and the node is reopening its log",
+            Exit::Changed(..) => "the team has changed, and the node is reopening its log",
         };
         self.shared.end_boot(reason.to_owned());
         Ok(exit)
@@ -96,16 +100,17 @@ impl Driver {
     async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<End> {
         loop {
             let (wake_at, more_frames) = self.turn();
-            let problem = self.growth.problem.clone();
-            if let Some(grown) = self.growth.take_up(&self.shared)? {
+            let problems = (self.growth.problem.clone(), self.revisions.problem.clone());
+            let grown = self.growth.take_up(&self.shared)?;
+            if let Some(changed) = self.revisions.take_up(&self.shared, grown.as_ref()).or(grown) {
                 // The next boot finds out by itself whether the disk works.
                 if let Err(error) = self.finish_commits().await {
                     tracing::error!("a commit failed: {error}");
                 }
                 let handover = self.shared.with_boot(|boot, _| boot.node.handover()).unwrap_or(None);
                 let legacy = self.shared.with_boot(|boot, _| boot.node.leave_legacy()).ok();
-                return Ok(End::Exit(Exit::Outgrown(Box::new(grown), handover, legacy)));
-            } else if self.growth.problem != problem {
+                return Ok(End::Exit(Exit::Changed(Box::new(changed), handover, legacy)));
+            } else if (&self.growth.problem, &self.revisions.problem) != (&problems.0, &problems.1) {
                 self.show_problems();
             }
             if self.shared.with_boot(|boot, now| boot.node.is_worn_out(now)).unwrap_or(false) {
@@ -161,8 +166,8 @@ impl Driver {
     }
 
     fn show_problems(&self) {
-        self.shared
-            .set_link_problems(self.link_problems.iter().chain(&self.growth.problem).cloned().collect());
+        let problems = self.link_problems.iter().chain(&self.growth.problem).chain(self.revisions.problems());
+        self.shared.set_link_problems(problems.cloned().collect());
     }
 
     fn take_outcome(&self, outcome: Committed) -> io::Result<()> {

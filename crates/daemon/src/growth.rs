@@ -20,7 +20,7 @@ use crate::keys::read_key;
 use crate::shared::Shared;
 
 /// A try writes a file on the driver's thread.
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// The `nodes` that an operator wants to add, if this node's files would still make sense with them.
 pub fn check(identity: &Identity, nodes: Vec<NodeTable>) -> Result<Vec<Newcomer>> {

@@ -23,6 +23,7 @@ mod link;
 mod metrics;
 mod moves;
 mod rest;
+mod revisions;
 mod room;
 mod shared;
 mod steady;
@@ -42,7 +43,7 @@ pub use backup::Backup;
 pub use clock::Skew;
 pub use directory::{
     Identity, create_dir, create_node, furnish_newcomer, furnish_node, is_running, mark_restored,
-    read_newcomers, read_team_file, write_team_file,
+    read_newcomers, read_team_file, read_text, write_team_file,
 };
 pub use growth::is_chosen;
 pub use heap::keep_freed_memory;
@@ -69,6 +70,8 @@ pub struct Options {
     pub socket: Option<PathBuf>,
     /// Whether an observer starts at the present.
     pub from_now: bool,
+    /// The node's budget in bytes, whatever its team file and the team's revisions say.
+    pub disk_budget: Option<u64>,
     /// For tests: how wrong the node's clocks are.
     pub skew: Skew,
 }
@@ -88,17 +91,29 @@ async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
     let mut stop = pin!(stop_signal()?);
     // Before the keys are read, so that `rille key` either has written them or tells this node.
     let _lock = directory::lock(dir)?;
-    let mut identity = Identity::read(dir)?;
+    let mut identity = Identity::read(dir)?.with_budget(options.disk_budget)?;
     growth::check_place(dir, &identity)?;
     identity.team.warnings().for_each(|warning| tracing::warn!("{warning}"));
     // Once the node has run, a change of the team must not end it. So it keeps trying what fails then.
     let (mut has_grown, mut handover, mut last_error) = (false, None, String::new());
     let mut legacy = None;
     loop {
-        match serve_team(dir, identity.clone(), (handover, &mut legacy), &options, stop.as_mut()).await {
+        let exit = serve_team(dir, identity.clone(), (handover, &mut legacy), &options, stop.as_mut()).await;
+        if let Err(Failure::ToStart(error)) = &exit
+            && let Some(fitted) = revisions::without_refused_types(dir, &identity, error)
+        {
+            identity = fitted;
+            continue;
+        }
+        match exit {
             Ok(Exit::Stopped) => break,
-            Ok(Exit::Outgrown(grown, last, left)) => {
-                tracing::info!("the team has grown, so the node starts a new boot");
+            Ok(Exit::Changed(grown, last, left)) => {
+                match grown.revision() {
+                    number if number == identity.revision() => {
+                        tracing::info!("the team has grown, so the node starts a new boot")
+                    }
+                    number => tracing::info!("the team has revision {number}, so the node starts a new boot"),
+                }
                 (identity, has_grown, handover, options.from_now) = (*grown, true, last, false);
                 legacy = left;
             }
@@ -132,7 +147,7 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
     }
 }
 
-/// Serves for as long as the team has the nodes that it has now.
+/// Serves for as long as the team has the nodes and the revision that it has now.
 async fn serve_team(
     dir: &NodeDir,
     identity: Identity,

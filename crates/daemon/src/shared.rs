@@ -131,6 +131,7 @@ impl Shared {
         std::thread::sleep(node.start_delay(self.clock.wall_ms()));
         let mut boot = Boot::new(boot, node);
         boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());
+        boot.node.set_revision(self.identity.revision());
         boot.above = Above::open(&self.dir).ok();
         Ok(boot)
     }

@@ -364,6 +364,7 @@ pub enum FaultWord {
     Revoke,
     ChangeDiskFaults,
     ChangeRole,
+    Revise,
     ChangeKey,
     EndKey,
     SubscribeNow,

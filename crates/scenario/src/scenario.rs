@@ -410,6 +410,8 @@ pub enum Trouble {
     DiskFaults(usize),
     /// A teammate's operator gives it this role.
     Role(Role),
+    /// Its operator applies the next revision.
+    Revise,
     /// Its operator gives it the team's second key.
     NewKey {
         /// Whether it still has the first.

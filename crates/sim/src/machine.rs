@@ -42,7 +42,7 @@ struct Process {
     node: Node,
     /// The commit in flight, and when its fsync returns.
     commit: Option<(Time, Commit)>,
-    /// Whether the last commit began when the node knew that the team has grown.
+    /// Whether the last commit began when the node knew that the team has grown, or has a new revision.
     saves_growth: bool,
     /// Frames that came while it was frozen.
     socket: Vec<Arc<Frame>>,
@@ -57,6 +57,8 @@ pub struct Machine {
     me: NodeId,
     /// What the node is told at its next start.
     pub team: Arc<Team>,
+    /// The revision that it runs that team under.
+    pub revision: u32,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
     machines: usize,
     first_key: TeamKey,
@@ -92,6 +94,7 @@ impl Machine {
         let mut machine = Self {
             me,
             team: scenario.first_team(me),
+            revision: 0,
             machines: scenario.nodes.len(),
             first_key: scenario.key(),
             keys: scenario.key().into(),
@@ -275,7 +278,8 @@ impl Machine {
                 let commit =
                     cx.recorder.step("the start of a commit", || cx.node.poll_commit(local, wall_ms));
                 process.commit = commit.map(|commit| (now + sync, commit));
-                process.saves_growth = process.commit.is_some() && cx.node.outgrown_by().is_some();
+                process.saves_growth = process.commit.is_some()
+                    && (cx.node.outgrown_by().is_some() || cx.node.roster().revision.number > self.revision);
                 busy |= process.commit.is_some();
             }
             let keepers = cx.node.roles().keepers() & team.everyone();
@@ -306,6 +310,14 @@ impl Machine {
             self.reopen(now);
             return true;
         }
+        if (has_saved_growth || process.commit.is_none())
+            && process.node.roster().revision.number > self.revision
+        {
+            self.revision = process.node.roster().revision.number;
+            self.recorder.count(Path::ReopenedForRevision);
+            self.reopen(now);
+            return true;
+        }
         if self.checks_invariants {
             process.node.check_invariants();
             let (units, what) = self.recorder.longest_step;
@@ -323,7 +335,7 @@ impl Machine {
     fn open(&mut self, now: Time) {
         let boot = BootId::from_u64(self.rng.random());
         let config = Config {
-            team: self.team.clone(),
+            team: Arc::new(crate::operator::revised(&self.team, self.revision)),
             keys: self.keys.clone(),
             me: self.me,
             boot,
@@ -363,7 +375,7 @@ impl Machine {
             is_cramped: false,
             recorder: &mut self.recorder,
         });
-        let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); node.type_bytes().len()]);
+        let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); self.team.types.len()]);
         self.process = Some(Process {
             node,
             commit: None,
@@ -629,6 +641,7 @@ impl Machine {
             | Trouble::Retire
             | Trouble::Join
             | Trouble::Revoke
+            | Trouble::Revise
             | Trouble::DiskFaults(_)
             | Trouble::Role(_) => {}
             Trouble::Client(quirk) => {

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use rille_claims::{Change, Newcomer, Request, Revocation, TaskState, TaskView};
+use rille_claims::{Change, Newcomer, Request, Revision, Revocation, TaskState, TaskView};
 use rille_scenario::{FaultKind, Scenario, Trouble};
-use rille_types::{NodeId, NodeSet, Team, Time};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeDef, Urgency};
 
 /// The node at which an operator brings `trouble` upon `node`: the first of those that live longest.
 pub fn place(scenario: &Scenario, node: NodeId, trouble: Trouble) -> NodeId {
@@ -15,7 +15,7 @@ pub fn place(scenario: &Scenario, node: NodeId, trouble: Trouble) -> NodeId {
         deaths.map(|fault| fault.at).min().unwrap_or(Time::NEVER)
     };
     let candidates = match trouble {
-        Trouble::DiskFaults(_) if scenario.readers().contains(node) => return node,
+        Trouble::DiskFaults(_) | Trouble::Revise if scenario.readers().contains(node) => return node,
         Trouble::Join | Trouble::Role(_) => scenario.team.founders().len(),
         _ => scenario.nodes.len(),
     };
@@ -25,8 +25,14 @@ pub fn place(scenario: &Scenario, node: NodeId, trouble: Trouble) -> NodeId {
         .unwrap_or(node)
 }
 
-/// What an operator who sees `tasks` asks for, to bring `trouble` upon `node`.
-pub fn orders(team: &Team, node: NodeId, trouble: Trouble, tasks: &[TaskView]) -> Vec<Request> {
+/// What an operator who sees `tasks` and `revision` asks for, to bring `trouble` upon `node`.
+pub fn orders(
+    team: &Team,
+    node: NodeId,
+    trouble: Trouble,
+    tasks: &[TaskView],
+    revision: u32,
+) -> Vec<Request> {
     let change = |change| vec![Request::Change(change)];
     match trouble {
         Trouble::Retire => vec![Request::Retire(node)],
@@ -41,6 +47,10 @@ pub fn orders(team: &Team, node: NodeId, trouble: Trouble, tasks: &[TaskView]) -
         }
         Trouble::DiskFaults(faults) => change(Change { disk_faults: Some(faults), ..Change::default() }),
         Trouble::Role(role) => change(Change { roles: vec![(node, role)], ..Change::default() }),
+        Trouble::Revise => change(Change {
+            revise: Some(Revision { number: revision + 1, packed: vec![node.0] }),
+            ..Change::default()
+        }),
         Trouble::Revoke => {
             let held = tasks.iter().filter(|task| task.state == TaskState::Held(node));
             let completed = tasks.iter().find(|task| task.state == TaskState::Completed(node));
@@ -54,4 +64,19 @@ pub fn orders(team: &Team, node: NodeId, trouble: Trouble, tasks: &[TaskView]) -
         }
         _ => Vec::new(),
     }
+}
+
+/// What a node runs on under a revision. Each turns `compress` round, and adds a type that nobody writes, which gives the claims another number.
+pub fn revised(team: &Team, revision: u32) -> Team {
+    let turned =
+        team.types.iter().map(|def| TypeDef { compress: def.compress != (revision % 2 == 1), ..def.clone() });
+    let added = (1..=revision).map(|number| TypeDef {
+        name: format!("added-{number}"),
+        policy: Policy::All,
+        urgency: Urgency::Key,
+        to: None,
+        limits: None,
+        ..team.types[0].clone()
+    });
+    Team { types: turned.chain(added).collect(), ..team.clone() }
 }

@@ -85,6 +85,7 @@ pub enum Path {
     TaskTakenAway,
     TeamChanged,
     ReopenedForNewcomer,
+    ReopenedForRevision,
 }
 
 /// How often each path was taken. Those never taken are left out.

@@ -398,12 +398,19 @@ impl Simulation {
                 trouble @ (Trouble::Retire
                 | Trouble::Join
                 | Trouble::Revoke
+                | Trouble::Revise
                 | Trouble::DiskFaults(_)
                 | Trouble::Role(_)),
             ) => {
                 let operator = operator::place(&self.scenario, node, trouble);
                 crew.with(operator, |machine| {
-                    for order in operator::orders(&self.scenario.team, node, trouble, &machine.tasks()) {
+                    for order in operator::orders(
+                        &self.scenario.team,
+                        node,
+                        trouble,
+                        &machine.tasks(),
+                        machine.revision,
+                    ) {
                         machine.application.tasks.order(order);
                     }
                     machine.nudge(now);

@@ -201,16 +201,21 @@ pub fn has_place(log: &Log, team: &Team, me: NodeId) -> Result<bool, OpenError> 
         && table::load::<Identity>(log, &[table::IDENTITY]).is_some_and(|it| it.nodes == team.founders()))
 }
 
-/// Refuses a team file that would have the log's records read as another sort of type.
-pub fn check_types(log: &Log, team: &Team) -> Result<(), OpenError> {
+/// The types of which the log has records of another sort.
+pub fn refused_types<'a>(log: &'a Log, team: &'a Team) -> impl Iterator<Item = &'a TypeDef> {
     let used: BTreeSet<u16> =
         table::load_tagged::<StoredRun>(log, table::RUN).map(|(_, run)| run.type_number).collect();
-    let clashes = |def: &&TypeDef| {
+    let clashes = move |def: &&TypeDef| {
         table::load::<StoredType>(log, &table::key(table::TYPE, def.name.as_bytes())).is_some_and(|stored| {
             (stored.policy, stored.urgent) != def.layout() && used.contains(&stored.number)
         })
     };
-    team.types.iter().find(clashes).map_or(Ok(()), |def| {
+    team.types.iter().filter(clashes)
+}
+
+/// Refuses a team file that has such a type.
+pub fn check_types(log: &Log, team: &Team) -> Result<(), OpenError> {
+    refused_types(log, team).next().map_or(Ok(()), |def| {
         Err(OpenError::Mismatch(format!(
             "the log holds records of type {:?} with another policy or expiry than the team file now gives \
              it: restore the type as it was, and give the new one another name",

@@ -30,6 +30,7 @@ pub fn store_with_records() -> (Store, RunNo) {
         compress: false,
         files: false,
         retention: Default::default(),
+        read_only: false,
     }])
 }
 

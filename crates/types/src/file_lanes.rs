@@ -38,7 +38,8 @@ impl TypeDef {
         lanes.map(|suffix| Self {
             name: format!("{}{suffix}", self.name),
             retention: Default::default(),
-            ..self.clone()
+            read_only: false,
+..self.clone()
         })
     }
 }

@@ -12,6 +12,7 @@ mod radios;
 mod retention;
 mod roles;
 mod serial;
+mod settings;
 mod team;
 mod team_checks;
 mod team_file;
@@ -36,6 +37,7 @@ pub use radios::{
 };
 pub use retention::{Keep, Retention};
 pub use roles::{MAX_VOTERS, Role, Roles};
+pub use settings::{RevisionFile, TeamSettings};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, MAY_BE_CUT, Policy, Radio, Team,
     TeamKey, TeamKeys, TypeDef, Urgency, UrgentLimits,
@@ -43,7 +45,7 @@ pub use team::{
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{
     DEFAULT_GROUP, DEFAULT_PORT, Deployment, Interfaces, NodeTable, RadioTable, RateSetting,
-    TEAM_FILE_FORMAT, TeamFile, TransportKind, TransportTable,
+    TEAM_FILE_FORMAT, TeamFile, TransportKind, TransportTable, parse_budget,
 };
 pub use text_file::read_text_file;
 pub use text_values::{DurationText, OffsetText, any_case};

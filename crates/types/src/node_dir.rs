@@ -34,6 +34,11 @@ impl NodeDir {
         self.0.join("newcomers.toml")
     }
 
+    /// The revision of the team's settings that the node runs on, if the team has had one.
+    pub fn revision_file(&self) -> PathBuf {
+        self.0.join("revision.toml")
+    }
+
     /// Present until the first start of a node that has been added to a running team.
     pub fn first_start_file(&self) -> PathBuf {
         self.0.join("first-start")

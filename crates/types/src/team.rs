@@ -125,9 +125,19 @@ pub struct TypeDef {
     pub files: bool,
     /// For how long each node keeps its history. Nodes need not agree on that.
     pub retention: crate::Retention,
+    /// Whether applications' writes are refused. What is owed still flows.
+    pub read_only: bool,
 }
 
 impl TypeDef {
+    /// Fails for a type that is read-only.
+    pub fn check_writable(&self) -> Result<(), String> {
+        match self.read_only {
+            true => Err(format!("the team has made the type {:?} read-only", self.name)),
+            false => Ok(()),
+        }
+    }
+
     /// What cannot change once a node has records of the type: its policy, and whether it is time-sensitive.
     pub fn layout(&self) -> (Policy, bool) {
         (self.policy, self.limits.is_some())

@@ -31,6 +31,8 @@ const LEAST_DISK_BUDGET: ByteSize = ByteSize::mib(4);
 pub struct TeamFile {
     /// [`TEAM_FILE_FORMAT`], if stated.
     pub format: Option<u32>,
+    /// The revision of which this is an edit, for `rille team apply`. A node ignores it in its own file.
+    pub revision: Option<u32>,
     /// See [`Team::name`].
     pub name: String,
     /// See [`Team::disk_faults`].
@@ -54,7 +56,10 @@ pub struct TeamFile {
 }
 
 /// `ByteSize` would write itself rounded.
-fn exact_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn exact_bytes<S: serde::Serializer>(
+    size: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     size.map(|size| size.as_u64()).serialize(serializer)
 }
 
@@ -325,10 +330,24 @@ impl TeamFile {
     }
 }
 
+/// Reads a budget such as `20 GB`.
+pub fn parse_budget(text: &str) -> Result<u64, String> {
+    let budget: ByteSize = text.parse()?;
+    check_budget(Some(budget)).map(|_| budget.as_u64()).map_err(|mistake| mistake.cause)
+}
+
 fn check_budget(budget: Option<ByteSize>) -> Result<Option<u64>, Mistake> {
     if let Some(budget) = budget.filter(|budget| *budget < LEAST_DISK_BUDGET) {
         let cause = format!("a disk budget of {budget} is below the least, {LEAST_DISK_BUDGET}");
         return Err(Mistake::new("disk_budget", cause, "give a larger size, such as \"20 GB\""));
+    }
+    // TOML has no larger number.
+    if budget.is_some_and(|budget| budget.as_u64() > i64::MAX as u64) {
+        return Err(Mistake::new(
+            "disk_budget",
+            "no disk is as large as that",
+            "remove the line for no limit",
+        ));
     }
     Ok(budget.map(|budget| budget.as_u64()))
 }

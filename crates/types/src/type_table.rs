@@ -51,6 +51,9 @@ pub struct TypeTable {
     pub files: bool,
     /// See [`Retention::of_type`].
     pub keep: Option<Keep>,
+    /// See [`TypeDef::read_only`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub read_only: bool,
 }
 
 fn yes() -> bool {
@@ -74,6 +77,7 @@ impl TypeTable {
             compress: true,
             files: false,
             keep: None,
+            read_only: false,
         }
     }
 
@@ -84,14 +88,14 @@ impl TypeTable {
             self.refuse_limits()?;
             None
         };
-        let Self { policy, urgency, priority, compress, files, .. } = *self;
+        let Self { policy, urgency, priority, compress, files, read_only, .. } = *self;
         if files && (policy != Policy::All || limits.is_some()) {
             let cause = format!("{:?} cannot carry files, whose chunks must all arrive", self.name);
             return Err(Mistake::new("files", cause, "set policy = \"all\" and urgency = \"key\""));
         }
         let to = self.to.as_ref().map(|names| self.recipients(names, nodes)).transpose()?;
         let (name, retention) = (self.name.clone(), Retention { of_type: self.keep, ..Retention::default() });
-        let def = TypeDef { name, policy, to, urgency, priority, limits, compress, files, retention };
+        let def = TypeDef { name, policy, to, urgency, priority, limits, compress, files, retention, read_only };
         self.keep.map_or(Ok(()), |keep| def.check_keep(keep)).map(|()| def)
     }
 

@@ -225,7 +225,11 @@ impl Feed {
         old.parts.iter_mut().for_each(|part| part.sent.clone_from(&self.sent));
         let (acks, covers, sent) = (self.acks.clone(), self.covers.clone(), self.sent.clone());
         let (bases, told, relayed, unshown) = Default::default();
-        *self = Self { acks, covers, sent, bases, told, relayed, unshown, ..old };
+        // A revision may have changed the type's number and its `hops`.
+        let (kind, hops) = (self.kind, self.hops);
+        let hops_left = old.hops_left.min(hops.map_or(0, |hops| hops - 1));
+        old.waiting.values_mut().for_each(|(id, _)| id.kind = kind);
+        *self = Self { kind, hops, hops_left, acks, covers, sent, bases, told, relayed, unshown, ..old };
     }
 
     /// Looks at the newest parts, where nearly all changes are.

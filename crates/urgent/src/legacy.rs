@@ -1,11 +1,11 @@
 //! Hands the living records that a node cannot read from its disk to the next boot of the same process.
 //!
-//! Every node reopens its log when the team grows, so nobody would have those of an absent origin or a lost disk any more.
+//! Every node reopens its log when the team grows or has a new revision, so nobody would have those of an absent origin or a lost disk any more.
 
 use std::sync::Arc;
 
 use rille_store::Store;
-use rille_types::{Policy, Time};
+use rille_types::{Policy, Time, TypeDef};
 use rille_wire::schema::Schema;
 
 use super::feed::Feed;
@@ -35,11 +35,18 @@ impl Urgent {
 
     /// Must come before the first frame.
     pub fn take_legacy(&mut self, now: Time, store: &mut Store, legacy: Legacy) {
-        if !self.suspends.match_those(legacy.suspends) || legacy.schema.team.types != self.schema.team.types {
+        if !self.suspends.match_those(legacy.suspends) {
             return;
         }
+        // A revision may have given the types other numbers.
+        let terms = |def: &TypeDef| (def.policy, def.limits.map(|limits| limits.expiry));
+        let same = |old: &TypeDef| {
+            self.schema.team.type_id(&old.name).filter(|kind| terms(&self.schema[*kind]) == terms(old))
+        };
+        let kinds: Vec<_> = legacy.schema.types.iter().map(same).collect();
         for feed in legacy.feeds.into_iter().filter(|feed| !feed.is_own) {
-            let index = self.open_feed(feed.kind, feed.origin, feed.boot);
+            let Some(kind) = kinds[feed.kind.index()] else { continue };
+            let index = self.open_feed(kind, feed.origin, feed.boot);
             self.feeds[index].take_parts_of(feed);
             let feed = &self.feeds[index];
             let parts = feed.parts.iter().filter(|part| feed.is_latest && part.is_live(now));
@@ -49,6 +56,10 @@ impl Urgent {
                 self.accept_value(now, store, (index, first), value, Word::Relayed);
             }
         }
-        legacy.streams.into_iter().for_each(|post| self.post(now, post));
+        for mut post in legacy.streams {
+            let Some(kind) = kinds[post.record.id.kind.index()] else { continue };
+            post.record.id.kind = kind;
+            self.post(now, post);
+        }
     }
 }

@@ -42,6 +42,7 @@ impl Schema {
             compress: false,
             files: false,
             retention: Default::default(),
+            read_only: false,
         });
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         let of_radio =

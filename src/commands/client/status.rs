@@ -63,7 +63,17 @@ pub fn headline(status: &Status) -> String {
         _ => "not yet level with a peer".into(),
     };
     let votes = other_role(&status.role).unwrap_or(if status.voting { "voting" } else { "not yet voting" });
-    safe(format_args!("{} of team {}: {reads}, {votes}", status.node, status.team))
+    safe(format_args!(
+        "{} of team {}: {reads}, {votes}{}",
+        status.node,
+        status.team,
+        revision(status.revision)
+    ))
+}
+
+/// What follows a node's state or version, once the team has had a revision.
+pub fn revision(number: u32) -> String {
+    if number == 0 { String::new() } else { format!(", revision {number}") }
 }
 
 /// The state of the disk.
@@ -176,6 +186,7 @@ impl Printable for Status {
         let types = self.types.iter().map(|kind| {
             json!({
                 "name": kind.name,
+                "read_only": kind.read_only,
                 "policy": policy(kind),
                 "urgency": urgency(kind),
                 "priority": kind.priority,
@@ -198,6 +209,7 @@ impl Printable for Status {
             "catching_up": self.catching_up,
             "role": self.role,
             "voting": self.voting,
+            "revision": self.revision,
             "recovered": self.recovered,
             "anonymous": self.is_anonymous,
             "roster": self.roster,

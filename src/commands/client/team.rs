@@ -163,7 +163,7 @@ pub fn row(team: &TeamStatus, it: &Teammate) -> [String; 8] {
         safe(&it.node),
         reach(it),
         it.age_ms.map_or("no word".into(), ago),
-        or_dash(it.version.clone()),
+        or_dash(it.version.clone() + &super::status::revision(it.revision)),
         or_dash(it.keys.join(", old ")),
         it.age_ms.map_or("-".into(), |_| list(&Vec::from_iter(waiting))),
         or_dash(Vec::from_iter(flowing.chain(blocked)).join("; ")),

@@ -28,6 +28,7 @@ pub fn create(path: &Path, exported: &NodeDir, force: bool) -> Result<File> {
         let own = [
             dir.team_file(),
             dir.newcomer_file(),
+            dir.revision_file(),
             dir.key_file(),
             dir.old_key_file(),
             dir.revoked_keys_file(),

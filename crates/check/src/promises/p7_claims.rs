@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rille_claims::{Change, Outcome, Request, Revocation};
+use rille_claims::{Change, Outcome, Request, Revision, Revocation};
 use rille_types::{NodeId, NodeSet, Time};
 
 use crate::facts::Facts;
@@ -294,6 +294,10 @@ impl Claims {
                         .push(format!("was told that it does not hold {title:?}, which it had been granted"));
                 }
             }
+            (
+                Request::Change(Change { revise: Some(wanted), .. }),
+                outcome @ (Outcome::Done | Outcome::Impossible(_)),
+            ) => objections.extend(self.judge_revision(&wanted, outcome == Outcome::Done)),
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
             (Request::Change(change), Outcome::Done)
                 if change.disk_faults <= Some(self.most_faults(facts, called)) => {}
@@ -440,6 +444,34 @@ impl Claims {
             _ => None,
         });
         set.fold(facts.setup.team.disk_faults, usize::min)
+    }
+
+    /// Of the calls for one number, all that are done have the same settings. Only another's revision is a reason to refuse.
+    fn judge_revision(&self, wanted: &Revision, is_done: bool) -> Option<String> {
+        let others = || {
+            self.calls.iter().filter_map(|call| match &call.request {
+                Request::Change(Change { revise: Some(other), .. }) => Some((other, &call.outcome)),
+                _ => None,
+            })
+        };
+        let is_later = |other: &Revision| other.number > wanted.number && other.packed == wanted.packed;
+        let mut rivals =
+            others().filter(|(other, _)| other.number >= wanted.number && other.packed != wanted.packed);
+        let has_won = |(other, outcome): (&Revision, &Option<Outcome>)| {
+            other.number == wanted.number
+                && *outcome == Some(Outcome::Done)
+                && !others()
+                    .any(|(it, _)| is_later(it) || it.number > other.number && it.packed == other.packed)
+        };
+        match is_done {
+            true => {
+                rivals.any(has_won).then(|| format!("was given revision {}, as was another", wanted.number))
+            }
+            false => rivals
+                .next()
+                .is_none()
+                .then(|| format!("was refused revision {}, which had no rival", wanted.number)),
+        }
     }
 
     /// The calls that ask for a task's name to be closed.

@@ -427,3 +427,21 @@ fn a_list_may_leave_a_task_out_only_beside_a_revocation_of_its_grant() {
         if is_right { story.keeps_all() } else { drop(story.breaks(Promise::P7, "left out")) }
     }
 }
+
+#[test]
+fn one_number_has_one_revision() {
+    let apply = |settings| {
+        let revision = rille_claims::Revision { number: 1, packed: vec![settings] };
+        Request::Change(Change { revise: Some(revision), ..Change::default() })
+    };
+    let after_the_first = |settings, outcome| {
+        let mut story = Story::new();
+        story.at(1.0).exchange(A, apply(0), Outcome::Done);
+        story.at(2.0).exchange(B, apply(settings), outcome);
+        story
+    };
+    after_the_first(0, Outcome::Done).keeps_all();
+    after_the_first(1, Outcome::Impossible(String::new())).keeps_all();
+    after_the_first(1, Outcome::Done).breaks(Promise::P7, "as was another");
+    after_the_first(0, Outcome::Impossible(String::new())).breaks(Promise::P7, "had no rival");
+}

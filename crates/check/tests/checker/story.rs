@@ -33,6 +33,7 @@ pub fn setup() -> Setup {
             compress: false,
             files: false,
             retention: Default::default(),
+            read_only: false,
         }
     };
     let types = vec![

@@ -9,6 +9,7 @@ mod model;
 mod oracle;
 mod places;
 mod random;
+mod revisions;
 mod roles;
 mod scripts;
 mod team_changes;

@@ -43,6 +43,12 @@ impl Node {
         rille_store::check_types(&log, team)
     }
 
+    /// The names of the types for which that fails. Blocks on the disk, and does not change it.
+    pub fn refused_types(team: &Team, disk: Arc<dyn Disk>) -> Result<Vec<String>, OpenError> {
+        let log = Log::open_read_only(disk)?;
+        Ok(rille_store::refused_types(&log, team).map(|def| def.name.clone()).collect())
+    }
+
     /// The nodes that have met a teammate, or may have. An empty disk of any other has lost nothing.
     pub fn have_met(&self) -> NodeSet {
         self.store.versions.standing().met | self.claims.machine.unwitnessed()

@@ -298,6 +298,7 @@ impl Node {
     fn check_record(&self, Write { kind, key, payload, after }: &Write) -> Result<(), Refusal> {
         self.check_application()?;
         let def = self.type_def(*kind)?;
+        def.check_writable().map_err(Refusal::Invalid)?;
         check_name("a key", key)?;
         let limit = def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes);
         if payload.len() > limit {

@@ -32,6 +32,7 @@ pub fn with_lasting_types() -> Script {
             compress: false,
             files: false,
             retention: Default::default(),
+            read_only: false,
         });
     }
     (0..2).for_each(|node| script.restart(node));

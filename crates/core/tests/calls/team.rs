@@ -55,6 +55,7 @@ impl Script {
             compress: false,
             files: false,
             retention: Default::default(),
+            read_only: false,
         };
         let team = Team {
             name: "test".into(),
@@ -112,6 +113,7 @@ impl Script {
             compress: false,
             files: false,
             retention: Default::default(),
+            read_only: false,
         });
         (0..self.nodes.len()).for_each(|node| self.restart(node));
         kind

@@ -38,6 +38,7 @@ fn team(broadcast: bool) -> Team {
         compress: true,
         files: false,
         retention: Default::default(),
+        read_only: false,
     };
     let (nodes, types) =
         (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());

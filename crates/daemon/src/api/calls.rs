@@ -21,9 +21,9 @@ use super::team_status::team_status;
 use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, strangers, streams, wants};
-use crate::growth;
 use crate::shared::Shared;
 use crate::transfers::Transfers;
+use crate::{growth, revisions};
 
 type Reply<T> = Result<Response<T>>;
 type Replies<T> = Pin<Box<dyn Stream<Item = Result<T>> + Send>>;
@@ -429,6 +429,32 @@ impl node_server::Node for Calls {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),
         }
+    }
+
+    async fn show_team(&self, _: Request<Empty>) -> Reply<proto::TeamText> {
+        let text = self.shared.with_boot(|boot, _| revisions::show(&self.shared.identity, &boot.node))?;
+        Ok(proto::TeamText { text }.into())
+    }
+
+    async fn apply_team(&self, request: Request<proto::ApplyTeamRequest>) -> Reply<proto::TeamRevision> {
+        let proto::ApplyTeamRequest { text, check_only } = request.into_inner();
+        let (shared, roster) =
+            (self.shared.clone(), self.shared.with_boot(|boot, _| boot.node.roster().clone())?);
+        // A large file takes long enough to make a pose late.
+        let review = tokio::task::spawn_blocking(move || revisions::review(&shared.identity, &roster, &text));
+        let revisions::Review { revision, is_in_place, changes, warnings } = (review.await)
+            .expect("a panic ends the process")
+            .map_err(|error| replies::refusal(Refusal::Invalid(format!("{error:#}"))))?;
+        let number = revision.number;
+        if !check_only && !is_in_place {
+            let change = claims::Change { revise: Some(revision), ..Default::default() };
+            let (.., answer) = self.start(|node, now| node.claim(now, claims::Request::Change(change)))?;
+            match outcome_in(answer.await?)? {
+                Outcome::Done => {}
+                other => return Err(replies::mismatch(other)),
+            }
+        }
+        Ok(proto::TeamRevision { number, is_chosen: is_in_place || !check_only, changes, warnings }.into())
     }
 
     async fn list_claims(&self, _: Request<Empty>) -> Reply<proto::Tasks> {

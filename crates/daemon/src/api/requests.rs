@@ -54,7 +54,12 @@ pub fn change(identity: &Identity, request: proto::ChangeTeamRequest) -> Result<
     let roles = request.roles.iter().map(assignment).collect::<Result<_>>()?;
     let add = growth::check(identity, request.add.into_iter().map(table).collect())
         .map_err(|error| Status::invalid_argument(format!("{error:#}")))?;
-    Ok(Change { add, roles, disk_faults: request.disk_faults.map(|faults| faults as usize), close: None })
+    Ok(Change {
+        add,
+        roles,
+        disk_faults: request.disk_faults.map(|faults| faults as usize),
+        ..Change::default()
+    })
 }
 
 pub fn record_count(request: &proto::WriteRequest) -> usize {

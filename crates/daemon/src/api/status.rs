@@ -45,6 +45,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         counters: Some(counters(status.counters)),
         roster: None,
         is_anonymous: false,
+        revision: identity.revision(),
     }
 }
 
@@ -87,6 +88,7 @@ fn record_type(team: &Team, kind: TypeId, status: &Status) -> proto::RecordType 
         urgency: urgency.into(),
         priority: def.priority,
         files: def.files,
+        read_only: def.read_only,
         conflicts: status.conflicts[kind.index()],
         expiry_us: def.limits.map(|limits| micros(limits.expiry)),
         max_bytes: def.limits.map_or(largest, |limits| limits.max_bytes as u64),
@@ -145,6 +147,7 @@ fn pending_claim(team: &Team, pending: Pending) -> proto::PendingClaim {
         Request::Complete(task) => ("complete", task),
         Request::Revoke(task, _) => ("revoke", task),
         Request::Change(Change { close: Some(prefix), .. }) => ("close", prefix),
+        Request::Change(Change { revise: Some(revision), .. }) => ("apply", revision.number.to_string()),
         Request::Change(change) => {
             ("change", change.add.into_iter().map(|node| node.name).collect::<Vec<_>>().join(", "))
         }

@@ -63,6 +63,7 @@ fn with_figures(team: &Team, bulletins: &Bulletins, view: NodeView) -> Teammate 
     Teammate {
         age_ms: Some(millis(*age)),
         version: said.version.map(|number| number.to_string()).join("."),
+        revision: said.revision,
         keys: said.keys.iter().map(hex::encode).collect(),
         hears: said.hears.iter().map(hearing).collect(),
         hears_more: said.unlisted.into(),

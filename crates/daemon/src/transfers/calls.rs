@@ -102,6 +102,10 @@ impl Worker {
 
     fn check_sendable(&self, kind: &str) -> Result<()> {
         self.check_writer()?;
+        self.catalog
+            .file_type(kind)
+            .map_or(Ok(()), |def| def.check_writable())
+            .map_err(Status::invalid_argument)?;
         if !self.catalog.has_recipients(kind) {
             Err(Status::invalid_argument(format!(
                 "{kind:?} has no recipient: its `to` names only this node, relays or retired nodes"

@@ -351,6 +351,7 @@ impl FaultTable {
             Retire => FaultKind::Trouble(Trouble::Retire),
             Leave => FaultKind::Trouble(Trouble::Leave),
             Join => FaultKind::Trouble(Trouble::Join),
+            Revise => FaultKind::Trouble(Trouble::Revise),
             Revoke => FaultKind::Trouble(Trouble::Revoke),
             ChangeKey => FaultKind::Trouble(Trouble::NewKey { keeps_old: true }),
             EndKey => FaultKind::Trouble(Trouble::NewKey { keeps_old: false }),

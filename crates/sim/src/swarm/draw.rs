@@ -26,6 +26,9 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     if focus == Focus::Prefixes {
         draw.prefixes(&case, &text);
     }
+    if focus == Focus::Revisions {
+        draw.revisions(&case);
+    }
     draw.team_statuses(&case);
     draw.attempts(&case);
     text + &draw.tables
@@ -55,6 +58,11 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
             );
         }
         Focus::Prefixes => return case_without_wants(draw.focus_for_prefixes(), seed),
+        Focus::Revisions => {
+            let others =
+                [Focus::Disks, Focus::Roles, Focus::Contacts, Focus::Room, Focus::Restarts, Focus::Guests];
+            return case_without_wants(draw.one_of(others), seed);
+        }
         Focus::Hops => return draw.case_with_hops(seed),
         Focus::Docks => return draw.case_with_docks(seed),
         Focus::Networks => return draw.case_on_network(seed),

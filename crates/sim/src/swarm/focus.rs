@@ -45,6 +45,8 @@ pub enum Focus {
     Detours,
     /// A case of another focus, in which prefixes are deleted.
     Prefixes,
+    /// A case of another focus, in which operators apply revisions.
+    Revisions,
 }
 
 impl Focus {

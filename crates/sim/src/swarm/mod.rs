@@ -20,6 +20,7 @@ mod prefixes;
 mod radios;
 mod report;
 mod restarts;
+mod revisions;
 mod roles;
 mod room;
 mod skipped;

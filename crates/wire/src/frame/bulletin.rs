@@ -121,6 +121,8 @@ pub struct Figures {
     pub sent: [u64; 4],
     /// Public names of its keys: the team's, and then perhaps the old one.
     pub keys: Vec<[u8; 2]>,
+    /// The revision of the team's settings that it runs on.
+    pub revision: u32,
 }
 
 /// The bytes of bulk that one teammate is owed.

@@ -206,13 +206,21 @@ fn a_backups_value_is_not_taken_for_a_held_one_because_its_key_was_far_ahead() {
 
 #[test]
 fn the_next_boot_of_a_process_gives_and_relays_what_the_last_had_of_an_absent_origin() {
-    for policy in [Policy::All, Policy::Latest] {
-        let (mut team, kind) = team(3, true, policy, 600);
+    for (policy, is_revised) in
+        [Policy::All, Policy::Latest].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut team, mut kind) = team(3, true, policy, 600);
         team.group(&[0, 1]);
         team.write(0, kind, "", &noise(0, 2000));
         team.run(1);
         team.group(&[1, 2]);
         let legacy = team.nodes[1].leave_legacy();
+        if is_revised {
+            let added = rille_types::TypeDef { name: "added".into(), ..team.team.types[0].clone() };
+            team.team.types.insert(0, added);
+            kind.0 += 1;
+            team.restart_process(2);
+        }
         team.restart_process(1);
         team.nodes[1].take_legacy(team.now, legacy);
         team.nodes[1].check_invariants();

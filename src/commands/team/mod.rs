@@ -1,5 +1,7 @@
 //! `rille team`
 
+mod revisions;
+
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::ExitCode;
@@ -15,7 +17,7 @@ use serde_json::{Value, json};
 use super::client::text::safe;
 use super::client::{Output, Printable, Target, Timeout, status, tasks};
 
-/// The node opens its log again when the team grows. That takes seconds on a slow disk.
+/// The node opens its log again when the team changes. That takes seconds on a slow disk.
 const RESTART: Duration = Duration::from_secs(60);
 
 /// Change a running team
@@ -29,6 +31,10 @@ pub struct Args {
 enum Action {
     /// Add nodes, change roles, or lower how many lost disks claims survive. No other robot needs any editing
     Change(Change),
+    /// Print the team file that a node runs on, to edit and apply
+    Show(revisions::Show),
+    /// Change types, priorities or budgets on every robot. Those that are out of reach follow at their next contact
+    Apply(revisions::Apply),
 }
 
 #[derive(clap::Args)]
@@ -62,7 +68,12 @@ fn newcomer(text: &str) -> Result<Newcomer> {
     Ok(Newcomer { name: name.into(), address: address.map(Into::into) })
 }
 
-pub fn run(Args { action: Action::Change(change) }: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let change = match args.action {
+        Action::Change(change) => change,
+        Action::Show(show) => return show.run(),
+        Action::Apply(apply) => return apply.run(),
+    };
     change.target.run(async |client| {
         // A node that is not running is an error now, and no longer once it has taken the call.
         client.status().await?;

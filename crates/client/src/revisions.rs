@@ -1,0 +1,35 @@
+//! Changing the settings of a running team.
+
+use tonic::transport::Channel;
+
+use crate::connection::{Repeat, repeated};
+use crate::proto::node_client::NodeClient;
+use crate::proto::{ApplyTeamRequest, Empty, TeamRevision};
+use crate::{Client, Result};
+
+impl Client {
+    /// The team file that the node runs on, with the number of its revision.
+    pub async fn show_team(&self) -> Result<String> {
+        let show = |mut node: NodeClient<Channel>| async move { node.show_team(Empty {}).await };
+        Ok(self.connection.call(Repeat::Safe, show).await?.text)
+    }
+
+    /// What [`apply_team`](Self::apply_team) would change, or why it would refuse. It asks no teammate.
+    pub async fn check_team(&self, text: &str) -> Result<TeamRevision> {
+        self.revise(ApplyTeamRequest { text: text.into(), check_only: true }).await
+    }
+
+    /// Has a majority choose an edit of [`show_team`](Self::show_team) as the next revision. It is safe to repeat.
+    ///
+    /// Each node restarts when it learns of that. An edit of an earlier revision is [`Error::Invalid`](crate::Error::Invalid),
+    /// and so is one that a node might be the worse for.
+    pub async fn apply_team(&self, text: &str) -> Result<TeamRevision> {
+        self.revise(ApplyTeamRequest { text: text.into(), check_only: false }).await
+    }
+
+    async fn revise(&self, request: ApplyTeamRequest) -> Result<TeamRevision> {
+        let request = &request;
+        let apply = |mut node: NodeClient<Channel>| async move { node.apply_team(request.clone()).await };
+        repeated(|repeat| self.connection.call(repeat, apply), |_| false).await
+    }
+}

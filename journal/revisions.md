@@ -1,0 +1,40 @@
+# Changing the settings of a team that is out of reach
+
+## The problem
+
+A new type or priority took an edit and a restart on each robot, and a wrong edit stopped the node. Nobody can log in to a rover in a tube.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| A hidden `latest` value with the team file | Not built. Two operators would be ordered by clocks, and no check against the revision before could hold. |
+| Change the types of a running node in place | Not built. Every table is sized by them. |
+| **A field of the roster, and the restart of a growth** | Chosen, from a shared design. It needs no message, and claim messages flow whatever the types are. |
+
+The roster has the whole revision, so a sleeper skips those between. It is deflated TOML, where the design had postcard: a type's table leaves out its defaults, which postcard cannot,
+and a release that meets an unknown key can say so and go on.
+
+## What I added to the design
+
+- **A file that changes nothing still takes a number.** Otherwise it would be "in place" at once, and an earlier call that had timed out could be chosen after it. So that is how an operator calls one off.
+- **The records in memory cross the restart by their types' names.** They were dropped if any type differed. All nodes restart together, so an absent origin's living records would have been lost.
+- **A type that the log refuses is left out only after a start has failed on it.** To ask first would open every log twice. The node notes the name, so that later starts and exports need not ask.
+- **A growth never waits for a revision**, though a revision waits for the growth whose nodes it may name.
+- **A node compares its file with the roster's revision once a boot**, so an edit of `revision.toml` is undone.
+
+A node whose own team file is edited so that it no longer fits the revision does not start, as after any wrong edit. To run without the revision could prune what that keeps.
+
+## What it meets
+
+| it meets | rule | test |
+| --- | --- | --- |
+| Sleep, a mule | The node skips to the newest revision. A mule takes it, and then carries the new type. | swarm, real nodes |
+| A lost or restored disk | The directory's revision stays until the roster has caught up. A blank one gets it from the team. | swarm, real nodes |
+| A newcomer | Its directory gets the file. | real nodes |
+| Roles, retirement | Relays follow, and cannot apply. A new `to` may not name a relay. | swarm |
+| Two operators | One wins, and a call that was cut off never follows a later one. | scripts, swarm |
+| A full disk | The node stays on its revision, says so, and tries again. | real nodes, with another failure of that write |
+| A robot's private types | They stay. Its own policy for a name wins. | real nodes |
+
+The swarm's revisions turn `compress` round and add an idle type. It writes no added type, since its checker has one list of types.
