@@ -1,16 +1,14 @@
 //! Changing the settings of a running team.
 
-use tonic::transport::Channel;
-
 use crate::connection::{Repeat, repeated};
-use crate::proto::node_client::NodeClient;
+use crate::plain::Stub;
 use crate::proto::{ApplyTeamRequest, Empty, TeamRevision};
 use crate::{Client, Result};
 
 impl Client {
     /// The team file that the node runs on, with the number of its revision.
     pub async fn show_team(&self) -> Result<String> {
-        let show = |mut node: NodeClient<Channel>| async move { node.show_team(Empty {}).await };
+        let show = |mut node: Stub| async move { node.show_team(Empty {}).await };
         Ok(self.connection.call(Repeat::Safe, show).await?.text)
     }
 
@@ -29,7 +27,7 @@ impl Client {
 
     async fn revise(&self, request: ApplyTeamRequest) -> Result<TeamRevision> {
         let request = &request;
-        let apply = |mut node: NodeClient<Channel>| async move { node.apply_team(request.clone()).await };
+        let apply = |mut node: Stub| async move { node.apply_team(request.clone()).await };
         repeated(|repeat| self.connection.call(repeat, apply), |_| false).await
     }
 }

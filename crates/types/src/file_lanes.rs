@@ -39,7 +39,7 @@ impl TypeDef {
             name: format!("{}{suffix}", self.name),
             retention: Default::default(),
             read_only: false,
-..self.clone()
+            ..self.clone()
         })
     }
 }

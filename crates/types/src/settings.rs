@@ -84,11 +84,20 @@ fn sort_of(table: &TypeTable) -> impl PartialEq {
 }
 
 /// `local` with the budget of `revised`, and for each of the `types` the `keep` of the one that has a say on it.
-fn revise_node(local: &NodeTable, revised: &NodeTable, types: &[TypeTable], is_revised: impl Fn(&str) -> bool) -> NodeTable {
+fn revise_node(
+    local: &NodeTable,
+    revised: &NodeTable,
+    types: &[TypeTable],
+    is_revised: impl Fn(&str) -> bool,
+) -> NodeTable {
     let keep = |TypeTable { name, .. }: &TypeTable| {
         Some((name.clone(), *if is_revised(name) { revised } else { local }.keep.get(name)?))
     };
-    NodeTable { disk_budget: revised.disk_budget, keep: types.iter().filter_map(keep).collect(), ..local.clone() }
+    NodeTable {
+        disk_budget: revised.disk_budget,
+        keep: types.iter().filter_map(keep).collect(),
+        ..local.clone()
+    }
 }
 
 impl TeamFile {
@@ -127,7 +136,9 @@ impl TeamFile {
             settings.nodes.iter().filter(|it| has(&newcomers.nodes, &it.name) && !has(&self.nodes, &it.name));
         let revised = |local: &NodeTable| {
             let table = settings.nodes.iter().find(|table| table.name == local.name);
-            revise_node(local, table.unwrap_or(&NodeTable::default()), &types, |name| settings.find(name).is_some())
+            revise_node(local, table.unwrap_or(&NodeTable::default()), &types, |name| {
+                settings.find(name).is_some()
+            })
         };
         file.nodes = self.nodes.iter().chain(untabled).map(revised).collect();
         file

@@ -95,7 +95,8 @@ impl TypeTable {
         }
         let to = self.to.as_ref().map(|names| self.recipients(names, nodes)).transpose()?;
         let (name, retention) = (self.name.clone(), Retention { of_type: self.keep, ..Retention::default() });
-        let def = TypeDef { name, policy, to, urgency, priority, limits, compress, files, retention, read_only };
+        let def =
+            TypeDef { name, policy, to, urgency, priority, limits, compress, files, retention, read_only };
         self.keep.map_or(Ok(()), |keep| def.check_keep(keep)).map(|()| def)
     }
 
