@@ -153,7 +153,7 @@ def test_a_blank_disk_and_a_newcomer_get_the_revision(team: list[Node]) -> None:
     assert rover.client.wait_replicated(receipt, timeout=LONG)
     rover.kill()
     shutil.rmtree(rover.directory)
-    subprocess.run([BINARY, "init", home], check=True)
+    assert "has a revision" in subprocess.check_output([BINARY, "init", home], text=True)
     rover.start()
     await_revision(1, rover)
     eventually(lambda: "before" in run(rover, "get", "sample", "k").stdout)
@@ -164,7 +164,8 @@ def test_a_blank_disk_and_a_newcomer_get_the_revision(team: list[Node]) -> None:
         ).returncode
         == 0
     )
-    assert (home / "new/revision.toml").exists()
+    subprocess.run([BINARY, "backup", home / "backup", "--node", lander.directory], check=True)
+    assert (home / "new/revision.toml").exists() and (home / "backup/revision.toml").exists()
     eventually(lambda: all(node.client.status().voting and node.client.status().peers[2:] for node in team))
     other.kill()
     apply(lander, show(lander) + SAMPLE.replace("sample", "order") + 'to = ["new", "rover-2"]\n')

@@ -166,6 +166,9 @@ fn refresh(dir: &Path, text: &str, newcomers: &NewcomerFile, team: &Team) -> Res
         };
         said.push(format!("Refreshed {}/{note}", node_dir.path().display()));
     }
+    if node_dirs(dir, team).any(|(_, node_dir)| node_dir.revision_file().exists()) {
+        said.push("\nThe team has a revision, which overrides this file's types and budgets. `rille team apply` changes those.".into());
+    }
     said.extend(changed.iter().map(|change| {
         format!("\nWarning: {change} has changed. The logs here allow that. A robot whose own log has used the old setting will not start.")
     }));

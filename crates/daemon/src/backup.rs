@@ -24,8 +24,13 @@ use crate::transfers::{LEFT_FREE, Shelf};
 const PIECE: u64 = 2 << 20;
 
 /// The files beside the log that are copied.
-const SETTINGS: [fn(&NodeDir) -> PathBuf; 4] =
-    [NodeDir::team_file, NodeDir::newcomer_file, NodeDir::revoked_keys_file, NodeDir::name_file];
+const SETTINGS: [fn(&NodeDir) -> PathBuf; 4] = [
+    NodeDir::team_file,
+    NodeDir::newcomer_file,
+    NodeDir::revision_file,
+    NodeDir::revoked_keys_file,
+    NodeDir::name_file,
+];
 
 /// A backup that is not yet complete. Dropping it removes it.
 pub struct Backup {
