@@ -38,3 +38,15 @@ A node whose own team file is edited so that it no longer fits the revision does
 | A robot's private types | They stay. Its own policy for a name wins. | real nodes |
 
 The swarm's revisions turn `compress` round and add an idle type. It writes no added type, since its checker has one list of types.
+
+## The cost
+
+Six real nodes on a busy host, with poses at 10 Hz, had eight revisions. Half put a new type before all others.
+
+| | |
+| --- | --- |
+| `apply` | 0.35 to 0.82 s |
+| The longest gap in a teammate's poses | 0.21 to 0.45 s, against 0.21 s without |
+| Writes that ended in `OutcomeUnknown` | 12 in each of two runs, of about 2,800 |
+
+Every confirmed record arrived once. The node has not run most of those unknown writes, but its answer while it reopens is the one of a node that has failed. An answer of its own would let clients repeat them.

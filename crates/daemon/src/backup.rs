@@ -24,7 +24,7 @@ use crate::transfers::{LEFT_FREE, Shelf};
 const PIECE: u64 = 2 << 20;
 
 /// The files beside the log that are copied.
-const SETTINGS: [fn(&NodeDir) -> PathBuf; 4] = [
+const SETTINGS: [fn(&NodeDir) -> PathBuf; 5] = [
     NodeDir::team_file,
     NodeDir::newcomer_file,
     NodeDir::revision_file,
