@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -24,7 +25,7 @@ def show(node: Node) -> str:
 
 
 def try_apply(node: Node, text: str, *options: str) -> subprocess.CompletedProcess[str]:
-    file = node.directory.parent / "edit.toml"
+    file = node.directory.with_suffix(".edit")
     file.write_text(text)
     return run(node, "team", "apply", file, *options)
 
@@ -102,6 +103,16 @@ def test_a_repeat_is_done_an_older_edit_is_refused_and_a_setting_goes_back(team:
     rover.client.write("finding", "", b"")
 
 
+def test_of_two_operators_at_once_one_is_refused(team: list[Node]) -> None:
+    eventually(lambda: all(node.client.status().voting for node in team))
+    edits = [show(team[0]) + SAMPLE.replace("sample", name) for name in "ab"]
+    with ThreadPoolExecutor() as pool:
+        won, lost = sorted(pool.map(try_apply, team[:2], edits), key=lambda done: done.returncode)
+    assert (won.returncode, lost.returncode) == (0, 1) and "another edit was first" in lost.stderr, (
+        lost.stderr
+    )
+
+
 def test_edits_that_could_harm_a_node_are_refused_at_once(alone: Node) -> None:
     text = show(alone)
     for edit, cause in [
@@ -113,7 +124,7 @@ def test_edits_that_could_harm_a_node_are_refused_at_once(alone: Node) -> None:
         (text.replace('name = "rover-2"', 'name = "rover-3"'), "cannot change the nodes"),
         (text.replace("revision = 0", "revision = 4"), "this node runs on revision 0"),
         ('disk_budget = "1 kB"\n' + text, "line 1: a disk budget"),
-        (text + SAMPLE + 'to = ["nobody"]\n', "not in the team"),
+        (text + SAMPLE + 'to = ["nobody"]\n', "not in the team\n    to = "),
     ]:
         done = try_apply(alone, edit)
         assert done.returncode == 1 and cause in done.stderr, done.stderr

@@ -1,5 +1,6 @@
 //! The team's settings, as a roster carries them.
 
+use rille_types::RIVAL_REVISION;
 use serde::{Deserialize, Serialize};
 
 /// One numbered state of the settings. Only the host reads it.
@@ -20,6 +21,10 @@ impl Revision {
         match self.number.checked_add(1) == Some(wanted.number) {
             true => Ok(wanted),
             false if wanted.number <= self.number && wanted.packed == self.packed => Ok(self),
+            false if wanted.number == self.number => Err(format!(
+                "{RIVAL_REVISION}, so the team is at revision {}: start again from `rille team show`",
+                self.number
+            )),
             false => Err(format!(
                 "the team is at revision {}, and this file is an edit of revision {}: start again from `rille team show`",
                 self.number,

@@ -119,6 +119,17 @@ impl Claims {
                 }
                 _ if !self.barriers.has_passed(call.barrier) => self.calls.changes.push(call),
                 Err(_) if call.is_due && self.succession.proposal.is_some() => self.calls.changes.push(call),
+                // It may have been chosen and replaced since.
+                Err(_)
+                    if call.is_due
+                        && call
+                            .change
+                            .revise
+                            .as_ref()
+                            .is_some_and(|it| it.number < self.roster.revision.number) =>
+                {
+                    self.calls.answer(call.call, Outcome::Unknown)
+                }
                 Err(cause) => self.calls.answer(call.call, Outcome::Impossible(cause)),
                 Ok(next) if !self.roster.differs_from(&next) && is_final => {
                     self.calls.answer(call.call, Outcome::Done)

@@ -37,7 +37,7 @@ pub use radios::{
 };
 pub use retention::{Keep, Retention};
 pub use roles::{MAX_VOTERS, Role, Roles};
-pub use settings::{RevisionFile, TeamSettings};
+pub use settings::{RIVAL_REVISION, RevisionFile, TeamSettings};
 pub use team::{
     DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, MAY_BE_CUT, Policy, Radio, Team,
     TeamKey, TeamKeys, TypeDef, Urgency, UrgentLimits,

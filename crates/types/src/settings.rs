@@ -13,6 +13,9 @@ use crate::{
     FIRST_RADIO, FileError, Mistake, NewcomerFile, NodeTable, TeamFile, TypeTable, Urgency, parse_toml,
 };
 
+/// How the refusal of a revision begins if another has its number. No earlier try of it can have been chosen then.
+pub const RIVAL_REVISION: &str = "another edit was first";
+
 /// The types, the budgets, what each node keeps, and what each radio carries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

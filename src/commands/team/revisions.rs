@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use rille_client::proto::TeamRevision;
 use rille_client::{Client, Error};
 use rille_program::terminal::safe_lines;
@@ -47,17 +47,25 @@ pub struct Apply {
 impl Apply {
     pub fn run(self) -> Result<ExitCode> {
         let text = rille_daemon::read_text(&self.file)?;
-        self.target.run(async |client| self.apply(client, &text).await)
+        self.target.run(async |client| {
+            self.apply(client, &text).await.or_else(|error| match error.downcast_ref() {
+                // A mistake in the file takes several lines.
+                Some(Error::Invalid(cause)) => {
+                    Ok(rille_program::failure(anyhow!("{}: {cause}", self.file.display())))
+                }
+                _ => Err(error),
+            })
+        })
     }
 
     async fn apply(&self, client: Client, text: &str) -> Result<ExitCode> {
         // A call that is repeated after the node's restart finds nothing left to change, so the changes come from this one.
-        let mut revision = self.named(client.check_team(text).await)?;
+        let mut revision = client.check_team(text).await?;
         if !self.check && !revision.is_chosen {
             let client = client.with_patience(RESTART);
             // The call stays open until the node has said what it waits for.
             let mut call = pin!(client.apply_team(text));
-            if self.named(self.timeout.wait(&mut call).await)?.is_none() {
+            if self.timeout.wait(&mut call).await?.is_none() {
                 return tasks::explain(&client, "apply", &revision.number.to_string(), self.output, None)
                     .await;
             }
@@ -65,16 +73,6 @@ impl Apply {
         }
         self.output.answer(&revision);
         Ok(ExitCode::SUCCESS)
-    }
-
-    /// Puts the file's name before a refusal, which may have several lines.
-    fn named<T>(&self, answer: Result<T, Error>) -> Result<T> {
-        match answer {
-            Err(Error::Invalid(cause)) => {
-                Err(anyhow!(safe_lines(cause))).with_context(|| self.file.display().to_string())
-            }
-            answer => Ok(answer?),
-        }
     }
 }
 

@@ -298,6 +298,8 @@ impl Claims {
                 Request::Change(Change { revise: Some(wanted), .. }),
                 outcome @ (Outcome::Done | Outcome::Impossible(_)),
             ) => objections.extend(self.judge_revision(&wanted, outcome == Outcome::Done)),
+            (Request::Change(Change { revise: Some(wanted), .. }), Outcome::Unknown)
+                if self.revisions().any(|(other, _)| other.number > wanted.number) => {}
             (Request::Retire(dead), Outcome::Done) => return Some(dead),
             (Request::Change(change), Outcome::Done)
                 if change.disk_faults <= Some(self.most_faults(facts, called)) => {}
@@ -446,14 +448,17 @@ impl Claims {
         set.fold(facts.setup.team.disk_faults, usize::min)
     }
 
+    /// What each call for a revision has asked for, and its answer.
+    fn revisions(&self) -> impl Iterator<Item = (&Revision, &Option<Outcome>)> {
+        self.calls.iter().filter_map(|call| match &call.request {
+            Request::Change(Change { revise: Some(wanted), .. }) => Some((wanted, &call.outcome)),
+            _ => None,
+        })
+    }
+
     /// Of the calls for one number, all that are done have the same settings. Only another's revision is a reason to refuse.
     fn judge_revision(&self, wanted: &Revision, is_done: bool) -> Option<String> {
-        let others = || {
-            self.calls.iter().filter_map(|call| match &call.request {
-                Request::Change(Change { revise: Some(other), .. }) => Some((other, &call.outcome)),
-                _ => None,
-            })
-        };
+        let others = || self.revisions();
         let is_later = |other: &Revision| other.number > wanted.number && other.packed == wanted.packed;
         let mut rivals =
             others().filter(|(other, _)| other.number >= wanted.number && other.packed != wanted.packed);

@@ -277,6 +277,7 @@ impl Oracle {
                 )
             }
             (Request::Change(_), Outcome::Done | Outcome::Impossible(_)) => Ok(()),
+            (Request::Change(Change { revise: Some(_), .. }), Outcome::Unknown) => Ok(()),
             // Like a call that a crash cuts off, it may still take effect.
             (_, Outcome::Unknown) if (self.relays | self.leaving).contains(node) => {
                 self.leave_open(call);

@@ -53,3 +53,26 @@ fn a_call_that_was_cut_off_is_never_chosen_after_a_later_one() {
         );
     }
 }
+
+#[test]
+fn a_revision_that_was_chosen_and_replaced_unheard_is_not_called_refused() {
+    let mut chosen = 0;
+    for trips in 0..8 {
+        let (world, others) = (&mut World::settled(3, 1, None), NodeSet::of(B) | NodeSet::of(C));
+        world.ask(A, apply(1, "first"));
+        (0..trips).for_each(|_| _ = world.trip(NodeSet::of(A) | NodeSet::of(B)));
+        world.settle(others);
+        if world.claims(C).roster().revision.number == 1 {
+            world.ask(C, apply(2, "second"));
+            world.demand_answers(others, false);
+            // Only the newest snapshots are left for it.
+            for (stream, count) in world.unread(A, others) {
+                world.prune(A, stream, count);
+            }
+            world.settle_all(false);
+            assert!(matches!(world.answers[A.index()], Some(Outcome::Done | Outcome::Unknown)), "{trips}");
+            chosen += usize::from(world.answers[A.index()] == Some(Outcome::Unknown));
+        }
+    }
+    assert!(chosen > 0);
+}
