@@ -449,7 +449,13 @@ impl node_server::Node for Calls {
         if !check_only && !is_in_place {
             let change = claims::Change { revise: Some(revision), ..Default::default() };
             let (.., answer) = self.start(|node, now| node.claim(now, claims::Request::Change(change)))?;
-            match outcome_in(answer.await?)? {
+            let answer = answer.await?;
+            if let Notice::Claim(_, Outcome::Unknown) = answer {
+                return Err(tonic::Status::data_loss(
+                    "the team has changed meanwhile, and this node cannot tell whether it has had that revision",
+                ));
+            }
+            match outcome_in(answer)? {
                 Outcome::Done => {}
                 other => return Err(replies::mismatch(other)),
             }
