@@ -85,8 +85,11 @@ impl Printable for TeamRevision {
             }
             false => format!("This would be revision {number}."),
         };
+        let same = changes.is_empty().then(|| "No setting changes.".into());
         let warnings = warnings.iter().map(|warning| format!("Warning: {warning}."));
-        safe_lines(Vec::from_iter(changes.iter().cloned().chain(warnings).chain([end])).join("\n"))
+        safe_lines(
+            Vec::from_iter(changes.iter().cloned().chain(same).chain(warnings).chain([end])).join("\n"),
+        )
     }
 
     fn json(&self) -> Value {
