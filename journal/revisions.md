@@ -49,4 +49,6 @@ Six real nodes on a busy host, with poses at 10 Hz, had eight revisions. Half pu
 | The longest gap in a teammate's poses | 0.21 to 0.45 s, against 0.21 s without |
 | Writes that ended in `OutcomeUnknown` | 12 in each of two runs, of about 2,800 |
 
+In 352 new seeds of the swarm, three on 250 kbps had late records just after a revision and none without it. Two objections about waiting values were one error of the checker.
+
 Every confirmed record arrived once. The node has not run most of those unknown writes, but its answer while it reopens is the one of a node that has failed. An answer of its own would let clients repeat them.
