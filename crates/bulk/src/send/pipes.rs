@@ -1,6 +1,6 @@
 //! Divides the offers between broadcasts and the pipes that carry bulk to single neighbours.
 
-use rille_link::scheduler::Waiting;
+use rille_link::scheduler::Lacked;
 use rille_store::Store;
 use rille_types::NodeSet;
 use rille_wire::intervals::Class;
@@ -64,8 +64,8 @@ impl Offers {
 
 impl Bulk {
     /// What the `offers` for one listener have of these origins.
-    pub fn waiting(&self, cx: &Context, offers: &Offers, origins: NodeSet) -> Waiting {
-        let mut waiting = Waiting { origins: NodeSet::EMPTY, bytes: 0, critical_bytes: 0, audience: 0 };
+    pub fn waiting(&self, cx: &Context, offers: &Offers, origins: NodeSet) -> Lacked {
+        let mut waiting = Lacked { origins: NodeSet::EMPTY, bytes: 0, critical_bytes: 0, audience: 0 };
         let leaders = offers.bytes.iter().filter(|offer| offer.leads);
         let sizes = leaders.map(|offer| (offer.run, offer.len() as u64));
         let mut last = None;

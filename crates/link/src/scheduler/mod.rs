@@ -56,7 +56,7 @@ use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
 use self::pipes::Pipes;
-pub use self::pipes::{Burst, PipeTurn, Piping, Waiting};
+pub use self::pipes::{Burst, Lacked, PipeTurn};
 use self::slotted::Slotted;
 pub use self::tuning::Tuning;
 use self::unicast::Unicast;
@@ -189,7 +189,7 @@ impl Scheduler {
     }
 
     /// The next frame for the neighbour whose [turn](PipeTurn::Bulk) it is, given what that lacks of its granted origins and of all.
-    pub fn burst(&mut self, now: Time, to: NodeId, waiting: [Waiting; 2]) -> Option<Burst> {
+    pub fn burst(&mut self, now: Time, to: NodeId, waiting: [Lacked; 2]) -> Option<Burst> {
         let burst = self.pipes.burst(now, &self.medium, to, waiting)?;
         if let Access::Slotted(slotted) = &mut self.access {
             slotted.sent_direct(now, &self.medium, burst.air);

@@ -31,7 +31,7 @@ const ADMISSION_QUEUES: u32 = 4;
 const ADMITTED_AT_ONCE: u32 = 3;
 
 pub struct Feeds {
-    feeds: Vec<Feed>,
+    feeds: Vec<Feeder>,
     /// For each origin, the neighbour that is to send it, and until when.
     grants: Vec<(NodeId, Time)>,
     /// For all bulk and for the mission-critical, what has come by other means than broadcast, as such a share.
@@ -45,7 +45,7 @@ pub struct Feeds {
 
 /// What a listener knows of a neighbour's pipe.
 #[derive(Clone, Copy, Default)]
-struct Feed {
+struct Feeder {
     cost: Option<Cost>,
     is_critical: bool,
     /// When it last had a grant, and until when it has a backlog.
@@ -58,7 +58,7 @@ struct Feed {
 
 impl Feeds {
     pub fn new(size: usize, now: Time) -> Self {
-        let (feeds, grants) = (vec![Feed::default(); size], vec![(NodeId(0), Time::ZERO); size]);
+        let (feeds, grants) = (vec![Feeder::default(); size], vec![(NodeId(0), Time::ZERO); size]);
         Self { feeds, grants, fed: [0.0; 2], intake: 0.0, updated: now, admitted_until: Time::ZERO }
     }
 

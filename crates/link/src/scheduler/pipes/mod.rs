@@ -29,13 +29,12 @@ use rille_wire::{Cost, Direct, DirectKind, FineClock, PipeAnswer, PipeNews};
 
 use self::broadcasts::Broadcasts;
 use self::feeds::Feeds;
-pub use self::news::Piping;
 use self::pipe::Pipe;
-use self::search::Search;
-pub use self::turns::{Burst, PipeTurn, Waiting};
+use self::search::Scouting;
+pub use self::turns::{Burst, Lacked, PipeTurn};
 use self::ways::Ways;
 use super::Medium;
-use crate::Links;
+use crate::{Links, Piping};
 
 /// A link is fast if a frame takes less than this share of the least that a broadcast does.
 const FAST_SHARE: f64 = 0.7;
@@ -57,7 +56,7 @@ const JAM_QUEUE: Duration = ms(80);
 pub struct Pipes {
     pipes: Vec<Option<Pipe>>,
     feeds: Feeds,
-    search: Search,
+    search: Scouting,
     broadcasts: Broadcasts,
     ways: Ways,
     /// What each neighbour says, and what this node does.
@@ -102,7 +101,7 @@ impl Pipes {
         Self {
             pipes: (0..size).map(|_| None).collect(),
             feeds: Feeds::new(size, now),
-            search: Search::new(size, links.me, now),
+            search: Scouting::new(size, links.me, now),
             broadcasts: Broadcasts::default(),
             ways: Ways::new(links),
             news: vec![PipeNews::default(); size],

@@ -8,10 +8,9 @@ use rille_wire::{Cost, Draft, Item, PipeNews, Schedule};
 
 use super::Pipes;
 use super::pipe::Pipe;
-use super::ways::MOST_WAYS;
-use crate::Links;
 use crate::scheduler::share::PipeBid;
 use crate::scheduler::{Heard, Medium, Sent};
+use crate::{Links, Piping};
 
 const REVIEW_GAP: Duration = ms(20);
 /// The weight of each review in the mean of the unanswered frames, and the steps of a frame in which that is told.
@@ -38,25 +37,6 @@ const TRICKLE_SHARE: f64 = 0.01;
 const FEW_LISTENERS: f64 = 3.0;
 /// What scouts and questions bid for, in full frames at the base rate.
 const SEARCH_FRAMES: u64 = 3;
-
-/// What pipes mean for the choice of bulk.
-#[derive(Clone, Copy, Default)]
-pub struct Piping {
-    /// Whether there have lately been pipes around here.
-    pub is_in_use: bool,
-    /// The neighbours whose key records broadcasts leave to pipes, and those whose mission-critical ones they do.
-    pub fed: [NodeSet; 2],
-    /// Whether the next broadcast may carry those all the same.
-    pub may_trickle: bool,
-    next_hops: [Option<(NodeId, NodeId)>; MOST_WAYS],
-}
-
-impl Piping {
-    /// The neighbour whose pipe begins the cheapest way to a recipient.
-    pub fn next_hop(&self, to: NodeId) -> Option<NodeId> {
-        self.next_hops.iter().flatten().find(|(node, _)| *node == to).map(|(_, next_hop)| *next_hop)
-    }
-}
 
 impl Pipe {
     fn is_busy(&self, now: Time) -> bool {

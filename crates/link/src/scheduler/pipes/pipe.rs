@@ -47,7 +47,7 @@ pub struct Pipe {
     /// The frames of the present burst, and how many it is to have.
     pub frames: u32,
     pub burst: u32,
-    questions: VecDeque<Question>,
+    questions: VecDeque<OpenBurst>,
     reminders: u32,
     spacing: Least<Duration>,
     /// How many bursts have shown a spacing, and whether the last was no faster than a broadcast.
@@ -75,7 +75,7 @@ pub struct Pipe {
     pub turn_at: Time,
 }
 
-struct Question {
+struct OpenBurst {
     count: u8,
     frames: u32,
     asked_at: Time,
@@ -124,7 +124,7 @@ impl Pipe {
 
     /// When its last question is repeated, or else given up.
     pub fn overdue_at(&self, medium: &Medium) -> Time {
-        let Some(&Question { asked_at, .. }) = self.questions.back() else { return Time::NEVER };
+        let Some(&OpenBurst { asked_at, .. }) = self.questions.back() else { return Time::NEVER };
         let frames =
             if self.reminders < REMINDERS { 2 << self.reminders } else { self.flying() * RADIO_TRIES + 2 };
         let wait =
@@ -147,7 +147,7 @@ impl Pipe {
         self.reminders += u32::from(self.frames == 0 && now >= self.overdue_at(medium));
         self.count = self.count % u8::MAX + 1;
         let (count, frames) = (self.count, std::mem::take(&mut self.frames));
-        self.questions.push_back(Question { count, frames, asked_at: now });
+        self.questions.push_back(OpenBurst { count, frames, asked_at: now });
         let cost = self.is_open.then(|| Cost::of(cost));
         PipeQuestion { count, cost, origins: self.offered, has_backlog, is_critical: self.is_critical }
     }

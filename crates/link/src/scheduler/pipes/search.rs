@@ -30,9 +30,9 @@ const RELAY_PATIENCE: u32 = 4;
 const FIRST_REST: Duration = ms(500);
 const MOST_GROWTHS: u32 = 4;
 
-pub struct Search {
+pub struct Scouting {
     me: NodeId,
-    targets: Vec<Target>,
+    targets: Vec<Prospect>,
     /// The neighbours that lack this node's backlog, and its frames.
     wanting: NodeSet,
     frames: u64,
@@ -48,7 +48,7 @@ pub struct Search {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Target {
+struct Prospect {
     scouted_at: Time,
     /// The scouts that have not been answered, since it was last likely that one would be.
     misses: u32,
@@ -56,11 +56,11 @@ struct Target {
     rests_until: Time,
 }
 
-impl Search {
+impl Scouting {
     pub fn new(size: usize, me: NodeId, now: Time) -> Self {
         Self {
             me,
-            targets: vec![Target::default(); size],
+            targets: vec![Prospect::default(); size],
             wanting: NodeSet::EMPTY,
             frames: 0,
             scouted_at: now,

@@ -40,7 +40,7 @@ pub enum PipeTurn {
 }
 
 /// What a neighbour lacks.
-pub struct Waiting {
+pub struct Lacked {
     pub origins: NodeSet,
     pub bytes: u64,
     /// Those of them that are mission-critical.
@@ -86,7 +86,7 @@ impl Pipes {
         let mut turns = Vec::new();
         for (node, pipe) in self.all() {
             let (overdue_at, frames) = (pipe.overdue_at(medium), self.burst_frames(now, medium, pipe));
-            turns.push((overdue_at.max(now), Time::ZERO, node, Step::Remind));
+            turns.push((overdue_at.max(now), Time::ZERO, node, TurnKind::Remind));
             if links.neighbours.contains(node)
                 && flying + frames.min(window / 2 + 1) <= window
                 && overdue_at > now
@@ -96,7 +96,7 @@ impl Pipes {
                 let fitting = (air.div_duration_f64(frame) - 0.5) as u32;
                 let is_measured = pipe.is_open && (pipe.samples >= PROBES || pipe.used_at >= pipe.opened_at);
                 if is_measured && (flying + frames <= window || self.is_pipelined(medium, pipe)) {
-                    turns.push((at, pipe.turn_at, node, Step::Burst(frames.min(fitting))));
+                    turns.push((at, pipe.turn_at, node, TurnKind::Burst(frames.min(fitting))));
                 } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
                     // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
@@ -105,12 +105,12 @@ impl Pipes {
                         () if pipe.samples > 0 && flying + proof <= self.most_window(medium) => proof,
                         () => 2,
                     };
-                    turns.push((at, pipe.turn_at, node, Step::Probe(frames.min(fitting).max(2))));
+                    turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
                 }
             }
         }
         if let Some((due, node)) = self.next_scout(now, medium, links) {
-            turns.push((fit(due, scout_air(medium)).0, Time::ZERO, node, Step::Scout));
+            turns.push((fit(due, scout_air(medium)).0, Time::ZERO, node, TurnKind::Scout));
         }
         if is_held {
             self.needs_slot_until = now + BUSY_TIME;
@@ -121,13 +121,13 @@ impl Pipes {
             return None;
         }
         match step {
-            Step::Burst(frames) => return Some(self.begin_burst(now, node, frames)),
-            Step::Remind if self.pipes[node.index()].as_ref()?.is_lost(now, medium) => {
+            TurnKind::Burst(frames) => return Some(self.begin_burst(now, node, frames)),
+            TurnKind::Remind if self.pipes[node.index()].as_ref()?.is_lost(now, medium) => {
                 self.close(now, node, "it is not answered");
             }
-            Step::Remind => self.probe(now, medium, node, 0),
-            Step::Probe(frames) => self.probe(now, medium, node, frames),
-            Step::Scout => {
+            TurnKind::Remind => self.probe(now, medium, node, 0),
+            TurnKind::Probe(frames) => self.probe(now, medium, node, frames),
+            TurnKind::Scout => {
                 self.search.note_scout(now, node, scout_air(medium));
                 let bytes =
                     medium.intervals.base_rate.bytes_in(SCOUT_TIME).saturating_sub(PACKET_HEADER_BYTES);
@@ -214,7 +214,7 @@ impl Pipes {
         now: Time,
         medium: &Medium,
         to: NodeId,
-        [granted, all]: [Waiting; 2],
+        [granted, all]: [Lacked; 2],
     ) -> Option<Burst> {
         let (most, frame_bytes) = (self.most_window(medium).max(1), medium.intervals.frame_bytes as u64);
         let pairs = (self.neighbours.len() as u32 + 1).pow(2);
@@ -280,7 +280,7 @@ fn scout_air(medium: &Medium) -> Duration {
 
 /// What a turn is for. Reminders go first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+enum TurnKind {
     Remind,
     Scout,
     Probe(u32),

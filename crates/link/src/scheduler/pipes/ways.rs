@@ -6,17 +6,16 @@ use rille_types::{NodeId, NodeSet};
 use rille_wire::{Cost, PipeNews};
 
 use crate::Links;
+use crate::piping::MOST_WAYS;
 
-/// Ways are known to the first so many recipients. Records for the others go by hops.
-pub const MOST_WAYS: usize = 4;
 /// The present next hop counts as this share of its cost, since a new one is sent again what has not been acknowledged.
 const LOYALTY: f64 = 0.75;
 
 pub struct Ways {
-    ways: Vec<Way>,
+    ways: Vec<PipeWay>,
 }
 
-struct Way {
+struct PipeWay {
     to: NodeId,
     /// What a full frame takes on it, and the neighbour at which it begins if that is a pipe's.
     cost: Option<Duration>,
@@ -29,7 +28,7 @@ impl Ways {
     pub fn new(links: &Links) -> Self {
         let kinds = links.schema.ids().filter(|kind| links.schema.is_bulk(*kind) && links.carries(*kind));
         let named = kinds.filter_map(|kind| links.schema[kind].to).fold(NodeSet::EMPTY, |all, to| all | to);
-        let way = |to| Way { to, cost: None, next_hop: None, elsewhere: None };
+        let way = |to| PipeWay { to, cost: None, next_hop: None, elsewhere: None };
         Self { ways: named.iter().take(MOST_WAYS).filter(|to| *to != links.me).map(way).collect() }
     }
 
@@ -55,7 +54,8 @@ impl Ways {
     /// Those of `nodes` that may shorten a way, and those that are nearer to its end than this node is.
     pub fn relays(&self, nodes: NodeSet, news: &[PipeNews]) -> [NodeSet; 2] {
         let is_nearer = |node: &NodeId| {
-            let is_shorter = |way: &Way, beyond| way.cost.is_none_or(|cost| beyond < cost.mul_f64(LOYALTY));
+            let is_shorter =
+                |way: &PipeWay, beyond| way.cost.is_none_or(|cost| beyond < cost.mul_f64(LOYALTY));
             self.ways.iter().any(|way| way.beyond(*node, news).is_some_and(|beyond| is_shorter(way, beyond)))
         };
         let is_lost = self.ways.iter().any(|way| way.cost.is_none());
@@ -72,7 +72,7 @@ impl Ways {
     }
 }
 
-impl Way {
+impl PipeWay {
     /// What its rest costs from `node` on.
     fn beyond(&self, node: NodeId, news: &[PipeNews]) -> Option<Duration> {
         let told = news[node.index()].ways.iter().find(|(to, _)| *to == self.to);
