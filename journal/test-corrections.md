@@ -913,3 +913,7 @@ Each has a test in `crates/check/tests` that fails on the old rule. The three se
 ## Exporting a running node
 
 `test_mistakes_are_named` demanded that `rille export` refuses a running node. It now [reads one](backup.md), so the test demands its empty export. `tests/check.rs` still demands the refusal where no node answers.
+
+## The scripted radio of `calls`
+Its frames take no time, so with [pipes](pipes.md) it had unicast of unlimited speed. Nine tests that need a backlog to last, or count bytes against the declared rate, failed.
+Where it broadcasts, it now drops direct frames. The tests are unchanged.

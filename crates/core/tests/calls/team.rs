@@ -20,6 +20,11 @@ pub const NONE: TypeId = TypeId(2);
 pub const BUDGET: Option<u64> = Some(4 << 20);
 const STEP: Duration = Duration::from_millis(2);
 
+/// Frames take no time here, so a pipe would empty any backlog at once. A radio that broadcasts therefore passes nothing else.
+pub fn passes(team: &Team, transmit: &rille_core::Transmit) -> bool {
+    transmit.to.is_none() || !team.radio.broadcast
+}
+
 pub struct Script {
     pub team: Team,
     pub now: Time,
@@ -224,6 +229,9 @@ impl Script {
         self.now += STEP;
         for from in 0..self.nodes.len() {
             while let Some(transmit) = self.nodes[from].poll_frame(self.now) {
+                if !passes(&self.team, &transmit) {
+                    continue;
+                }
                 for to in (0..self.nodes.len())
                     .filter(|to| transmit.to.is_none_or(|addressee| addressee.index() == *to))
                     .filter(|to| *to != from && self.in_range[*to] && self.in_range[from])

@@ -62,12 +62,15 @@ fn team(size: usize, broadcast: bool, policy: Policy, expiry_seconds: u64) -> (S
 fn play(team: &mut Script, millis: u64, mut hears: impl FnMut(usize, usize, &[u8]) -> bool) {
     for _ in 0..millis / STEP_MILLIS {
         team.now += Duration::from_millis(STEP_MILLIS);
-        let Script { nodes, notices, now, wall_ms, .. } = team;
+        let Script { team, nodes, notices, now, wall_ms, .. } = team;
         for from in 0..nodes.len() {
             while let Some(transmit) = nodes[from].poll_frame(*now) {
                 for (to, listener) in nodes.iter_mut().enumerate() {
                     let is_addressed = to != from && transmit.to.is_none_or(|node| node.index() == to);
-                    if is_addressed && hears(from, to, &transmit.frame) {
+                    if is_addressed
+                        && crate::team::passes(team, &transmit)
+                        && hears(from, to, &transmit.frame)
+                    {
                         listener.handle_frame(*now, &transmit.frame);
                     }
                 }
