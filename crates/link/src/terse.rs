@@ -16,10 +16,10 @@ const FULL_EVERY: u8 = 16;
 const MEETING_TIME: Duration = Duration::from_secs(1);
 
 impl Links {
-    /// Whether the frame with this `count` may have the short header.
-    pub fn may_be_terse(&self, now: Time, audience: NodeSet, count: u8) -> bool {
+    /// Whether the frame with this `count` may have the short header. `is_long`: whether the round is, as small frames take much of the air.
+    pub fn may_be_terse(&self, now: Time, audience: NodeSet, count: u8, is_long: bool) -> bool {
         let knows_me = |node| self.peer(node).session.is_some() && !self.is_calling(now, node);
-        self.intervals.has_small_frames()
+        (self.intervals.has_small_frames() || is_long)
             && !count.is_multiple_of(FULL_EVERY)
             && now >= self.met_at + MEETING_TIME
             && !(audience & self.neighbours).is_empty()

@@ -63,6 +63,8 @@ pub struct Channel {
     pub is_contended: bool,
     /// Whether home slots fill each round, and few rounds fit the deadline.
     pub is_slow: bool,
+    /// Whether the round has been made longer, to spare home frames.
+    pub is_long: bool,
 }
 
 impl Channel {
@@ -147,6 +149,7 @@ impl Budget {
                 is_idle: false,
                 is_contended: false,
                 is_slow: false,
+                is_long: false,
             },
         }
     }

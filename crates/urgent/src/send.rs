@@ -21,6 +21,12 @@ const PART_HEADER_BYTES: usize = 10;
 const ANSWER_BYTES: usize = 100;
 /// A new part waits for a slot until it is this old. On a slow channel there may be none that is long enough.
 const FRESH_PATIENCE: Duration = ms(180);
+/// In a round that has been made longer than that it waits less, so that acknowledgements can come before its first try.
+const LONG_ROUND_PATIENCE: Duration = ms(40);
+/// A key is busy if versions follow each other within the first time, and stays so for the second.
+const BUSY_KEY: [Duration; 2] = [ms(350), ms(1000)];
+/// The longest round where no key is busy. Two fit the deadline.
+const SPARSE_ROUND: Duration = ms(210);
 /// From this long after its first copy, a part that may not be needed gets room beyond a frame's slot.
 const GUESS_ROOM_AGE: Duration = ms(150);
 /// The most of records that a frame repeats for teammates that have left. It about fits a home slot.
@@ -115,6 +121,25 @@ impl Urgent {
         }
     }
 
+    /// The longest round that the records around here allow. A busy key needs the short one's free tries.
+    pub fn longest_round(&self, now: Time, links: &Links) -> Duration {
+        let is_busy = |feed: &Feed| {
+            let mut recent = feed.parts.iter().rev().take_while(|part| now < part.arrived + BUSY_KEY[1]);
+            let is_just_before = |part: &Held, last: &Held| {
+                part.line == last.line
+                    && part.first() != last.first()
+                    && last.arrived < part.arrived + BUSY_KEY[0]
+            };
+            feed.is_latest && recent.next().is_some_and(|last| recent.any(|part| is_just_before(part, last)))
+        };
+        let is_near = |feed: &Feed| feed.is_own || links.heard.contains(feed.origin);
+        match () {
+            () if links.crowd().is_none() => Duration::ZERO,
+            () if self.feeds_on(links).any(|(_, feed)| is_near(feed) && is_busy(feed)) => Duration::ZERO,
+            () => SPARSE_ROUND,
+        }
+    }
+
     /// Whether so many nodes share the air that their beacons are rounds apart.
     fn is_crowd(&self, links: &Links) -> bool {
         links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2
@@ -181,20 +206,25 @@ impl Urgent {
         }
         // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
         let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
+        let channel = self.budgets[links.radio].channel;
+        let patience = if channel.is_long && channel.round > FRESH_PATIENCE {
+            LONG_ROUND_PATIENCE
+        } else {
+            FRESH_PATIENCE
+        };
         for (feed, own) in self.own_feeds(links) {
             let recent = own.parts.iter().enumerate().rev();
             for (index, part) in recent.take_while(|(_, part)| now < part.arrived + DEADLINE) {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
                 // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
-                let is_free =
-                    own.is_latest && now < part.arrived + self.budgets[links.radio].channel.round * 9 / 8;
+                let is_free = own.is_latest && now < part.arrived + channel.round * 9 / 8;
                 let is_wanted = if is_free && has_air { part.expires > now } else { part.is_live(now) };
                 if part.sent[links.link_to(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {
                         asks,
                         worth_at: part.arrived,
-                        hasty_at: part.born_at() + FRESH_PATIENCE,
+                        hasty_at: part.born_at() + patience,
                         ..Pick::new(Purpose::Fresh, feed, index, part.arrived)
                     });
                 }

@@ -69,6 +69,7 @@ impl RadioState {
             lasting_queue: medium.lasting_queue(now),
             capacity: medium.capacity(),
             is_slow: medium.is_slow(),
+            is_long: medium.is_long(),
             is_idle: medium.is_idle(now),
             is_contended: medium.is_contended(),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),

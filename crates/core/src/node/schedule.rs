@@ -162,6 +162,7 @@ impl Node {
     fn poll_scheduler(&mut self, now: Time, radio: usize) -> Option<Transmit> {
         let traffic = Traffic {
             pace: self.pace(now, radio),
+            longest_round: self.urgent.longest_round(now, &self.links[radio]),
             origins: self.urgent.writers(now, &self.links[radio]),
             is_crowded: self.urgent.is_crowded(radio),
             last_written: self.urgent.last_written(&self.links[radio]),

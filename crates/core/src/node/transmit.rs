@@ -37,7 +37,12 @@ impl Node {
         let count = self.radios[radio].scheduler.medium.count(grant.outlet);
         if self.links[radio].intervals.stamp_micros < TICK_MICROS {
             draft.allow_fine_stamp();
-        } else if self.links[radio].may_be_terse(now, listeners, count) {
+        } else if self.links[radio].may_be_terse(
+            now,
+            listeners,
+            count,
+            self.radios[radio].scheduler.medium.is_long(),
+        ) {
             draft.shorten_header();
         }
         if let Some(both) = self.radios[radio].keyring.both() {

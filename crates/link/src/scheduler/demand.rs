@@ -54,6 +54,8 @@ pub struct Unacknowledged {
 /// What the node knows of the time-sensitive traffic.
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
+    /// The longest round in which time-sensitive records are still in time.
+    pub longest_round: Duration,
     /// The longest that an outlet may stay silent.
     pub pace: Duration,
     /// How many nodes write time-sensitive records, counting this one.

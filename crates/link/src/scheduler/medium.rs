@@ -232,7 +232,9 @@ impl Medium {
 
     /// Whether home frames leave out what only bulk needs. They take most of a slow channel, so its pause is not enough.
     pub(super) fn is_brief(&self, now: Time) -> bool {
-        now < self.pacer.pauses.until() && self.round().as_secs_f64() > self.tuning.round * 1.1
+        now < self.pacer.pauses.until()
+            && self.round().as_secs_f64() > self.tuning.round * 1.1
+            && !self.grid.is_long
     }
 
     pub(super) fn queue_unit(&self) -> f64 {
@@ -362,7 +364,12 @@ impl Medium {
 
     /// Whether frames are so long that home slots fill each round, and few rounds fit the deadline.
     pub fn is_slow(&self) -> bool {
-        self.grid.is_all_homes() && self.round() * SLOW_ROUNDS > DEADLINE
+        !self.grid.is_long && self.grid.is_all_homes() && self.round() * SLOW_ROUNDS > DEADLINE
+    }
+
+    /// Whether the round has been made longer, to spare home frames.
+    pub fn is_long(&self) -> bool {
+        self.grid.is_long
     }
 
     /// How long frames wait in the radios.

@@ -147,7 +147,7 @@ impl Scheduler {
         match &mut self.access {
             Access::Slotted(slotted) => {
                 self.pipes.advance(now, &mut self.medium, links);
-                slotted.advance(now, &mut self.medium, links);
+                slotted.advance(now, &mut self.medium, links, traffic);
             }
             Access::Unicast(unicast) => unicast.advance(now, &mut self.medium, links, traffic),
             Access::Dedicated(_) => {}

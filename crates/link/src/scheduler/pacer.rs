@@ -243,6 +243,10 @@ impl Pacer {
         now < self.limited_until
     }
 
+    pub fn load(&self) -> f64 {
+        self.load.exp2()
+    }
+
     pub fn wire_load(&self) -> u8 {
         (self.load * WIRE_STEPS + WIRE_ONE).round() as u8
     }

@@ -36,6 +36,8 @@ tuning! {
     home_bytes = 190,
     /// In a large team the round grows, so that home slots take no more than this share.
     home_share = 0.75,
+    /// In a calm it grows further, as far as the traffic allows, until they take this share.
+    long_home_share = 0.3,
     /// What is left free at the end of a slot, for the errors of clocks and timers.
     guard = 0.00015,
     /// Jitter blurs the slot clock, so this share of it is left free at both ends of a body.

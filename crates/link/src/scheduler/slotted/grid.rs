@@ -4,6 +4,8 @@
 //! A *round* is a row of *cells*. A cell starts with one or more *home slots*, each of which belongs to one node,
 //! and its rest is its *body*. Times here are microseconds of the slot clock.
 //!
+//! A *long* grid is for a crowd's open slots in a [calm](super::calm). Neighbours need not have the same.
+//!
 //! A *shared* grid has the cells of a small team, and nodes that are far apart have the same slots. Further slots follow the
 //! first in their cells, in *layers*, and cost air only where they are taken. Its cells are in three *phases* by turns, and a node
 //! is in that of its slot.
@@ -30,10 +32,14 @@ const MOST_STRETCH: f64 = 1.2;
 const LEAST_SHARED_SLOTS: usize = 32;
 /// Teams of up to this many have a slot for each node.
 const MOST_UNSHARED: usize = 8;
+/// A round is long only if that makes it this many times longer. Home frames fill about this share of their slots.
+const LEAST_LENGTHENING: f64 = 1.1;
+const HOME_USE: f64 = 0.8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Grid {
     pub slowness: u8,
+    pub is_long: bool,
     team: NodeSet,
     /// For each node, its home slot.
     pub slots: [u8; NodeId::PLACES],
@@ -89,6 +95,7 @@ impl Grid {
             let cells = ((round + cell / 2) / cell).max(nodes.div_ceil(homes_a_cell) as i64);
             Self {
                 slowness,
+                is_long: false,
                 team,
                 slots,
                 nodes: nodes as i64,
@@ -100,6 +107,29 @@ impl Grid {
         };
         let longest = (round + plain_cell).max((nodes as f64 * home as f64 / tuning.home_share) as i64);
         (1..nodes).map(shape).find(|grid| grid.round_micros() <= longest).unwrap_or(shape(nodes))
+    }
+
+    /// With a slot for each node, in a round of up to `longest` of which they take less. A fast radio has air for the short one.
+    pub fn long(intervals: &Intervals, nodes: usize, longest: Duration, tuning: &Tuning) -> Option<Self> {
+        let [short, lone] = [nodes, 1].map(|nodes| Self::unshared(intervals, nodes, 0, tuning));
+        let homes = (short.nodes * short.home) as f64;
+        let round = ((homes / tuning.long_home_share) as i64).min(longest.as_micros() as i64);
+        let round = round.min(short.nodes * lone.cell);
+        if round as f64 <= short.round_micros() as f64 * LEAST_LENGTHENING || short.home == LEAST_HOME {
+            return None;
+        }
+        // Each cell has a body of about a frame.
+        let cells = ((round as f64 - homes * HOME_USE) / (lone.cell - short.home).max(1) as f64).round();
+        let cells = (cells as i64).clamp(1, short.nodes);
+        let (cell, homes_a_cell) = (round / cells, (short.nodes + cells - 1) / cells);
+        Some(Self {
+            is_long: true,
+            cells,
+            cell,
+            homes_a_cell,
+            home: short.home.min(cell / homes_a_cell),
+            ..short
+        })
     }
 
     /// How many times longer than declared this grid takes bytes to be.

@@ -1,5 +1,6 @@
 //! Access to a broadcast radio: home slots, and an election for the rest of each round.
 
+mod calm;
 pub(super) mod choice;
 pub(super) mod clock;
 mod contention;
@@ -19,10 +20,11 @@ use rille_types::{NodeId, Time};
 use rille_wire::intervals::{Intervals, ms};
 use rille_wire::{Clock, Draft, Item, Schedule};
 
+use self::calm::Calm;
 use self::contention::Contention;
 use self::own_queue::{FREE_WAIT, OwnQueue};
 use self::slots::Slots;
-use super::{Grant, Heard, Medium, Reason, Sent, Tuning};
+use super::{Grant, Heard, Medium, Reason, Sent, Traffic, Tuning};
 use crate::Links;
 
 /// A queue of this share of its target does not arise between guarded slots on a radio with collisions.
@@ -32,11 +34,14 @@ const SERIAL_QUEUE: f64 = 0.7;
 const DOUBT_PAUSE: Duration = ms(20);
 /// A node stays pressed for this long after time-sensitive parts did not fit its frame.
 const PRESSED_TIME: Duration = ms(1000);
+/// Nodes that wait for each other's frames say within this time that they hear each other.
+const MEETING_TIME: Duration = ms(700);
 /// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
 const CLOCK_ROUNDS: u32 = 16;
 
 pub struct Slotted {
     slots: Slots,
+    calm: Calm,
     own_queue: OwnQueue,
     contention: Contention,
     /// Until when the radio is taken to queue frames that overlap, and not to let them collide.
@@ -56,6 +61,7 @@ impl Slotted {
     pub fn new(me: NodeId, size: usize, intervals: &Intervals, tuning: Tuning, now: Time) -> Self {
         Self {
             slots: Slots::new(me, size, intervals, tuning, now),
+            calm: Calm::new(now),
             own_queue: OwnQueue::new(now),
             contention: Contention::new(now),
             queuing_until: Time::ZERO,
@@ -80,11 +86,12 @@ impl Slotted {
     }
 
     /// Follows the links and the time.
-    pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links) {
+    pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links, traffic: &Traffic) {
         if medium.delay.queue(now) > medium.queue_target() * SERIAL_QUEUE {
             self.queuing_until = now + Duration::from_secs_f64(medium.tuning.serial_for);
         }
-        self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter());
+        let calm = self.calm.advance(now, medium, links, traffic.longest_round);
+        self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter(), calm);
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
         medium.delay.is_serial = self.slots.is_serial();
         medium.is_one_channel = self.slots.serial.holds(now);
@@ -162,6 +169,10 @@ impl Slotted {
         // On a slowed channel a frame's start is too uncertain, and frames that merely touch seem to have waited.
         if medium.grid.slowness == 0 {
             self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
+            // A crowd that meets has enough pairs to pass for a serial radio, and nothing corrects that once all hear all.
+            let doubt = links.crowd().map_or(Duration::ZERO, |_| MEETING_TIME);
+            let hears = |one, other| links.session(one).hears.contains(other);
+            self.slots.serial.count(now - doubt, |one, other| !hears(one, other) && !hears(other, one));
         }
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
         let is_bare_home = heard.items.contains(&Item::Schedule(Schedule::Home));
@@ -199,7 +210,13 @@ impl Slotted {
     /// A line for traces.
     pub fn describe(&self, now: Time) -> String {
         let Slots { grid, clock, .. } = &self.slots;
-        format!("guarded={} slowdown={} clock={}", self.slots.is_guarded(), grid.stretch(), clock.read(now))
+        format!(
+            "round={} guarded={} slowdown={} clock={}",
+            grid.round().as_millis(),
+            self.slots.is_guarded(),
+            grid.stretch(),
+            clock.read(now)
+        )
     }
 }
 

@@ -7,6 +7,7 @@
 //!
 //! Invariant: no pair counts for more than one in [`PAIRS`], so a few chance ones never drop the guards.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
@@ -32,6 +33,8 @@ const PARALLEL_WORD_TIME: Duration = ms(1500);
 pub struct Serial {
     /// The last frame's sender, the nodes that it hears, and when the frame ended.
     last: Option<(NodeId, NodeSet, Time)>,
+    /// The pairs that have yet to count: when, their senders, and whether the second has waited.
+    uncounted: VecDeque<(Time, NodeId, NodeId, bool)>,
     share: f64,
     pairs: u32,
     /// Until when the hubs' words count.
@@ -56,8 +59,16 @@ impl Serial {
             return;
         }
         let has_waited = start - wait + LEAST_WAIT < end && start < end + MOST_GAP && end < start + MOST_GAP;
-        self.share += (f64::from(has_waited) - self.share) / f64::from(PAIRS);
-        self.pairs = PAIRS.min(self.pairs + 1);
+        self.uncounted.push_back((arrived, from, other, has_waited));
+    }
+
+    /// Counts the pairs up to `until`, if their senders still `are_hidden` from each other.
+    pub fn count(&mut self, until: Time, are_hidden: impl Fn(NodeId, NodeId) -> bool) {
+        let due = self.uncounted.iter().take_while(|pair| pair.0 <= until).count();
+        for (_, _, _, has_waited) in self.uncounted.drain(..due).filter(|pair| are_hidden(pair.1, pair.2)) {
+            self.share += (f64::from(has_waited) - self.share) / f64::from(PAIRS);
+            self.pairs = PAIRS.min(self.pairs + 1);
+        }
     }
 
     /// Whether the radio is serial, if this node has seen enough to tell.
@@ -91,6 +102,7 @@ mod tests {
             *now += ms(period);
             hub.hear(NodeId(frame % 2), NodeSet::of(NodeId(2)), *now, ms(10), ms(wait));
         }
+        hub.count(*now, |_, _| true);
     }
 
     #[test]
@@ -104,6 +116,17 @@ mod tests {
             listen(&mut hub, &mut now, period, wait);
             assert_eq!(hub.seen(), Some(false));
         }
+    }
+
+    #[test]
+    fn nodes_that_were_only_meeting_show_no_serial_radio() {
+        let mut hub = Serial::default();
+        for frame in 0..200 {
+            let arrived = Time::ZERO + ms(100 + u64::from(frame) * 10);
+            hub.hear(NodeId(frame % 2), NodeSet::of(NodeId(2)), arrived, ms(10), ms(5));
+        }
+        hub.count(Time::NEVER, |_, _| false);
+        assert_eq!(hub.seen(), None);
     }
 
     #[test]

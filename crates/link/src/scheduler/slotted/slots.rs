@@ -33,8 +33,7 @@ const FOREIGN_TIME: Duration = ms(400);
 const FOREIGN_MICROS: i64 = 700;
 /// The most that jitter takes from each end of a body.
 const MOST_MARGIN: f64 = 0.0012;
-/// Larger teams keep their guards on a serial radio, where these also ration the relayed parts. Without them `chain`, with twelve
-/// nodes, delivers a tenth less and has late records.
+/// Larger teams drop their guards on a serial radio only in a calm. Guards also ration reports and relayed parts.
 const MOST_SERIAL_NODES: usize = 8;
 /// The size that the home frame of a rival out of hearing is taken to have: its headers, a pose and some feedback.
 const UNHEARD_HOME_BYTES: usize = 120;
@@ -52,12 +51,15 @@ pub struct Slots {
     tuning: Tuning,
     pub grid: Grid,
     may_share: bool,
+    /// The longest that the round may be made, and until when home slots may follow each other closely because it has changed.
+    longest_round: Duration,
+    pub changing_until: Time,
     /// The home slot that this node has last chosen. It moves there once its entry counts.
     chosen: Option<u8>,
     /// The nodes whose entries it passes on.
     relayed: NodeSet,
     pub clock: SlotClock,
-    /// The start of a home slot over which the clock has jumped, by this node's own clock.
+    /// The start of a home slot over which the clock has jumped, or that was due in the last grid, by this node's own clock.
     kept_home: Time,
     hidden: Hidden,
     pub serial: Serial,
@@ -98,6 +100,8 @@ impl Slots {
             tuning,
             grid,
             may_share: true,
+            longest_round: Duration::ZERO,
+            changing_until: Time::ZERO,
             chosen: None,
             relayed: NodeSet::all(size),
             clock: SlotClock::new(now),
@@ -158,16 +162,20 @@ impl Slots {
         self.plan.is_mostly_homes
     }
 
-    /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`].
-    pub fn advance(&mut self, now: Time, links: &Links, slowness: u8, jitter: f64) {
-        self.is_serial = self.team.len() <= MOST_SERIAL_NODES && slowness == 0 && self.serial.holds(now);
+    /// Follows the links and the time. `slowness` is the channel's, as a step of [`Grid::slowdown`]. In a `calm`, that is the longest round.
+    pub fn advance(&mut self, now: Time, links: &Links, slowness: u8, jitter: f64, calm: Option<Duration>) {
+        let calm = calm.filter(|_| !links.schema.is_large());
+        let may_open = self.team.len() <= MOST_SERIAL_NODES || calm.is_some();
+        self.is_serial = may_open && slowness == 0 && self.serial.holds(now);
         let has_table = self.hidden.advance(now, links);
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
         let slowness = if has_table { slowness } else { 0 };
         // Far nodes that shared slots would overfill a serial radio's one channel.
         let may_share = links.schema.is_large() || !self.serial.holds(now);
-        if std::mem::replace(&mut self.may_share, may_share) != may_share || slowness != self.grid.slowness {
-            self.change_grid(slowness);
+        let longest = calm.filter(|_| !has_table || self.is_serial).unwrap_or_default();
+        if (self.may_share, self.longest_round, self.grid.slowness) != (may_share, longest, slowness) {
+            (self.may_share, self.longest_round) = (may_share, longest);
+            self.change_grid(now, slowness);
         }
         let round = self.grid.round_at(self.clock.read(now));
         if std::mem::replace(&mut self.round, round) != round {
@@ -198,7 +206,9 @@ impl Slots {
 
     fn grid_at(&self, slowness: u8) -> Grid {
         let make = if self.may_share { Grid::new } else { Grid::unshared };
-        make(&self.intervals, self.team.len(), slowness, &self.tuning)
+        let long = Grid::long(&self.intervals, self.team.len(), self.longest_round, &self.tuning);
+        long.filter(|_| slowness == 0)
+            .unwrap_or_else(|| make(&self.intervals, self.team.len(), slowness, &self.tuning))
     }
 
     fn take_grid(&mut self, grid: Grid) {
@@ -206,10 +216,20 @@ impl Slots {
         (self.table, self.is_plan_stale) = (Table::new(self.team.len(), &self.tuning), true);
     }
 
-    fn change_grid(&mut self, slowness: u8) {
+    fn change_grid(&mut self, now: Time, slowness: u8) {
         let grid = self.grid_at(slowness);
+        let is_resized = (grid.is_long || self.grid.is_long) && grid.round() != self.grid.round();
+        if is_resized {
+            // No gap between home slots is longer than a round.
+            (self.kept_home, self.changing_until) = (self.next_home(now), now + grid.round());
+        }
         if (grid.slowness, grid.is_shared()) != (self.grid.slowness, self.grid.is_shared()) {
             self.take_grid(grid);
+        } else if is_resized {
+            // Without the known bids, each node would take all of the air.
+            let clock = self.clock.read(now);
+            self.table.shift(grid.round_at(clock) - self.grid.round_at(clock));
+            (self.grid, self.is_plan_stale) = (grid, true);
         }
     }
 

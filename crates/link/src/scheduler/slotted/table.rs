@@ -87,6 +87,11 @@ impl Table {
         self.told[me.index()] = 0;
     }
 
+    /// Follows a grid that counts so many more `rounds`.
+    pub fn shift(&mut self, rounds: i64) {
+        self.entries.iter_mut().flatten().for_each(|entry| entry.round += rounds);
+    }
+
     /// Has every entry told again, since a new neighbour may know none.
     pub fn retell(&mut self) {
         self.told.fill(0);

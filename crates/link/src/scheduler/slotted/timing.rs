@@ -178,7 +178,9 @@ impl Asking<'_> {
             false => delay.lasting_queue(self.now) * QUEUES_A_HOME,
         };
         let rounds = gap / slots.grid.round().as_secs_f64();
-        slots.next_home(from.max(*home_at + slots.grid.round().mul_f64(rounds.clamp(0.5, MOST_HOME_ROUNDS))))
+        let least = if *home_at < slots.changing_until { 0.1 } else { 0.5 };
+        slots
+            .next_home(from.max(*home_at + slots.grid.round().mul_f64(rounds.clamp(least, MOST_HOME_ROUNDS))))
     }
 
     /// Whether bulk leaves without an election. Nobody has bid, and the radio keeps the frame apart from home frames.
