@@ -81,6 +81,8 @@ pub struct Feed {
     pub dying_holes: BTreeMap<u64, Time>,
     /// The first part after the [survivors](super::survivors) that are here.
     pub survivors_end: u64,
+    /// The first part after those that came in [symbols](super::parity).
+    pub symbols_end: u64,
     /// The last time at which its boot is known to have run: the birth of its youngest part, or its start.
     pub youngest: i64,
     /// When its first part came, and its last.
@@ -206,6 +208,7 @@ impl Feed {
             logged_early: BTreeSet::new(),
             dying_holes: BTreeMap::new(),
             survivors_end: 0,
+            symbols_end: 0,
             youngest: i64::MIN,
             opened: Time::NEVER,
             updated: Time::ZERO,

@@ -38,6 +38,7 @@ impl Urgent {
         insists: bool,
         draft: &mut Draft,
     ) -> Filled {
+        self.begin_symbol(now, links, draft);
         self.fill_report(now, links, audience, draft);
         self.questions[links.radio].ask_for_exact(audience, draft);
         self.questions[links.radio].has_news = false;
@@ -182,6 +183,7 @@ impl Urgent {
                 asked |= asks;
             }
         }
+        self.end_symbol(now, links, draft);
         self.fill_confirmations(now, links, audience, draft);
         if let Some(holdings) = holdings {
             self.fill_holdings(now, links, audience, holdings, ask_bytes, draft);

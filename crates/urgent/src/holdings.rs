@@ -179,11 +179,14 @@ impl Urgent {
             (self.questions[links.radio].askers(audience), draft.room().saturating_sub(spare + 1));
         let (listeners, may_repeat) =
             (audience & links.heard, self.budgets[links.radio].may_repeat_holdings(now));
-        let is_repeat = |(feed, holding): &mut (usize, Holding)| {
-            !askers.contains(holding.origin) && self.feeds[*feed].told.once.covers(listeners)
+        let spares_acks = self.parities[links.radio].spares_acks(now);
+        let is_needless = |feed: &Feed| {
+            !may_repeat && feed.told.once.covers(listeners) || spares_acks && feed.needs_no_ack(now, links)
         };
-        let repeats = holdings.extract_if(.., |holding| !may_repeat && is_repeat(holding));
-        let mut untold: NodeSet = repeats.map(|(_, holding)| holding.origin).collect();
+        let needless = holdings.extract_if(.., |(feed, holding)| {
+            !askers.contains(holding.origin) && is_needless(&self.feeds[*feed])
+        });
+        let mut untold: NodeSet = needless.map(|(_, holding)| holding.origin).collect();
         let (mut bytes, mut told, mut answered) = (0, Vec::<(TypeId, NodeId)>::new(), NodeSet::EMPTY);
         let fits = |(feed, holding): &&(usize, Holding)| {
             let feed = &self.feeds[*feed];

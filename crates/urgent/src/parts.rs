@@ -51,6 +51,12 @@ impl Urgent {
             bytes,
         };
         let fits = draft.push_sparing(&Item::Part(part), spare);
+        if fits {
+            let is_first =
+                || held.sent[links.link_to(audience.iter().next().unwrap_or(self.me))] == Time::ZERO;
+            self.parities[links.radio]
+                .note_part(&part, feed.is_own && held.is_young(now) && !held.superseded && is_first());
+        }
         if fits && feed.is_own && held.sent.values().all(|at| *at == Time::ZERO) {
             self.first_bytes[feed.kind.index()] += bytes.len() as u64;
         }

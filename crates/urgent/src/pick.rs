@@ -47,6 +47,10 @@ impl Pick {
         (if rides { Purpose::Guess } else { self.reason }, rides)
     }
 
+    pub fn not_before(self, time: Time) -> Self {
+        Self { at: self.at.max(time), worth_at: self.worth_at.max(time), ..self }
+    }
+
     /// One that asks for no frame as a repeat.
     pub fn new(reason: Purpose, feed: usize, part: usize, at: Time) -> Self {
         Self {

@@ -115,7 +115,11 @@ impl Urgent {
                 let (session, lacking) = (links.session(node), own.lacking(node).map(|(_, part)| part));
                 let mut young = lacking.rev().take_while(|part| part.is_young(now));
                 session.kinds.shares(kind)
-                    && young.any(|part| part.is_live(now) && (session.since..since).contains(&part.arrived))
+                    && young.any(|part| {
+                        part.is_live(now)
+                            && (session.since..since).contains(&part.arrived)
+                            && self.parities[links.radio].covers_until(links, node, kind, part) <= now
+                    })
             };
             // One that has left, or is on a faint link, would refuse the load for nothing.
             let denies = |node: NodeId| {

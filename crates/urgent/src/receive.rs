@@ -24,6 +24,14 @@ pub(super) enum Word {
     Superseded,
 }
 
+/// How a part has come.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    Frame,
+    /// Its origin's frame was lost, and it has been [solved](super::parity) some time later.
+    Parity,
+}
+
 impl Urgent {
     /// Takes a part from a frame. Returns whether its sender should be greeted, because the bound on its clock is too loose for
     /// the part to be used.
@@ -35,7 +43,20 @@ impl Urgent {
         envelope: Envelope,
         part: &Part,
     ) -> bool {
+        self.take_part(now, store, links, envelope, part, Source::Frame)
+    }
+
+    pub(super) fn take_part(
+        &mut self,
+        now: Time,
+        store: &mut Store,
+        links: &Links,
+        envelope: Envelope,
+        part: &Part,
+        source: Source,
+    ) -> bool {
         let session = links.session(envelope.sender);
+        let is_first_hand = part.relayed.is_none() && source == Source::Frame;
         let (origin, boot) =
             part.relayed.map_or((envelope.sender, envelope.boot), |relayed| (relayed.origin, relayed.boot));
         let is_shared = |kind: &_| self.schema.is_urgent(*kind) && self.schema[*kind].policy != Policy::None;
@@ -74,9 +95,11 @@ impl Urgent {
             feed.told.doubt(envelope.sender);
         }
         self.questions[links.radio].has_news |= part.relayed.is_none();
-        feed.has_spoken |= part.relayed.is_none();
+        feed.has_spoken |= is_first_hand;
         feed.is_relayed = part.relayed.is_some();
-        feed.note_sent(part.seq, links, listeners, now);
+        if source == Source::Frame {
+            feed.note_sent(part.seq, links, listeners, now);
+        }
         if part.relayed.is_some() {
             feed.note_relayed(part.seq, listeners, now);
         }
@@ -86,12 +109,12 @@ impl Urgent {
             feed.bury(part.dead_from..part.first());
         }
         let whole = is_new.then(|| assemble(feed, part.first())).flatten();
-        let word = match part.relayed {
+        let word = match is_first_hand {
             _ if part.superseded => Word::Superseded,
-            Some(_) => Word::Relayed,
-            None => Word::Newest,
+            false => Word::Relayed,
+            true => Word::Newest,
         };
-        self.take_record(now, store, (index, part.first()), whole, word, part.relayed.is_none());
+        self.take_record(now, store, (index, part.first()), whole, word, is_first_hand);
         is_doubtful
     }
 

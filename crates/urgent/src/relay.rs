@@ -91,7 +91,9 @@ impl Urgent {
                 if (!self.is_in_reach(links, feed.origin, node) || feed.is_outlived(links)) && has_met {
                     self.pick_far(now, links, index, node, pick);
                 } else if links.intervals.broadcast && ![node, self.me].contains(&feed.origin) {
-                    self.pick_help(now, links, (index, node), is_thronged, pick);
+                    if !self.parities[links.radio].covers(node, feed) {
+                        self.pick_help(now, links, (index, node), is_thronged, pick);
+                    }
                     // An origin that does not hear the listener never learns what it has missed.
                     let is_heard = links.heard.contains(feed.origin) && links.are_linked(feed.origin, node);
                     // One that hears it faintly leaves it to the relays.
@@ -319,7 +321,9 @@ impl Urgent {
                 && links.heard.contains(feed.origin)
                 && links.session(node).hears.contains(feed.origin)
         };
-        let has_it = |node: NodeId| !feed.is_needed(last, node) || is_untold(node);
+        let has_it = |node: NodeId| {
+            !feed.is_needed(last, node) || is_untold(node) || self.parities[links.radio].covers(node, feed)
+        };
         others.filter(|node| place(*node) < place(self.me) && has_it(*node)).count()
     }
 }

@@ -11,6 +11,7 @@ use rille_wire::rate::FRAME_OVERHEAD;
 
 use super::feed::{Feed, Held};
 use super::pick::{Pick, Purpose};
+use super::thinning::VERSION_GAP;
 use super::{DEADLINE, Urgent};
 
 /// The room for a question or an answer about replication, which must follow the parts.
@@ -60,6 +61,7 @@ impl Urgent {
         if links.radio == self.main {
             due.hasty = self.load.announcements.due(audience & links.neighbours);
         }
+        due.hasty = due.hasty.min(self.parities[links.radio].due());
         // An origin that has asked waits to be told of a hole before it can fill it.
         let askers = self.questions[links.radio].askers(audience);
         if links.intervals.broadcast
@@ -121,7 +123,7 @@ impl Urgent {
         }
     }
 
-    /// The longest round that the records around here allow. A busy key needs the short one's free tries.
+    /// The longest round that the records around here allow. A busy key needs the short one's free tries, unless parities repair it.
     pub fn longest_round(&self, now: Time, links: &Links) -> Duration {
         let is_busy = |feed: &Feed| {
             let mut recent = feed.parts.iter().rev().take_while(|part| now < part.arrived + BUSY_KEY[1]);
@@ -135,8 +137,9 @@ impl Urgent {
         let is_near = |feed: &Feed| feed.is_own || links.heard.contains(feed.origin);
         match () {
             () if links.crowd().is_none() => Duration::ZERO,
-            () if self.feeds_on(links).any(|(_, feed)| is_near(feed) && is_busy(feed)) => Duration::ZERO,
-            () => SPARSE_ROUND,
+            () if !self.feeds_on(links).any(|(_, feed)| is_near(feed) && is_busy(feed)) => SPARSE_ROUND,
+            () if self.parities[links.radio].serves_most(links) => VERSION_GAP,
+            () => Duration::ZERO,
         }
     }
 
@@ -207,6 +210,8 @@ impl Urgent {
         // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
         let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
         let channel = self.budgets[links.radio].channel;
+        // In a long round they would make many symbols twice as long, and with them every parity.
+        let has_air = has_air && !channel.is_long;
         let patience = if channel.is_long && channel.round > FRESH_PATIENCE {
             LONG_ROUND_PATIENCE
         } else {

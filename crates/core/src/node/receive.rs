@@ -150,13 +150,18 @@ impl Node {
                     self.links[radio].take_rate(from, Rate::of_step(step))
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
-                Item::Feedback(_) | Item::Schedule(_) | Item::Introduction(_) | Item::BothKeys(_) => {}
                 &Item::Sighting(sighting) => self.radios[radio].sightings.hear(sighting),
+                Item::Feedback(_)
+                | Item::Parity(_)
+                | Item::Schedule(_)
+                | Item::Introduction(_)
+                | Item::BothKeys(_) => {}
                 Item::Full { mission_critical: true } => full = Some(Class::MissionCritical),
                 Item::Full { .. } => full = Some(Class::Key),
                 _ => self.take_item(now, radio, envelope, item),
             }
         }
+        self.urgent.take_parity(now, &mut self.store, &self.links[radio], envelope, items);
         self.urgent.date_survivors(now, &mut self.store);
         if self.links[radio].set_full(from, full) {
             self.bulk.meet_again(from);

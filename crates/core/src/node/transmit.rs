@@ -160,6 +160,7 @@ impl Node {
     ) -> (Vec<u8>, Time) {
         let (bytes, stamp) = (draft.bytes, self.radios[radio].next_stamp(now, &self.links[radio]));
         let envelope = Envelope { sender: self.store.me, boot: self.store.boot, stamp };
+        self.urgent.note_sealed(now, radio, envelope);
         let (frame, copy) = self.radios[radio].keyring.seal(now, &self.links[radio], to, envelope, draft);
         self.frame_copy = copy.map(|frame| Transmit { radio, to, frame, bytes });
         (frame, stamp)
@@ -196,6 +197,7 @@ impl Node {
             draft.limit_room(room.max(needed.max(spare) + FEEDBACK_BYTES));
         }
         let filled = self.urgent.fill(now, &self.links[radio], grant.audience, grant.insists, draft);
+        self.urgent.fill_parity(now, &self.links[radio], grant.is_home, draft);
         if filled.needs_way {
             self.make_way(now, radio);
         }

@@ -230,8 +230,16 @@ fn a_grant_leaves_the_scheduler_due() {
         is_prompting: false,
         unacknowledged: None,
     };
-    let (now, traffic) =
-        (Time::ZERO + ms(5), Traffic { pace: ms(500), origins: 1, is_crowded: false, last_written: None });
+    let (now, traffic) = (
+        Time::ZERO + ms(5),
+        Traffic {
+            longest_round: Duration::ZERO,
+            pace: ms(500),
+            origins: 1,
+            is_crowded: false,
+            last_written: None,
+        },
+    );
     assert!(scheduler.poll(now, &links, &[demand], &traffic).is_some());
     assert!(scheduler.poll_at() <= now);
 }

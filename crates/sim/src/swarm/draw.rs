@@ -49,6 +49,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Detours => draw.detours(),
         Focus::Keep if seed.is_multiple_of(3) => draw.custody(),
         Focus::Keep => return draw.case_with_keep(seed),
+        Focus::Crowds => draw.crowds(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
         Focus::Keys => {
@@ -224,13 +225,19 @@ impl Draw {
     }
 
     pub fn calm_radio(&mut self) {
-        (self.mtu, self.overhead, self.broadcast) = (1500, 100e-6, self.chance(0.7));
-        self.table("[radio]");
-        self.set("rate_bps", self.rate_bps);
-        self.set("frame_overhead_us", 100);
-        self.set("broadcast", self.broadcast);
+        let broadcast = self.chance(0.7);
+        self.plain_radio(100, broadcast);
         let loss = self.one_of([0.0, 0.1]);
         self.set_share("loss", loss);
+    }
+
+    /// Starts the table of a radio whose rate has been drawn.
+    pub fn plain_radio(&mut self, overhead_us: u32, broadcast: bool) {
+        (self.mtu, self.overhead, self.broadcast) = (1500, f64::from(overhead_us) / 1e6, broadcast);
+        self.table("[radio]");
+        self.set("rate_bps", self.rate_bps);
+        self.set("frame_overhead_us", overhead_us);
+        self.set("broadcast", broadcast);
     }
 
     /// Starts the table of a node.

@@ -47,6 +47,8 @@ pub enum Focus {
     Prefixes,
     /// A case of another focus, in which operators apply revisions.
     Revisions,
+    /// Crowds that send poses, and keep splitting, joining and losing nodes.
+    Crowds,
 }
 
 impl Focus {

@@ -3,6 +3,7 @@
 mod clients;
 mod conflicts;
 mod contacts;
+mod crowds;
 mod deadline;
 mod detours;
 mod docks;

@@ -18,6 +18,7 @@ mod links;
 mod memory;
 mod overload;
 mod pipes;
+mod parity;
 mod planted_bugs;
 mod problems;
 mod quiet_relays;

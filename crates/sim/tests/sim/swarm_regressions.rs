@@ -42,6 +42,7 @@ in_parts!(the_first_revisions_give_no_wrong_answer: assert_clean(Focus::Revision
 in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, 10));
 in_parts!(the_first_cases_with_a_keep_give_no_wrong_answer: assert_clean(Focus::Keep, 1..=12, 10));
 in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
+in_parts!(the_first_cases_of_crowds_give_no_wrong_answer: assert_clean(Focus::Crowds, 1..=16, 10));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 

@@ -125,6 +125,14 @@ impl Urgent {
                 doubtful_bytes: 0,
                 is_backlog: false,
             };
+            let pick = &mut |retry: Pick| {
+                let part = &feed.parts[retry.part];
+                match self.parities[links.radio].covers_until(links, node, feed.kind, part) {
+                    until if until <= now || !part.is_young(now) => pick(retry),
+                    Time::NEVER => {}
+                    until => pick(retry.not_before(until)),
+                }
+            };
             match feed.is_latest {
                 true => need.pick_values(pick),
                 false => feed.starts(now, node).for_each(|start| need.pick_stream(start, pick)),

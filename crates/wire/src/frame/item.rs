@@ -12,8 +12,8 @@ use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
-    Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, Part, PastItem, Probe,
-    RecallItem, Schedule, Summary, ValueItem, WantList,
+    Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, ParityItem, Part, PastItem,
+    Probe, RecallItem, Schedule, Summary, ValueItem, WantList,
 };
 use crate::codec::{Put, Take};
 
@@ -32,6 +32,7 @@ pub enum Item<'a> {
     Schedule(Schedule),
     Part(Part<'a>),
     Feedback(Feedback),
+    Parity(ParityItem<'a>),
     /// Asks listeners to fsync the sender's time-sensitive record that starts with part `seq`.
     Save {
         kind: TypeId,
@@ -203,6 +204,7 @@ impl<'a> Item<'a> {
             }
             Self::Schedule(schedule) => schedule.encode(out),
             Self::Part(part) => part.encode(out),
+            Self::Parity(item) => item.encode(out),
             Self::Feedback(feedback) => feedback.encode(out),
             Self::Save { kind, seq } => {
                 out.extend([ItemKind::Save.tag(&[]), kind.0]);
@@ -470,6 +472,9 @@ impl<'a> Item<'a> {
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::Sighting => Self::Sighting(super::Sighting::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
+            ItemKind::Symbol | ItemKind::Parity | ItemKind::ParityRequest => {
+                Self::Parity(ParityItem::decode(input, kind, flags[0])?)
+            }
             ItemKind::Prompt => Self::Prompt,
             ItemKind::Full => Self::Full { mission_critical: flags[0] },
         })

@@ -9,6 +9,7 @@ mod introduction;
 mod item;
 mod label;
 mod nodes;
+mod parity;
 mod past;
 mod pipes;
 mod preamble;
@@ -34,6 +35,7 @@ pub use introduction::Introduction;
 pub use item::{Item, Terms};
 pub use label::{Ancestry, Label, Meaning, RunName};
 pub use nodes::extra_set_bytes;
+pub use parity::{Parity, ParityItem, SYMBOL_NUMBERS, SymbolName};
 pub use past::{ClockState, FeedName, HandoverState, PastItem};
 pub use pipes::{Cost, Direct, DirectKind, FineClock, PipeAnswer, PipeNews, PipeQuestion};
 pub use preamble::{Congestion, Preamble};
@@ -161,7 +163,7 @@ impl Draft {
         let size = (self.buffer.len() - before) as u64;
         tracing::trace!(size, "{item:?}");
         match item {
-            Item::Part(_) => self.bytes.urgent += size,
+            Item::Part(_) | Item::Parity(ParityItem::Sum(_)) => self.bytes.urgent += size,
             Item::Mix(mix) => {
                 self.bytes.bulk += mix.body.len() as u64;
                 self.bytes.header += size - mix.body.len() as u64;

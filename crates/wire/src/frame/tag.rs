@@ -70,6 +70,9 @@ kinds! {
     Handover = 0x6b, flags: 0;
     ClockState = 0x65, flags: 0;
     Forward = 0x6c, flags: 1;
+    Symbol = 0x7b, flags: 0;
+    Parity = 0x7c, flags: 1;
+    ParityRequest = 0x9c, flags: 1;
 
     // Runs
     Void = 0x78, flags: 1;
