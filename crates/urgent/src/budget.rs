@@ -65,6 +65,10 @@ pub struct Channel {
     pub is_slow: bool,
     /// Whether the round has been made longer, to spare home frames.
     pub is_long: bool,
+    /// Whether a crowd has met, bulk waits, and nothing jams the channel.
+    pub is_calm: bool,
+    /// Whether frames must end with their slots.
+    pub is_guarded: bool,
 }
 
 impl Channel {
@@ -150,6 +154,8 @@ impl Budget {
                 is_contended: false,
                 is_slow: false,
                 is_long: false,
+                is_calm: false,
+                is_guarded: false,
             },
         }
     }

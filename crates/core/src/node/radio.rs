@@ -70,6 +70,8 @@ impl RadioState {
             capacity: medium.capacity(),
             is_slow: medium.is_slow(),
             is_long: medium.is_long(),
+            is_calm: medium.is_calm,
+            is_guarded: medium.is_guarded,
             is_idle: medium.is_idle(now),
             is_contended: medium.is_contended(),
             is_bulk_in_the_way: medium.is_bulk_in_the_way(now),

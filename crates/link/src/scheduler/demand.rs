@@ -150,6 +150,10 @@ pub struct Heard<'a> {
 }
 
 impl Heard<'_> {
+    pub(super) fn bulk_bytes(&self) -> usize {
+        self.items.iter().map(|item| if let Item::Mix(mix) = item { mix.body.len() } else { 0 }).sum()
+    }
+
     pub(super) fn has_bulk(&self) -> bool {
         self.items.iter().any(|item| matches!(item, Item::Mix(_)))
     }

@@ -74,6 +74,8 @@ pub struct Medium {
     /// How many do, counting this one in any case.
     pub(super) bidders: u32,
     is_alone: bool,
+    /// Whether a crowd has met, bulk waits, and nothing jams the channel.
+    pub is_calm: bool,
     /// Whether any node is known to write time-sensitive records.
     pub(super) has_writers: bool,
     /// When a lag was last reported, and to whom.
@@ -112,6 +114,7 @@ impl Medium {
             is_busy: false,
             bidders: 1,
             is_alone: true,
+            is_calm: false,
             has_writers: false,
             lag_told: (Time::ZERO, me),
         }

@@ -243,8 +243,9 @@ impl Pacer {
         now < self.limited_until
     }
 
-    pub fn load(&self) -> f64 {
-        self.load.exp2()
+    /// Notes that guards have ceased to hold bulk back. The load has risen far too high behind them.
+    pub fn lose_guards(&mut self) {
+        self.load = self.load.min(0.0);
     }
 
     pub fn wire_load(&self) -> u8 {

@@ -18,13 +18,16 @@ pub const PATIENCE: Duration = ms(130);
 const LEAST_PARITIES: usize = 2;
 /// It asks for so many parities that the chance of waiting in vain for a lost symbol is far below e to minus this power.
 const SURENESS: f64 = 2.0;
+/// The measured loss lags behind collisions. So at first and after a failure it adds this much, which fades over this time.
+const CAUTION: f64 = 5.0;
+const CAUTION_TIME: Duration = ms(3000);
 /// With fewer busy writers in range, acknowledgements and tries take less air. It stops asking at two fewer.
 const LEAST_WRITERS: usize = 12;
 const WRITERS_SLACK: usize = 2;
 /// A record may wait a round for its frame, and after a failure there must be time for an alarm and its answer.
 const LONGEST_ROUND: Duration = ms(220);
-/// It begins to ask up to the first strength, and stops beyond the second. No more than 1 can be had.
-const MOST_STRENGTH: [f64; 2] = [1.0, 1.15];
+/// It begins to ask up to the first strength, and stops beyond the second. Caution may take that to 1, and no more can be had.
+const MOST_STRENGTH: [f64; 2] = [0.8, 0.95];
 /// It says this often that it has ceased to rely, since origins that miss that send it nothing more.
 const ALARMS: u8 = 3;
 const ALARM_GAP: Duration = ms(30);
@@ -47,6 +50,8 @@ pub struct Reliance {
     alarm_at: Time,
     forgiven_at: Time,
     rests_until: Time,
+    /// When they last failed, or were not asked for.
+    doubted_at: Time,
 }
 
 impl Reliance {
@@ -88,10 +93,18 @@ impl Reliance {
         writers: NodeSet,
         channel: Channel,
     ) -> Option<ParityItem<'static>> {
-        // A throng needs the air for its echoes, and no symbol of a stranger's can be used.
-        let may_ask = now >= self.rests_until && !links.is_thronged(now);
-        self.strength = strength(links, writers, channel, self.strength.is_some()).filter(|_| may_ask);
+        // Parities pay by the long round that they allow. A throng needs the air for its echoes, and can use no stranger's symbol.
+        let may_ask = (channel.is_calm || self.strength.is_some())
+            && !channel.is_guarded
+            && now >= self.rests_until
+            && !links.is_thronged(now);
         let is_working = now < self.fails_at() && self.parities[0] > Time::ZERO;
+        if !is_working || self.strength.is_none() {
+            self.doubted_at = now;
+        }
+        let caution = CAUTION * (-(now - self.doubted_at).div_duration_f64(CAUTION_TIME)).exp();
+        self.strength =
+            strength(links, writers, channel, self.strength.is_some(), caution).filter(|_| may_ask);
         let relies = self.strength.is_some() && is_working;
         if self.relies && !is_working && may_ask {
             tracing::debug!(lacked = self.lacked.len(), "parities have failed");
@@ -113,7 +126,7 @@ impl Reliance {
 ///
 /// Each frame adds an unknown with the chance `loss`, and an equation with the chance `strength × (1 − loss)`. The unknowns
 /// outlast `n` frames with a chance below `exp(−n × (√equations − √loss)²)`.
-fn strength(links: &Links, writers: NodeSet, channel: Channel, is_asking: bool) -> Option<u8> {
+fn strength(links: &Links, writers: NodeSet, channel: Channel, is_asking: bool, caution: f64) -> Option<u8> {
     if writers.len() + WRITERS_SLACK * usize::from(is_asking) < LEAST_WRITERS || channel.round > LONGEST_ROUND
     {
         return None;
@@ -122,8 +135,9 @@ fn strength(links: &Links, writers: NodeSet, channel: Channel, is_asking: bool) 
     // Neighbours add the symbols of nodes out of range too.
     let unknowns = loss + links.layout.beyond.len() as f64 / writers.len() as f64;
     let frames = writers.len() as f64 * PATIENCE.div_duration_f64(channel.round);
-    let strength = (unknowns.sqrt() + (SURENESS / frames).sqrt()).powi(2) / (1.0 - loss);
-    (strength <= MOST_STRENGTH[usize::from(is_asking)]).then_some((strength * 255.0) as u8)
+    let strength = |sureness: f64| (unknowns.sqrt() + (sureness / frames).sqrt()).powi(2) / (1.0 - loss);
+    (strength(SURENESS) <= MOST_STRENGTH[usize::from(is_asking)])
+        .then_some((strength(SURENESS + caution) * 255.0) as u8)
 }
 
 /// What teammates' last frames asked for.

@@ -36,6 +36,8 @@ const DOUBT_PAUSE: Duration = ms(20);
 const PRESSED_TIME: Duration = ms(1000);
 /// Nodes that wait for each other's frames say within this time that they hear each other.
 const MEETING_TIME: Duration = ms(700);
+/// However many nodes contend, this much of the queue's target is left.
+const LEAST_QUEUE_SHARE: f64 = 0.4;
 /// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
 const CLOCK_ROUNDS: u32 = 16;
 
@@ -92,13 +94,18 @@ impl Slotted {
         }
         let calm = self.calm.advance(now, medium, links, traffic.longest_round);
         self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter(), calm);
+        if calm.is_some() && medium.is_guarded && self.slots.is_serial() {
+            medium.pacer.lose_guards();
+        }
         (medium.grid, medium.is_guarded) = (self.slots.grid, self.slots.is_guarded());
+        medium.is_calm = calm.is_some();
         medium.delay.is_serial = self.slots.is_serial();
         medium.is_one_channel = self.slots.serial.holds(now);
         medium.contention = self.contention.wait();
         medium.has_hidden = self.slots.has_table();
-        medium.queue_frames =
-            if medium.has_hidden { medium.tuning.hidden_target } else { medium.tuning.queue_target };
+        let Tuning { hidden_target, queue_target, contenders, .. } = medium.tuning;
+        let spread = (contenders / (links.heard.len() + 1) as f64).clamp(LEAST_QUEUE_SHARE, 1.0);
+        medium.queue_frames = if medium.has_hidden { hidden_target } else { queue_target * spread };
         if medium.has_writers
             && !medium.is_guarded
             && !self.slots.is_serial()
@@ -132,6 +139,7 @@ impl Slotted {
         let waits = u32::from(!grant.is_home && !sent.is_bulk && grant.reason != Reason::Overflow);
         self.own_queue.push(now, air, grant.is_home || sent.is_bulk);
         self.contention.push(now, air);
+        self.calm.note_frame(now, air, sent.record_bytes[1] as f64 / sent.frame.len() as f64);
         self.served_at =
             self.served_at.max(now) + air + medium.queue(now).min(medium.intervals.full_frame * 2) * waits;
         if sent.has_overflow && self.slots.has_hidden_rivals() {
@@ -174,6 +182,7 @@ impl Slotted {
             let hears = |one, other| links.session(one).hears.contains(other);
             self.slots.serial.count(now - doubt, |one, other| !hears(one, other) && !hears(other, one));
         }
+        self.calm.note_frame(now, air, heard.bulk_bytes() as f64 / bytes as f64);
         let is_plain = !heard.has_bulk() || bytes < medium.intervals.frame_bytes / 4;
         let is_bare_home = heard.items.contains(&Item::Schedule(Schedule::Home));
         self.slots.note_air(from, is_plain.then_some(air), is_bare_home || clock_in(heard).is_some());
