@@ -79,6 +79,23 @@ fn every_node_has_one_home_slot_a_round_in_any_team_on_any_radio() {
 }
 
 #[test]
+fn a_long_round_keeps_to_its_limit_and_has_one_home_slot_for_each_node() {
+    let long = |nodes, rate_bps, longest| {
+        Grid::long(&links(team(nodes, rate_bps, 1500)).intervals, nodes, ms(longest), TUNING)
+    };
+    assert!(long(8, 1_000_000, 210).is_none() && long(32, 20_000_000, 210).is_none());
+    for (nodes, rate_bps, longest) in
+        [(32, 1_000_000, 150), (17, 1_000_000, 150), (16, 420_000, 210), (9, 250_000, 210)]
+    {
+        let grid = long(nodes, rate_bps, longest).unwrap();
+        assert!((ms(longest - 1)..=ms(longest)).contains(&grid.round()), "{grid:?}");
+        let in_cell = |cell| grid.homes(cell).filter(move |(_, home)| home.end <= grid.cell(cell).end);
+        let owners: Vec<_> = grid.cells_of(3).flat_map(in_cell).map(|(owner, _)| owner).collect();
+        assert_eq!(owners, NodeSet::all(nodes).iter().collect::<Vec<_>>(), "{grid:?}");
+    }
+}
+
+#[test]
 fn nodes_within_two_hops_never_have_the_same_instant_and_far_ones_do() {
     let grid = grid(8, 1_000_000, 1500);
     let (election, mut most) = (chain(8, &grid), 0);

@@ -65,3 +65,25 @@ fn a_crowd_whose_links_all_return_at_once_is_in_time() {
     let late = late(&play_seeds(scenario, 1..=3));
     assert!(late < 10, "{late}");
 }
+
+#[test]
+fn a_calm_platoon_gives_the_air_of_its_guards_and_small_frames_to_bulk() {
+    let text = include_str!("../../../scenario/scenarios/platoon.toml");
+    let scenario =
+        Scenario::parse(&text.replace("duration = \"4m\"", "duration = \"100s\"\nsettle = \"0s\"")).unwrap();
+    let report = crate::common::play(&scenario);
+    assert!(report.air.account.useful > 0.26, "{report}");
+}
+
+#[test]
+fn a_line_without_spare_air_keeps_its_guards() {
+    let late = late(&play_seeds(Scenario::parse(include_str!("../crowds/slow-line.toml")).unwrap(), 1..=4));
+    assert!(late < 15, "{late}");
+}
+
+#[test]
+fn a_crowd_on_a_radio_with_collisions_does_not_drown_in_its_tries() {
+    let scenario = crowd(24, r#"access = "carrier-sense""#, "100ms", &[("0s", 24)], "10s");
+    let report = crate::common::play(&scenario);
+    assert!(report.air.account.useful > 0.26, "{report}");
+}

@@ -14,13 +14,13 @@ use super::symbols::COVER_TIME;
 use crate::budget::Channel;
 
 /// A listener waits this long for a symbol that it knows of, and for this many parities.
-pub const PATIENCE: Duration = ms(130);
+pub const PATIENCE: Duration = ms(150);
 const LEAST_PARITIES: usize = 2;
 /// It asks for so many parities that the chance of waiting in vain for a lost symbol is far below e to minus this power.
 const SURENESS: f64 = 2.0;
 /// The measured loss lags behind collisions. So at first and after a failure it adds this much, which fades over this time.
 const CAUTION: f64 = 5.0;
-const CAUTION_TIME: Duration = ms(3000);
+const CAUTION_TIME: Duration = ms(1000);
 /// With fewer busy writers in range, acknowledgements and tries take less air. It stops asking at two fewer.
 const LEAST_WRITERS: usize = 12;
 const WRITERS_SLACK: usize = 2;
