@@ -72,7 +72,7 @@ kinds! {
     Forward = 0x6c, flags: 1;
     Symbol = 0x7b, flags: 0;
     Parity = 0x7c, flags: 1;
-    ParityRequest = 0x9c, flags: 1;
+    ParityRequest = 0x9e, flags: 1;
 
     // Runs
     Void = 0x78, flags: 1;
