@@ -139,8 +139,9 @@ impl HeldBulletin {
         let most = tellings(links, listener);
         let is_line = most > 1 && (links.session(listener).hears & links.neighbours).is_empty();
         if part == BulletinPart::Links && told.news < if is_line { MOST_TELLINGS } else { NEWS_TELLINGS } {
-            // It passes news on in its next beacon, unless it has much.
-            let is_due = now >= told.at + links.intervals.idle_beacon * 3 / 4 * told.news.into();
+            // It passes news on in its next beacon, unless it has much. One that has nobody to pass it to is not waited for.
+            let beacons = if most > 1 { told.news } else { told.news.min(1) };
+            let is_due = now >= told.at + links.intervals.idle_beacon * 3 / 4 * beacons.into();
             return is_due.then_some((told.news, told.at));
         }
         match told.edition {
