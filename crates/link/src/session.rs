@@ -65,6 +65,8 @@ pub struct Session {
     latest_stamp: Time,
     /// About when it made its newest frame, on our clock.
     pub spoke_at: Time,
+    /// The same for the last that came after some had been lost.
+    pub resumed_at: Time,
     pub hears: NodeSet,
     /// Since when it has been a neighbour.
     pub since: Time,
@@ -103,6 +105,7 @@ impl Session {
             heard_until: now,
             latest_stamp: envelope.stamp,
             spoke_at: now,
+            resumed_at: Time::ZERO,
             hears: NodeSet::EMPTY,
             since: now,
             heard_since: now,
@@ -168,6 +171,9 @@ impl Session {
             self.loosen_anchor(1);
         }
         let wait = self.lag.wait(arrived, envelope.stamp, (bytes, airtime));
+        if self.missed_before(preamble) > 0 {
+            self.resumed_at = arrived - wait - airtime;
+        }
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);
         (self.heard_at, self.spoke_at) = (now, arrived - wait - airtime);
         self.expected_by = now + preamble.pace;

@@ -50,6 +50,8 @@ pub struct Channel {
     pub round: Duration,
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub latency: Duration,
+    /// The steady delay of the way there and back.
+    pub way: Duration,
     /// How long frames wait in the radios, and as much of that as many frames have waited.
     pub queue: Duration,
     pub lasting_queue: Duration,
@@ -146,6 +148,7 @@ impl Budget {
             channel: Channel {
                 round: intervals.fast_beacon,
                 latency: intervals.full_frame,
+                way: Duration::ZERO,
                 queue: Duration::ZERO,
                 lasting_queue: Duration::ZERO,
                 capacity: 1.0,

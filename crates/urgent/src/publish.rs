@@ -221,17 +221,16 @@ impl Urgent {
     }
 
     /// How long this node's parts had waited in its radio when a neighbour last spoke. Nodes out of earshot may fill the
-    /// channel, and then only acknowledgements show it.
+    /// channel, and then only acknowledgements show it. Parts that left before a neighbour's frames were lost may have gone into an outage.
     fn own_queue(&self, now: Time, links: &Links) -> Duration {
-        let neighbours = || links.neighbours.iter();
+        let (neighbours, way) = (|| links.neighbours.iter(), self.budgets[links.radio].channel.way);
         let waits = self.own_feeds(links).filter_map(|(_, own)| {
             let acks = neighbours().map(|node| &own.acks[node.index()]);
             let top = acks.map(|ack| ack.islands.last().map_or(ack.frontier, |island| island.end)).max()?;
             let mut unheard = own.parts.range(own.position(top)..).filter(|part| part.is_live(now));
-            Some(
-                neighbours().map(|node| links.session(node).spoke_at).max()?
-                    - unheard.nth(UNHEARD_PARTS - 1)?.aired,
-            )
+            let aired = unheard.nth(UNHEARD_PARTS - 1)?.aired;
+            let sessions = neighbours().map(|node| links.session(node));
+            sessions.map(|session| session.spoke_at - (aired + way).max(session.resumed_at)).max()
         });
         waits.max().unwrap_or_default()
     }

@@ -65,6 +65,7 @@ impl RadioState {
         Channel {
             round: medium.round(),
             latency: medium.latency(),
+            way: medium.flight_time() * 2,
             queue: medium.queue(now),
             lasting_queue: medium.lasting_queue(now),
             capacity: medium.capacity(),
