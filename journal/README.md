@@ -60,11 +60,12 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [unicast-probes](unicast-probes.md) | The same, without broadcast. | Receipts and tries. |
 | [coding](coding.md) | What does a frame carry? | The XOR of what different listeners lack. |
 | [link-quality](link-quality.md), [map-levels](map-levels.md), [hot-values](hot-values.md), [other-workloads](other-workloads.md) | Which bytes go first, and for whom? | Weights by type, link and place. |
-| [long-rounds](long-rounds.md) | What do small frames cost a team of 10 to 20? | Most of the air. Longer rounds save it, but make records late, and are not merged. |
+| [long-rounds](long-rounds.md) | What do small frames cost a team of 10 to 20? | Most of the air. In a calm, each node lengthens its open slots' round by itself. |
+| [crowd-air](crowd-air.md) | Where does a crowd's air go, and what is the limit? | |
 | [summaries](summaries.md) | What does control traffic cost a large team? | |
 | [recipients](recipients.md) | What do nodes do with a type that is not for them? | They carry `all` records, and keep `latest` values. |
 | [urgent](urgent.md), [urgent-tries](urgent-tries.md), [late-records](late-records.md), [late-records-in-0.5](late-records-in-0.5.md) | How do records arrive within 500 ms? | As many tries as the measured loss needs, mostly in frames that leave anyway. |
-| [parity](parity.md) | How does a crowd repair poses without acknowledgements? | Not merged. Linear combinations, on which each listener says whether it relies. |
+| [parity](parity.md) | How does a crowd repair poses without acknowledgements? | Linear combinations, on which each listener says whether it relies. |
 | [wire-format-6](wire-format-6.md) | How do frames get room for new items, 128 nodes and fast links, at no cost? | A range of tags for each kind, a key for each sender, and sets that are sized by their members. |
 | [prompts](prompts.md) | How soon is a write replicated on idle air? | In a round trip, if its writer waits and says so. |
 | [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |

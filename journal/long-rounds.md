@@ -1,7 +1,7 @@
-# Long rounds for teams of 10 to 20
+# Long rounds for crowds
 
-**Not merged.** `patches/long-rounds.patch` gives `platoon` four times the bulk, but makes records late elsewhere. It has its tests and its pages of the manual.
-The scenarios that it fails are in `patches/long-rounds/`. Figures are picture / delivered in percent, from `rille sim`. One seed moves them by about two points.
+A crowd now lengthens its round in a [calm](#the-design-that-was-merged). A first design went by the team file, and made other teams late. [Where the air goes](crowd-air.md) has the results.
+Figures are picture / delivered in percent, from `rille sim`. One seed moves them by about two points.
 
 ## The bottlenecks
 
@@ -10,7 +10,7 @@ The scenarios that it fails are in `patches/long-rounds/`. Figures are picture /
   Without that pause alone, seed 1 went from 52 / 20 to 56 / 29, with one late pose.
 - **When links return,** each node knows few bids and has a frame of its ration saved up. All send at once, and the queue reaches 240 ms before anybody hears of it.
 
-## What the patch does
+## The first design
 
 1. The round grows until a home slot for each node takes 30% of it: up to 150 ms, or 210 ms on a slow serial radio. Such a round is *long*.
 2. In a long round a serial radio has no guards, and entries of the table are told once.
@@ -32,7 +32,7 @@ The first rule still goes by the team file, and the guards of 9 to 13 nodes at 1
 `kestrel-short` and `n4` had the same figures as before on seed 11. With helpers joining sooner, `all-each-16` had no late record on seeds 1 to 4, and 57.2 / 34.2, which is hardly a gain.
 Connected claims in `platoon` take 4.1 s at p95, against 5.5. The goal is 3. Before the patch the ring had only 2 late records on seeds 1 to 6, so three seeds settle nothing there. The swarm was not played to its end.
 
-## Each change, on seed 1
+## Each of its changes, on seed 1
 
 | change | result |
 | --- | --- |
@@ -47,7 +47,7 @@ Connected claims in `platoon` take 4.1 s at p95, against 5.5. The goal is 3. Bef
 | A cap on bulk by the share of known bids | No gain |
 | Short headers once all that are heard have been met | **Unsound.** A stranger cannot read them, so first meetings took over a second |
 
-## Why it is not merged
+## Why that was not merged
 
 A second model drew 40 teams of 9 to 20 nodes, and played one seed of each. Twelve had more late records, and one had fewer.
 
@@ -61,13 +61,54 @@ A second model drew 40 teams of 9 to 20 nodes, and played one seed of each. Twel
 So `few_poses_are_late_when_32_writers_start_together` fails with the patch. `teammates_that_leave_together_do_not_slow_the_retries_on_a_lossy_link` failed too, just at its limit.
 It has no broadcast, and was not run without the patch. The patch's own two tests have not been seen to pass in their last form.
 
-## Next steps
+## The design that was merged
 
-My wrong guess was that the team file can say when a long round is safe. It is safe where poses are sparse, the team has met, and there is air to spare. Nodes must measure those.
+The wrong guess was that the team file can say when a long round is safe. The rules for lone records and for bulk's start need no long round, and [went in by themselves](crowd-meetings.md).
 
-1. Try the third rule by itself, in the present round. It needs no agreement, and gave the most with carrier sense.
-2. Try the fifth by itself too. The ring's late records that were traced came from such jams, or at the start.
-3. Drop guards only while bulk has a real share of the air, and find out why `split-and-join` loses them.
-4. Start every team in the short round, and lengthen it by a word in the clock, which any meeting or busy key ends.
+| option | verdict |
+| --- | --- |
+| A word in the clock, by which all lengthen the round together | Not built. Between guarded slots, any node that missed it would destroy frames. |
+| **Only open slots are ever long, and each node judges by itself** | Chosen. Open slots merely spread frames out, so nodes that differ harm nobody, and the wire is unchanged. Hidden nodes with collisions keep the short round. |
 
-The rows of the known issues on long lines, slow claims and crowds that meet are untouched.
+These are the useful air and the delivered share of `platoon`'s first 100 s, on two seeds. Each row adds to the last.
+
+| | useful | delivered |
+| --- | --- | --- |
+| Before | 14.1 | 6.0 |
+| The rules for lone records | 19.0 | 8.6 |
+| No guards in a calm | 26.6 | 19.2 |
+| And a round of 210 ms | 31.3 | 22.2 |
+| As merged, with the test of bulk's share, and without three small rules | 29.6 | 20.2 |
+
+Those three were the frugal table, sooner helpers and holding repeats for the home slot. Each gained under a point of air by itself. A round of 170 ms lost 2.4 points, and letting a new pose wait 180 ms lost 1.9.
+
+**What shows a lack of air.** `slow-line` had 1 late in three seeds with guards, and 38 without.
+
+| test for spare air | late in 16 seeds, against 14 with guards |
+| --- | --- |
+| The pacer's load is over 0.7, with a wait that doubles after each relapse | 27. Behind guards there is no queue, so the load rises whatever the air. |
+| **Bulk has 15% of the air of the frames that a node sends and hears,** and the load starts from 1 | 11 |
+
+**A meeting passed for a serial radio,** which is why `split-and-join` had lost its guards. Nodes that have yet to greet each other wait for each other's frames, and seem hidden. In a crowd such a pair now counts only if it is still hidden 700 ms later.
+
+**Collisions among neighbours.** With carrier sense, a queue of 23 ms is about nine small frames in as many radios, and a fifth of all frames collided. That brought tries, and so more collisions.
+Twenty-four nodes in range, with poses at 10 Hz, had this useful air on two seeds:
+
+| the queue's target, in frames | without parity | with parity |
+| --- | --- | --- |
+| 1.8 | 19.2 | 13.8 |
+| 0.7 or 0.75 | 25.8 | 30.8 |
+
+So among over ten nodes in open slots the target falls with their number. On a serial radio that cost `all-each-16` under a point of air, and `throng` nothing that could be seen.
+
+## Other teams
+
+Twenty drawn teams of 9 to 32 nodes served as a guard, with joins, splits and outages. A second model drew 26 more, which had 100 late records before this and [parity](parity.md), and 40 after. Four of them lost 2 to 4 points of air on one seed.
+
+`split-and-join` was worse in the last build that played it, before the shorter queue: 21 late for 10 in ten seeds, and 17.8% useful air for 20.6. The first design had 109 in one seed.
+
+## What stands in the way
+
+- Between guarded slots on a radio with collisions the round stays short. `platoon` with carrier sense has 55.1 / 26.9, from 49.5 / 19.7. The first design had 65 / 49 on one seed.
+- When hidden nodes first appear, a crowd takes over a second to guard its slots, and records are late meanwhile.
+- Long lines, slow claims in large teams and floods are untouched.

@@ -1,6 +1,6 @@
 # Parity for a crowd's poses
 
-**Not in the product yet.** The code, its tests and its pages are in `patches/parity.patch`. [What is left](#what-is-left) says what it needs first.
+The first build is described first. [What was merged](#what-was-merged) has a [long round](long-rounds.md) in place of its two versions in a frame.
 
 Figures are `picture_share` / `delivered_share` in percent, from `rille sim`.
 
@@ -72,13 +72,29 @@ parities took about 8% of the air in the one that was traced, while few could re
 - **Symbols in a boot's first second.** Teammates still held the last boot's under the same numbers: up to 124 wrong solutions in a case. The check caught them, but each restart made the crowd fall back.
 - **Summaries in the slots that are left out.** They made 40 frames a second in `throng`, so they now wait for the next frame with poses.
 
+## What was merged
+
+[Where the air goes](crowd-air.md) has the results. The storm at a join was [cured by itself](crowd-meetings.md).
+
+- **A round of 150 ms, with the newest version alone,** while all but two of the nodes around rely on parities. That keeps the rule of 150 ms, and gives bulk the air that is saved. Listeners get 70% of the poses of `throng`, for 81%, and 73% of `all-each-16`'s, for 93%.
+- **A listener begins to ask only in a calm,** and stops in a throng or between guarded slots. Parities in a short round cost more than they saved: 16 nodes that kept splitting lost three points of air. In a first meeting they took 11% of it for nothing.
+- **After three failures it rests** for 8 s.
+- **Caution.** With collisions the loss rises faster than it is measured. Weak parities then failed, and their alarms collided too. So a listener asks for more at first, and after a failure.
+
+| useful air, % | `throng`, 12 s | `all-each-16`, 20 s | 24 with carrier sense, three seeds |
+| --- | --- | --- | --- |
+| No caution | 20.3 | 47.9 | 24.5 |
+| Caution that fades in 3 s | 18.1 | 45.3 | 31.3 |
+| In 1 s | 19.4 | 47.1 | 30.5 |
+| And a patience of 170 ms for 130 | 19.5 | 48.4 | 31.2 |
+
+It has 1 s and 150 ms. A build without caution, which asked from the start, had 84.1 / 98.7 on `throng`'s seed 1. The merged one did not play that seed.
+
+The swarm's focus `crowds` had no violation and no late record in 32 new seeds, with a million deliveries. Sixteen real processes played 20 s of `all-each-16` with none late of 47,385, and 44.8% useful air.
+
 ## What is left
 
-1. **A join is late.** In `two_nodes_that_leave_a_crowd_together_stay_in_time`, two records took 687 and 670 ms when the pair came back, and none did before. At a join all nodes
-   send at once, each frame with several helpers' copies, and the queue reaches 150 ms. That storm is as large without parity: 163 copies in 100 ms, against 190. Count late records on twenty seeds of both, and cure the storm.
-   Counting those that rely on parities as holders, in the helpers' order, did not.
-2. Stop *asking* for parities after repeated failures, and not only relying. That should cure the loss in `crowds`.
-3. `sim/tests/sim/parity.rs` and the first seeds of `crowds` have not run as tests, only as scenarios. See the tests of the switch fail with the alarm, and then the origin's watch, taken out. No test yet shows that a solved value does not pass for its origin's newest.
-4. Compare Kestrel's reports with those of the patch's own base. Against an older commit, `kestrel-short` went from 78.6 / 61.1 to 78.3 / 60.4. No team of under 13 sends a new item, so other changes are the likely cause. Try it on real processes, with collisions, with two radios, and on hundreds of seeds of the swarm.
-5. Throughput. Give bulk the slots that are left out, or send the newest version alone every 150 ms. In `throng`, summaries take 9% of the air, parities 9%, and `Saved` items 1%. `SURENESS` has not been tuned: there were only 17 alarms in two minutes, so a weaker parity may do.
-   Twelve writers is a guess at the break-even, and keeps `jitter` without parity. Parity does nothing for a first meeting.
+1. Parities take half of `throng`'s time-sensitive bytes, where the losses need a tenth. All follow the most cautious of 31 listeners.
+2. The tests of the switch have not been seen to fail without the alarm or the origin's watch. No test shows by itself that a solved value does not pass for its origin's newest.
+3. It has not run on ns-3, or with two radios.
+4. Twelve writers is a guess at the break-even, and keeps `jitter` without parity.

@@ -55,6 +55,16 @@ fn a_large_team_that_meets_is_still_late() {
 }
 
 #[test]
+fn crowds_that_join_on_a_full_channel_are_still_late() {
+    expect_break(Promise::P6, "crowds-join-on-full-channel");
+}
+
+#[test]
+fn a_crowd_that_becomes_hidden_is_still_late() {
+    expect_break(Promise::P6, "crowd-becomes-hidden");
+}
+
+#[test]
 fn loss_bursts_without_broadcast_are_still_late() {
     expect_break(Promise::P6, "loss-bursts-without-broadcast");
 }
