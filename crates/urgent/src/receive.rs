@@ -26,7 +26,7 @@ pub(super) enum Word {
 
 /// How a part has come.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Source {
+pub(super) enum PartSource {
     Frame,
     /// Its origin's frame was lost, and it has been [solved](super::parity) some time later.
     Parity,
@@ -43,7 +43,7 @@ impl Urgent {
         envelope: Envelope,
         part: &Part,
     ) -> bool {
-        self.take_part(now, store, links, envelope, part, Source::Frame)
+        self.take_part(now, store, links, envelope, part, PartSource::Frame)
     }
 
     pub(super) fn take_part(
@@ -53,10 +53,10 @@ impl Urgent {
         links: &Links,
         envelope: Envelope,
         part: &Part,
-        source: Source,
+        source: PartSource,
     ) -> bool {
         let session = links.session(envelope.sender);
-        let is_first_hand = part.relayed.is_none() && source == Source::Frame;
+        let is_first_hand = part.relayed.is_none() && source == PartSource::Frame;
         let (origin, boot) =
             part.relayed.map_or((envelope.sender, envelope.boot), |relayed| (relayed.origin, relayed.boot));
         let is_shared = |kind: &_| self.schema.is_urgent(*kind) && self.schema[*kind].policy != Policy::None;
@@ -97,7 +97,7 @@ impl Urgent {
         self.questions[links.radio].has_news |= part.relayed.is_none();
         feed.has_spoken |= is_first_hand;
         feed.is_relayed = part.relayed.is_some();
-        if source == Source::Frame {
+        if source == PartSource::Frame {
             feed.note_sent(part.seq, links, listeners, now);
         }
         if part.relayed.is_some() {

@@ -85,7 +85,7 @@ fn a_long_round_keeps_to_its_limit_and_has_one_home_slot_for_each_node() {
     };
     assert!(long(8, 1_000_000, 210).is_none() && long(32, 20_000_000, 210).is_none());
     for (nodes, rate_bps, longest) in
-        [(32, 1_000_000, 150), (17, 1_000_000, 150), (16, 420_000, 210), (9, 250_000, 210)]
+        [(32, 1_000_000, 150), (17, 1_000_000, 150), (16, 420_000, 210), (12, 250_000, 210)]
     {
         let grid = long(nodes, rate_bps, longest).unwrap();
         assert!((ms(longest - 1)..=ms(longest)).contains(&grid.round()), "{grid:?}");

@@ -28,7 +28,7 @@ use self::solver::{Equation, Solver, add_multiple, coefficient};
 use self::symbols::{COVER_TIME, LONGEST_WAY, MOST_RECENT, RECENT_TIME, Symbol, Symbols};
 use super::Urgent;
 use super::feed::{Feed, Held};
-use super::receive::Source;
+use super::receive::PartSource;
 
 /// A parity is as long as its longest symbol, so none has more than this of parts.
 const SYMBOL_BYTES: usize = 256;
@@ -332,7 +332,7 @@ impl Urgent {
         tracing::trace!(?name, after = ?(now - symbol.at), "solved");
         parities.symbols.keep(now, name.origin, symbol);
         for part in parts.iter().filter(|part| part.relayed.is_none()) {
-            self.take_part(now, store, links, envelope, part, Source::Parity);
+            self.take_part(now, store, links, envelope, part, PartSource::Parity);
             self.note_in_symbol(links, envelope, part);
         }
     }

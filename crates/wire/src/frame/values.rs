@@ -250,7 +250,11 @@ impl ValueItem {
             ItemKind::Standing => {
                 let word = input.varint()?;
                 let standing = Standing { epoch: word / 2, met: take_nodes(input)? };
-                let (digest, count) = if word % 2 == 1 { (input.u32()?, input.byte()?) } else { (0, 0) };
+                let (digest, count) = if word % 2 == 1 {
+                    (input.u32().filter(|digest| *digest != 0)?, input.byte()?)
+                } else {
+                    (0, 0)
+                };
                 let hold =
                     |_| Some(EndedHold { node: take_node(input)?, name: input.varint()?.try_into().ok()? });
                 let ended = (0..count).map(hold).collect::<Option<_>>()?;
