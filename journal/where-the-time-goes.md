@@ -85,3 +85,5 @@ In memory, all 200 late records fell in five seconds in which 10 to 13 cores wer
 ## What follows
 
 Fewer syncs come first. A team makes 112 a second: 47 for poses, 13 lazy ones, and 52 others. Processor time comes second, since it is the slack against a host that withholds cores.
+
+The next question for that host: which helps the disk most, of less processor time, fewer commits for claims, no lazy syncs, a commit thread that gets a core sooner, and no write-back throttle?

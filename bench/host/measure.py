@@ -124,6 +124,8 @@ def show_report(report: Report) -> None:
     )
     print("writes", urgent["write_ms"], "\ndeliveries", urgent["delay_ms"])
     print("connected claims", report["claims"]["connected_delay_ms"])
+    others = [it for it in report["violations"] if it["promise"] != "P6"]
+    print(*sorted(others, key=lambda it: it["promise"])[:12], sep="\n")
     worst = sorted(report.get("host", []), key=lambda row: -row["late"])[:10]
     print("worst seconds", [tuple(row.values()) for row in worst])
 

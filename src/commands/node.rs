@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::str::FromStr;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rille_daemon::{Options, Skew};
 use rille_types::{NodeDir, OffsetText};
 
@@ -38,6 +38,9 @@ pub struct Args {
     /// For tests: run the clocks this many parts per million fast
     #[arg(long, hide = true, allow_hyphen_values = true, default_value_t = 0.0)]
     clock_drift_ppm: f64,
+    /// For tests: take turns to sync with the other nodes that are given this file
+    #[arg(long, hide = true)]
+    disk_turns: Option<PathBuf>,
 }
 
 /// Empty text is none, so that `RILLE_METRICS=` switches the metrics off and does not keep the node from starting.
@@ -57,6 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.clock_drift_ppm.abs() <= 100_000.0, "--clock-drift-ppm must be within 100000 of zero");
     let skew = Skew { offset_micros: args.clock_offset.micros, drift_ppm: args.clock_drift_ppm };
     let socket = args.socket.map(|path| if path.is_dir() { path.join(NodeDir::SOCKET) } else { path });
+    if let Some(file) = &args.disk_turns {
+        rille_log::take_disk_turns(file).with_context(|| format!("cannot open {}", file.display()))?;
+    }
     rille_daemon::run(
         &NodeDir::new(args.dir),
         Options {

@@ -46,7 +46,9 @@ use std::sync::Arc;
 
 pub use bad_blocks::{RETRY_PAUSE, read_past_bad_blocks};
 pub use check::{Damage, Loss, Report, check};
-pub use disk::{Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk};
+pub use disk::{
+    Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk, take_disk_turns,
+};
 use format::{Entry, SegmentNo};
 pub use lease::Lease;
 use rangemap::RangeSet;

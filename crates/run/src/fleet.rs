@@ -62,7 +62,9 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         safe(workspace.path().display())
     ));
 
-    let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
+    let disk_turns = (scenarios.len() > 1).then(|| workspace.path().join("disk-turns"));
+    let start =
+        Start { disk_turns, prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
     let (mut host, mut teams) = (Host::new(), Vec::new());
     let mut outcomes = std::thread::scope(|scope| {
         let mut threads = Vec::new();
@@ -114,6 +116,8 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
 
 /// What makes the teams start together, and stop together if one cannot go on.
 struct Start {
+    /// The file by which their nodes share the disk.
+    disk_turns: Option<PathBuf>,
     prepared: Barrier,
     abandoned: watch::Sender<bool>,
 }
@@ -138,7 +142,14 @@ impl Start {
             self.prepared.wait().await;
             tokio::time::sleep(STAGGER * place as u32).await;
         };
-        let report = runtime()?.block_on(team::run(scenario, root, gate, stop, progress))?;
+        let report = runtime()?.block_on(team::run(
+            scenario,
+            root,
+            self.disk_turns.as_deref(),
+            gate,
+            stop,
+            progress,
+        ))?;
         scopeguard::ScopeGuard::into_inner(guard);
         Ok(report)
     }

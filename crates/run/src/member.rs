@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::iter::Peekable;
+use std::path::Path;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,7 @@ pub(crate) struct Member<'a> {
     node: NodeId,
     spec: NodeSpec,
     dir: NodeDir,
+    disk_turns: Option<&'a Path>,
     recorder: &'a Recorder,
     timeline: Peekable<Timeline>,
     by_hand: broadcast::Receiver<Change>,
@@ -44,12 +46,14 @@ impl<'a> Member<'a> {
         recorder: &'a Recorder,
         node: NodeId,
         dir: &NodeDir,
+        disk_turns: Option<&'a Path>,
         by_hand: broadcast::Receiver<Change>,
     ) -> Result<Self> {
         let mut member = Self {
             node,
             spec: scenario.nodes[node.index()],
             dir: dir.clone(),
+            disk_turns,
             recorder,
             timeline: scenario.timeline().peekable(),
             by_hand,
@@ -59,7 +63,7 @@ impl<'a> Member<'a> {
             snapshots: BTreeMap::new(),
             meter: Meter::default(),
         };
-        let process = NodeProcess::start(dir, member.spec).await;
+        let process = NodeProcess::start(dir, member.spec, disk_turns).await;
         let process =
             process.with_context(|| format!("{} did not start", scenario.team.nodes[node.index()]))?;
         member.meter.started(process.launched.elapsed());
@@ -83,7 +87,8 @@ impl<'a> Member<'a> {
             if self.until_power_on().await? {
                 application.as_deref_mut().map(Application::wipe);
             }
-            let process = NodeProcess::launch(&self.dir, self.spec, self.recorder.clock.now())?;
+            let process =
+                NodeProcess::launch(&self.dir, self.spec, self.disk_turns, self.recorder.clock.now())?;
             launched = Some(process.launched);
             self.process = Some(process);
         }

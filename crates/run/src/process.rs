@@ -1,7 +1,7 @@
 //! One `rille node` process.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -30,7 +30,7 @@ pub(crate) struct NodeProcess {
 
 impl NodeProcess {
     /// Starts a node whose clocks are as wrong as `spec` makes them by `now`. Its output goes to `node.log`.
-    pub fn launch(dir: &NodeDir, spec: NodeSpec, now: Time) -> Result<Self> {
+    pub fn launch(dir: &NodeDir, spec: NodeSpec, turns: Option<&Path>, now: Time) -> Result<Self> {
         // The wall clock has gone on drifting while the node was off.
         let drift_ms = (now - Time::ZERO).as_secs_f64() * spec.drift_ppm / 1000.0;
         let output = dir.path().join("node.log");
@@ -38,6 +38,9 @@ impl NodeProcess {
         command.arg("node").arg(dir.path());
         command.arg(format!("--clock-offset={}ms", spec.clock_offset_ms + drift_ms as i64));
         command.arg(format!("--clock-drift-ppm={}", spec.drift_ppm));
+        if let Some(turns) = turns {
+            command.arg("--disk-turns").arg(turns);
+        }
         command.stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(File::options().create(true).append(true).open(&output)?);
         let launched = Instant::now();
@@ -45,8 +48,8 @@ impl NodeProcess {
     }
 
     /// Launches a node before time 0, and waits until it serves.
-    pub async fn start(dir: &NodeDir, spec: NodeSpec) -> Result<Self> {
-        let mut process = Self::launch(dir, spec, Time::ZERO)?;
+    pub async fn start(dir: &NodeDir, spec: NodeSpec, turns: Option<&Path>) -> Result<Self> {
+        let mut process = Self::launch(dir, spec, turns, Time::ZERO)?;
         tokio::select! {
             served = serving(dir) => served.map(|()| process),
             death = process.death() => Err(death),

@@ -37,7 +37,7 @@ pub(crate) async fn fill(
     let (perfect, clock) = (with_perfect_radio(scenario), Clock::default());
     let mut shim = Shim::start(ANY_PORT, &perfect, clock.clone(), tokio::sync::broadcast::channel(1).1)?;
     disk::tune(dirs, &perfect.team_file, shim.address)?;
-    let starts = dirs.iter().zip(&scenario.nodes).map(|(dir, &spec)| NodeProcess::start(dir, spec));
+    let starts = dirs.iter().zip(&scenario.nodes).map(|(dir, &spec)| NodeProcess::start(dir, spec, None));
     let mut processes = try_join_all(starts).await.context("a node did not start")?;
 
     let work = async {

@@ -37,6 +37,7 @@ impl<'a> Team<'a> {
         scenario: &Scenario,
         recorder: &'a Recorder,
         dirs: &[NodeDir],
+        disk_turns: Option<&'a Path>,
         by_hand: &broadcast::Sender<Change>,
     ) -> Result<Self> {
         let shim = Shim::start(ANY_PORT, scenario, recorder.clock.clone(), by_hand.subscribe())?;
@@ -44,7 +45,7 @@ impl<'a> Team<'a> {
         let starts = scenario
             .node_ids()
             .zip(dirs)
-            .map(|(node, dir)| Member::start(scenario, recorder, node, dir, by_hand.subscribe()));
+            .map(|(node, dir)| Member::start(scenario, recorder, node, dir, disk_turns, by_hand.subscribe()));
         Ok(Self { members: try_join_all(starts).await?, shim })
     }
 
@@ -72,6 +73,7 @@ impl<'a> Team<'a> {
 pub(crate) async fn run(
     scenario: &Scenario,
     root: &Path,
+    disk_turns: Option<&Path>,
     gate: impl Future<Output = ()>,
     stop: impl Future<Output = ()>,
     progress: &watch::Sender<Progress>,
@@ -87,7 +89,7 @@ pub(crate) async fn run(
         let filled = stock::fill(scenario, &dirs, &mut applications).await;
         filled.context("cannot put history and backlog in place")?;
         gate.await;
-        Team::start(scenario, &recorder, &dirs, &broadcast::Sender::new(1)).await
+        Team::start(scenario, &recorder, &dirs, disk_turns, &broadcast::Sender::new(1)).await
     };
     let mut stop = pin!(stop);
     let mut team = tokio::select! {

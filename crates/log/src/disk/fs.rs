@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, StatxFlags, Timespec, Timestamps};
 
+use super::turns::in_turn;
 use super::{Disk, DiskFile, FileTimes};
 
 /// The least time between two syncs that nobody waits for. Each wears the flash as a small commit does.
@@ -204,8 +205,8 @@ fn start_lazy_syncs() -> SyncSender<LazySync> {
     let (sender, files) = mpsc::sync_channel::<LazySync>(1);
     let work = move || {
         for (contents, times) in files {
-            File::open(contents).and_then(|file| file.sync_data()).ok();
-            times.iter().try_for_each(|path| File::open(path)?.sync_all()).ok();
+            File::open(contents).and_then(|file| in_turn(|| file.sync_data())).ok();
+            times.iter().try_for_each(|path| in_turn(|| File::open(path)?.sync_all())).ok();
             std::thread::sleep(LAZY_SYNC_PAUSE);
         }
     };
@@ -248,7 +249,7 @@ impl Disk for FsDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.directory.file.sync_all()?;
+        in_turn(|| self.directory.file.sync_all())?;
         self.directory.check_name()
     }
 
@@ -278,7 +279,7 @@ impl Disk for FsDisk {
     }
 
     fn sync_times(&self, file: &str) -> io::Result<()> {
-        File::open(self.directory.path.join(file))?.sync_all()
+        in_turn(|| File::open(self.directory.path.join(file))?.sync_all())
     }
 
     fn free_space(&self) -> io::Result<u64> {
@@ -349,7 +350,7 @@ impl DiskFile for FsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()?;
+        in_turn(|| self.file.sync_data())?;
         self.check_name()
     }
 

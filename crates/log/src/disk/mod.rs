@@ -3,6 +3,7 @@
 mod fs;
 mod sim;
 mod snapshot;
+mod turns;
 
 use std::io;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::time::Duration;
 pub use fs::{FsDisk, HarmlessChange};
 pub use sim::{Archive, SimDisk};
 pub use snapshot::DiskSnapshot;
+pub use turns::take_disk_turns;
 
 /// A directory of files: real, or simulated.
 ///

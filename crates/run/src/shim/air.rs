@@ -80,7 +80,9 @@ impl Air {
 
     /// Sleeps until something is due. Returns whether a datagram has come.
     fn wait(&mut self) -> bool {
-        let due = self.model.poll_at().min(self.timeline.peek().map_or(Time::NEVER, |&(at, _)| at));
+        // A frame that nobody can hear is played at the next wake-up.
+        let frame_due = self.model.poll_at().max(self.model.unheard_until(self.clock.now()));
+        let due = frame_due.min(self.timeline.peek().map_or(Time::NEVER, |&(at, _)| at));
         let left = self.clock.instant(due).map(|due| due.saturating_duration_since(Instant::now()));
         let timeout = Timespec::try_from(left.unwrap_or(IDLE_CHECK).min(IDLE_CHECK)).ok();
         poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], timeout.as_ref()).is_ok_and(|ready| ready > 0)
@@ -98,7 +100,9 @@ impl Air {
             match event {
                 Event::Sent(sent) => {
                     self.deliver(radio, sent.delivered, &sent.frame);
-                    self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
+                    if !sent.delivered.is_empty() {
+                        self.shared.max_lag_us.fetch_max(now.0 - sent.end.0, Ordering::Relaxed);
+                    }
                     self.observe(sent.end - sent.airtime, self.account(radio, &sent));
                     (0..sent.forwarders_drops)
                         .for_each(|_| self.observe(sent.end, Observation::QueueDrop(radio)));
