@@ -87,3 +87,5 @@ In memory, all 200 late records fell in five seconds in which 10 to 13 cores wer
 Fewer syncs come first. A team makes 112 a second: 47 for poses, 13 lazy ones, and 52 others. Processor time comes second, since it is the slack against a host that withholds cores.
 
 The next question for that host: which helps the disk most, of less processor time, fewer commits for claims, no lazy syncs, a commit thread that gets a core sooner, and no write-back throttle?
+
+The third question: with turns at the disk and gathering, what does the table show? And what are the `P5` and `service` violations of overloaded runs?

@@ -1,5 +1,6 @@
 //! `rille node`
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -61,7 +62,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let skew = Skew { offset_micros: args.clock_offset.micros, drift_ppm: args.clock_drift_ppm };
     let socket = args.socket.map(|path| if path.is_dir() { path.join(NodeDir::SOCKET) } else { path });
     if let Some(file) = &args.disk_turns {
-        rille_log::take_disk_turns(file).with_context(|| format!("cannot open {}", file.display()))?;
+        rille_log::take_disk_turns(
+            File::open(file).with_context(|| format!("cannot open {}", file.display()))?,
+        );
     }
     rille_daemon::run(
         &NodeDir::new(args.dir),

@@ -14,6 +14,7 @@ use tokio::sync::{Barrier, watch};
 
 use crate::host::Host;
 use crate::progress::{self, Progress};
+use crate::turns::DiskTurn;
 use crate::workspace::Workspace;
 use crate::{limits, runtime, team, variations};
 
@@ -62,19 +63,21 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
         safe(workspace.path().display())
     ));
 
-    let disk_turns = (scenarios.len() > 1).then(|| workspace.path().join("disk-turns"));
-    let start =
-        Start { disk_turns, prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
+    let turns = (scenarios.len() > 1).then(|| DiskTurn::deal(workspace.path())).transpose();
+    let mut turns =
+        turns.context("cannot make the files by which nodes share the disk")?.into_iter().flatten();
+    let start = Start { prepared: Barrier::new(scenarios.len()), abandoned: watch::Sender::new(false) };
     let (mut host, mut teams) = (Host::new(), Vec::new());
     let mut outcomes = std::thread::scope(|scope| {
         let mut threads = Vec::new();
         for (place, (number, scenario)) in fleet.teams.clone().zip(&scenarios).enumerate() {
             let (progress, watcher) = watch::channel(Progress::default());
             let (root, start) = (workspace.path().join(format!("team-{number}")), &start);
+            let turns: Vec<_> = turns.by_ref().take(scenario.nodes.len()).collect();
             let thread =
                 std::thread::Builder::new().name(format!("team-{number}")).spawn_scoped(scope, move || {
                     start
-                        .run_team(scenario, &root, place, &progress)
+                        .run_team(scenario, &root, &turns, place, &progress)
                         .with_context(|| format!("team {number}"))
                 });
             threads
@@ -116,8 +119,6 @@ pub fn run(scenario: &Scenario, fleet: &Fleet) -> Result<Report> {
 
 /// What makes the teams start together, and stop together if one cannot go on.
 struct Start {
-    /// The file by which their nodes share the disk.
-    disk_turns: Option<PathBuf>,
     prepared: Barrier,
     abandoned: watch::Sender<bool>,
 }
@@ -132,6 +133,7 @@ impl Start {
         &self,
         scenario: &Scenario,
         root: &Path,
+        turns: &[DiskTurn],
         place: usize,
         progress: &watch::Sender<Progress>,
     ) -> Result<Option<Report>> {
@@ -142,14 +144,7 @@ impl Start {
             self.prepared.wait().await;
             tokio::time::sleep(STAGGER * place as u32).await;
         };
-        let report = runtime()?.block_on(team::run(
-            scenario,
-            root,
-            self.disk_turns.as_deref(),
-            gate,
-            stop,
-            progress,
-        ))?;
+        let report = runtime()?.block_on(team::run(scenario, root, turns, gate, stop, progress))?;
         scopeguard::ScopeGuard::into_inner(guard);
         Ok(report)
     }

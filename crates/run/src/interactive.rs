@@ -31,7 +31,7 @@ pub fn up(scenario: &Scenario, dir: Option<&Path>, ready: impl FnOnce(&[NodeDir]
         let recorder = Recorder::new(scenario);
         let session = async {
             let by_hand = hand(scenario);
-            let mut team = Team::start(scenario, &recorder, &dirs, None, &by_hand).await?;
+            let mut team = Team::start(scenario, &recorder, &dirs, &[], &by_hand).await?;
             recorder.clock.start_in(Duration::ZERO);
             ready(&dirs);
             team.play(&mut [], async |shim| narrate(scenario, &recorder.clock, shim, &by_hand).await).await

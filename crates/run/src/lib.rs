@@ -29,6 +29,7 @@ mod snapshot;
 mod stock;
 mod team;
 mod tether;
+mod turns;
 mod variations;
 mod workspace;
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::iter::Peekable;
-use std::path::Path;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -21,13 +20,14 @@ use crate::meter::Meter;
 use crate::process::{NodeProcess, serving};
 use crate::recorder::Recorder;
 use crate::snapshot::Snapshot;
+use crate::turns::DiskTurn;
 
 /// Does to one node what the timeline says.
 pub(crate) struct Member<'a> {
     node: NodeId,
     spec: NodeSpec,
     dir: NodeDir,
-    disk_turns: Option<&'a Path>,
+    disk_turn: Option<&'a DiskTurn>,
     recorder: &'a Recorder,
     timeline: Peekable<Timeline>,
     by_hand: broadcast::Receiver<Change>,
@@ -46,14 +46,14 @@ impl<'a> Member<'a> {
         recorder: &'a Recorder,
         node: NodeId,
         dir: &NodeDir,
-        disk_turns: Option<&'a Path>,
+        disk_turn: Option<&'a DiskTurn>,
         by_hand: broadcast::Receiver<Change>,
     ) -> Result<Self> {
         let mut member = Self {
             node,
             spec: scenario.nodes[node.index()],
             dir: dir.clone(),
-            disk_turns,
+            disk_turn,
             recorder,
             timeline: scenario.timeline().peekable(),
             by_hand,
@@ -63,7 +63,7 @@ impl<'a> Member<'a> {
             snapshots: BTreeMap::new(),
             meter: Meter::default(),
         };
-        let process = NodeProcess::start(dir, member.spec, disk_turns).await;
+        let process = NodeProcess::start(dir, member.spec, disk_turn).await;
         let process =
             process.with_context(|| format!("{} did not start", scenario.team.nodes[node.index()]))?;
         member.meter.started(process.launched.elapsed());
@@ -88,7 +88,7 @@ impl<'a> Member<'a> {
                 application.as_deref_mut().map(Application::wipe);
             }
             let process =
-                NodeProcess::launch(&self.dir, self.spec, self.disk_turns, self.recorder.clock.now())?;
+                NodeProcess::launch(&self.dir, self.spec, self.disk_turn, self.recorder.clock.now())?;
             launched = Some(process.launched);
             self.process = Some(process);
         }

@@ -1,7 +1,7 @@
 //! One `rille node` process.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,8 @@ use tokio::net::UnixStream;
 use tokio::net::unix::pipe;
 use tokio::time::sleep;
 
+use crate::turns::DiskTurn;
+
 /// The step in which starts and exits are timed.
 const QUICK_POLL: Duration = Duration::from_millis(2);
 /// How soon a node that has died by itself is noticed, where the kernel has no handles for processes.
@@ -25,12 +27,13 @@ const LAST_WORDS: usize = 5;
 pub(crate) struct NodeProcess {
     child: Child,
     output: PathBuf,
+    turn: Option<DiskTurn>,
     pub launched: Instant,
 }
 
 impl NodeProcess {
     /// Starts a node whose clocks are as wrong as `spec` makes them by `now`. Its output goes to `node.log`.
-    pub fn launch(dir: &NodeDir, spec: NodeSpec, turns: Option<&Path>, now: Time) -> Result<Self> {
+    pub fn launch(dir: &NodeDir, spec: NodeSpec, turn: Option<&DiskTurn>, now: Time) -> Result<Self> {
         // The wall clock has gone on drifting while the node was off.
         let drift_ms = (now - Time::ZERO).as_secs_f64() * spec.drift_ppm / 1000.0;
         let output = dir.path().join("node.log");
@@ -38,18 +41,23 @@ impl NodeProcess {
         command.arg("node").arg(dir.path());
         command.arg(format!("--clock-offset={}ms", spec.clock_offset_ms + drift_ms as i64));
         command.arg(format!("--clock-drift-ppm={}", spec.drift_ppm));
-        if let Some(turns) = turns {
-            command.arg("--disk-turns").arg(turns);
+        if let Some(DiskTurn(file)) = turn {
+            command.arg("--disk-turns").arg(file);
         }
         command.stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(File::options().create(true).append(true).open(&output)?);
         let launched = Instant::now();
-        Ok(Self { child: command.spawn().context("cannot start a node")?, output, launched })
+        Ok(Self {
+            child: command.spawn().context("cannot start a node")?,
+            output,
+            turn: turn.cloned(),
+            launched,
+        })
     }
 
     /// Launches a node before time 0, and waits until it serves.
-    pub async fn start(dir: &NodeDir, spec: NodeSpec, turns: Option<&Path>) -> Result<Self> {
-        let mut process = Self::launch(dir, spec, turns, Time::ZERO)?;
+    pub async fn start(dir: &NodeDir, spec: NodeSpec, turn: Option<&DiskTurn>) -> Result<Self> {
+        let mut process = Self::launch(dir, spec, turn, Time::ZERO)?;
         tokio::select! {
             served = serving(dir) => served.map(|()| process),
             death = process.death() => Err(death),
@@ -82,6 +90,7 @@ impl NodeProcess {
 
     /// Returns once every thread has stopped, so that none is in the middle of a write.
     pub async fn freeze(&self) -> Result<()> {
+        let _turn = if let Some(turn) = &self.turn { Some(turn.hold().await?) } else { None };
         let pid = Pid::from_child(&self.child);
         kill_process(pid, Signal::STOP)?;
         // NOWAIT leaves an exit for `death` to collect, and a stop for the next call to see.

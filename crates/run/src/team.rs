@@ -17,6 +17,7 @@ use crate::member::Member;
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::shim::{ANY_PORT, Shim};
+use crate::turns::DiskTurn;
 use crate::{disk, stock};
 
 /// How often the radio's frames are counted.
@@ -33,19 +34,19 @@ pub(crate) struct Team<'a> {
 
 impl<'a> Team<'a> {
     /// Returns once every node serves. The links stay down until the recorder's clock reaches time 0.
+    /// `disk_turns` has one for each node, or none at all.
     pub async fn start(
         scenario: &Scenario,
         recorder: &'a Recorder,
         dirs: &[NodeDir],
-        disk_turns: Option<&'a Path>,
+        disk_turns: &'a [DiskTurn],
         by_hand: &broadcast::Sender<Change>,
     ) -> Result<Self> {
         let shim = Shim::start(ANY_PORT, scenario, recorder.clock.clone(), by_hand.subscribe())?;
         disk::tune(dirs, &scenario.team_file, shim.address)?;
-        let starts = scenario
-            .node_ids()
-            .zip(dirs)
-            .map(|(node, dir)| Member::start(scenario, recorder, node, dir, disk_turns, by_hand.subscribe()));
+        let starts = scenario.node_ids().zip(dirs).map(|(node, dir)| {
+            Member::start(scenario, recorder, node, dir, disk_turns.get(node.index()), by_hand.subscribe())
+        });
         Ok(Self { members: try_join_all(starts).await?, shim })
     }
 
@@ -73,7 +74,7 @@ impl<'a> Team<'a> {
 pub(crate) async fn run(
     scenario: &Scenario,
     root: &Path,
-    disk_turns: Option<&Path>,
+    disk_turns: &[DiskTurn],
     gate: impl Future<Output = ()>,
     stop: impl Future<Output = ()>,
     progress: &watch::Sender<Progress>,
