@@ -156,6 +156,28 @@ fn teams_of_mixed_sizes_from_two_hosts_make_one_report() {
 }
 
 #[test]
+fn a_node_of_many_teams_confirms_writes_only_in_its_turn_at_the_disk() {
+    let sandbox = Sandbox::new();
+    let _runner = sandbox.start(&["run", "kestrel-short", "--teams", "2", "--dir", "teams"]);
+    let root = sandbox.0.path().join("teams");
+    let put = |team: &str| {
+        let node = root.join(team).join("lander-a");
+        let args = ["put", "finding", "key", "value", "--patience=40s", "-n", node.to_str().unwrap()];
+        sandbox.start(&args)
+    };
+    assert!(put("team-0").0.wait().unwrap().success());
+
+    let turn = fs::File::open(root.join("disk-turns/0")).unwrap();
+    turn.lock().unwrap();
+    let mut held_up = put("team-0");
+    assert!(put("team-1").0.wait().unwrap().success());
+    std::thread::sleep(Duration::from_millis(500));
+    assert!(held_up.0.try_wait().unwrap().is_none());
+    turn.unlock().unwrap();
+    assert!(held_up.0.wait().unwrap().success());
+}
+
+#[test]
 fn an_interrupted_run_leaves_nothing_behind() {
     for signal in [Signal::INT, Signal::TERM] {
         let sandbox = Sandbox::new();
