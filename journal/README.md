@@ -100,6 +100,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [plain-transport](plain-transport.md) | What does HTTP/2 cost a node and its clients? | A twelfth of a node and most of a Python call, so the clients do without it. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | A longer lease and fewer calls. Gathering frames costs too much so far. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |
+| [disk-turns](disk-turns.md) | Why does a busy host get half of its disk? | The write-back throttle. So the nodes of a run take 64 turns. |
 | [bounded-steps](bounded-steps.md) | What keeps a step of that thread from growing with the data? | Its work is counted, and the simulator has a limit. |
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |
 | [c-library](c-library.md) | How do C programs get that? | A wrapper of the Rust client, on the caller's thread. |

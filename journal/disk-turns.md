@@ -12,7 +12,7 @@ Each sync passes the throttle three times, for its data, its inode and its flush
 
 ## Options
 
-Runs of 45 s with 150 teams and 0.7 to 0.8 million deliveries, on a virtual machine with 32 cores. All have [the plain transport](README.md), and G marks those that [gather frames](gathering.md). The host withheld cores as it pleased, which often matters more than the option.
+Runs of 45 s with 150 teams and 0.7 to 0.8 million deliveries, on a virtual machine with 32 cores. All have [the plain transport](plain-transport.md), and G marks those that gather frames. The host withheld cores as it pleased, which often matters more than the option.
 
 | option | late (cores withheld) | verdict |
 | --- | --- | --- |
