@@ -141,10 +141,10 @@ impl Intervals {
         intervals
     }
 
-    /// For a radio whose rate is not declared, and has been measured.
+    /// For a radio whose rate is not declared, and has been measured. [`Rate::MOST`] leaves each link to its own measurement.
     pub fn measured(team: &Team, mut radio: TeamRadio, rate: Rate) -> Self {
         let nominal = Self::new(team, radio);
-        if rate >= nominal.base_rate {
+        if rate == Rate::MOST {
             return nominal;
         }
         (radio.figures.rate_bps, radio.is_auto) = (rate.bits_a_second(), false);

@@ -1,13 +1,13 @@
 //! Finds the rate to go by on a radio whose `rate_bps` is `"auto"`.
 //!
-//! A radio that proves slower than the nominal rate is treated as if the measured one had been declared: frames, slots,
+//! A radio that proves slower than the nominal rate, or a broadcast radio that is not far faster, is treated as if the measured one had been declared: frames, slots,
 //! beacons and the admission of time-sensitive records all follow it. Neighbours on a broadcast radio need the same slots, so
 //! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
 //! Until the first finding, a broadcast radio is on [`Trial`].
 //!
-//! Invariant: the rate is no higher than the nominal one.
+//! Invariant: a finding is below the ceiling, or is [`Rate::MOST`], which leaves each link to its gauge.
 
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ const TELLINGS: u8 = 4;
 const TOLD_EVERY: u8 = 16;
 /// A finding is rounded down to a step, unless it is this near the nominal rate.
 const NOMINAL_SHARE: f64 = 0.97;
+/// Findings on a broadcast radio reach this multiple of the nominal rate. A gauge runs high on so slow a radio, which stretches the slots.
+/// It is below what one rough finding can raise the rate by, so that none holds a fast radio back.
+const BROADCAST_CEILING: f64 = 2.5;
 /// A link counts as faster than the finding for this long after a frame has shown that.
 const FAST_MEMORY: Duration = Duration::from_secs(10);
 /// So does one whose samples say so by this lead.
@@ -37,6 +40,7 @@ const FAST_GAUGE: f64 = 10.0;
 
 pub struct AutoRate {
     nominal: Rate,
+    ceiling: Rate,
     broadcast: bool,
     is_dedicated: bool,
     byte_time: ByteTime,
@@ -61,6 +65,7 @@ impl AutoRate {
     pub fn new(size: usize, intervals: &Intervals) -> Self {
         Self {
             nominal: intervals.base_rate,
+            ceiling: intervals.base_rate.times(if intervals.broadcast { BROADCAST_CEILING } else { 1.0 }),
             broadcast: intervals.broadcast,
             is_dedicated: intervals.is_dedicated,
             byte_time: ByteTime::default(),
@@ -70,7 +75,7 @@ impl AutoRate {
             fast_until: Time::ZERO,
             queued: None,
             leads: vec![0; size],
-            rate: intervals.base_rate,
+            rate: Rate::MOST,
             number: 0,
             tellings: 0,
             trial: Trial::new(intervals.base_rate, intervals.broadcast),
@@ -78,23 +83,44 @@ impl AutoRate {
     }
 
     pub fn check_invariants(&self) {
-        assert!((Rate::LEAST..=self.nominal).contains(&self.rate), "{:?}", self.rate);
+        assert!(
+            (Rate::LEAST..self.ceiling).contains(&self.rate) || self.rate == Rate::MOST,
+            "{:?}",
+            self.rate
+        );
     }
 
-    pub fn rate(&self) -> Rate {
-        if self.heard_at < self.fast_until { self.nominal } else { self.rate }
+    /// The highest rate that a link is to be used at.
+    pub fn top_rate(&self) -> Rate {
+        if self.heard_at < self.fast_until { Rate::MOST } else { self.rate }
+    }
+
+    /// The rate that measurements are held against.
+    fn assumed(&self) -> Rate {
+        if self.rate == Rate::MOST { self.nominal } else { self.rate }
+    }
+
+    /// What a finding of this step stands for.
+    fn rate_of(&self, step: u8) -> Rate {
+        let rate = if step == self.nominal.step() { self.nominal } else { Rate::of_step(step) };
+        if rate < self.ceiling { rate } else { Rate::MOST }
     }
 
     /// Notes a fresh frame, which took `wait` longer than its sender's quickest. `slowdown`: what the measure for
     /// declared rates shows, which copes better with jitter. It needs a rate that is fixed.
     pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64) {
         let gap = self.note_arrival(heard);
-        let slowed = (links.intervals.top_rate == self.rate && slowdown > 1.0)
+        let slowed = (self.rate < Rate::MOST && links.intervals.top_rate == self.rate && slowdown > 1.0)
             .then(|| self.rate.times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
             self.trial.end();
-            if rate.min(self.nominal) != self.rate {
-                let step = rate.step() - u8::from(rate < self.nominal.times(NOMINAL_SHARE)).min(rate.step());
+            let is_nominal = (NOMINAL_SHARE..=NOMINAL_SHARE.recip()).contains(&rate.over(self.nominal));
+            let step = if is_nominal {
+                self.nominal.step()
+            } else {
+                rate.step().saturating_sub(u8::from(rate < self.ceiling))
+            };
+            if rate != self.rate && self.rate_of(step) != self.rate {
                 self.take_finding(self.number.saturating_add(1), step);
             }
         }
@@ -109,6 +135,7 @@ impl AutoRate {
 
     fn measure(&mut self, links: &Links, heard: &Heard, gap: Duration, wait: Duration) -> Option<Rate> {
         let Heard { from, arrived, bytes, .. } = *heard;
+        let assumed = self.assumed();
         let transit = wait + links.intervals.top_rate.packet_time(bytes);
         let frame =
             TimedFrame { arrived, bytes, time: links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64() };
@@ -120,8 +147,8 @@ impl AutoRate {
             true => (&mut self.queued, TimedFrame { time: gap.as_secs_f64(), ..frame }),
             false => (&mut self.last[from.index()], frame),
         };
-        let spaced = self.byte_time.note_spacing(gap, bytes, transit > gap, self.rate);
-        spaced.or_else(|| self.byte_time.compare(before, frame, self.rate))
+        let spaced = self.byte_time.note_spacing(gap, bytes, transit > gap, assumed);
+        spaced.or_else(|| self.byte_time.compare(before, frame, assumed))
     }
 
     /// Whether the link of a frame is far faster than the finding: by its samples, by its spacing, or by the gauge at either end.
@@ -143,7 +170,7 @@ impl AutoRate {
 
     /// Of two findings with one number, the lower rate counts.
     fn take_finding(&mut self, number: u32, step: u8) {
-        let rate = Rate::of_step(step).min(self.nominal);
+        let rate = self.rate_of(step);
         if (number, rate) != (self.number, self.rate) {
             self.tellings = TELLINGS;
         }

@@ -199,7 +199,7 @@ impl Scheduler {
 
     /// The rate that the radio has been measured at, if it does not go by that yet.
     pub fn new_rate(&self) -> Option<Rate> {
-        self.auto_rate.as_ref().map(AutoRate::rate).filter(|rate| *rate != self.medium.intervals.base_rate)
+        self.auto_rate.as_ref().map(AutoRate::top_rate).filter(|rate| *rate != self.medium.intervals.top_rate)
     }
 
     /// Follows `links` to that rate.
