@@ -1,14 +1,15 @@
 //! Finds the rate to go by on a radio whose `rate_bps` is `"auto"`.
 //!
-//! A radio that proves slower than the nominal rate, or a broadcast radio that is not far faster, is treated as if the measured one had been declared: frames, slots,
+//! A radio that proves slower than the nominal rate, or a broadcast radio that proves about as fast, is treated as if the measured one had been declared: frames, slots,
 //! beacons and the admission of time-sensitive records all follow it. Neighbours on a broadcast radio need the same slots, so
 //! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
 //! Until the first finding, a broadcast radio is on [`Trial`].
 //!
-//! Invariant: a finding is below the ceiling, or is [`Rate::MOST`], which leaves each link to its gauge.
+//! Invariant: a finding is no higher than the nominal rate, or is [`Rate::MOST`], which leaves each link to its gauge.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use rille_types::{PerNode, Time};
@@ -28,9 +29,9 @@ const TELLINGS: u8 = 4;
 const TOLD_EVERY: u8 = 16;
 /// A finding is rounded down to a step, unless it is this near the nominal rate.
 const NOMINAL_SHARE: f64 = 0.97;
-/// Findings on a broadcast radio reach this multiple of the nominal rate. A gauge runs high on so slow a radio, which stretches the slots.
-/// It is below what one rough finding can raise the rate by, so that none holds a fast radio back.
-const BROADCAST_CEILING: f64 = 2.5;
+/// Once a radio has proved faster, it is not taken for one of the nominal rate for this long. An access point, or a mesh that routes,
+/// is that slow on some ways and not on others.
+const FASTER_MEMORY: Duration = Duration::from_secs(600);
 /// A link counts as faster than the finding for this long after a frame has shown that.
 const FAST_MEMORY: Duration = Duration::from_secs(10);
 /// So does one whose samples say so by this lead.
@@ -40,7 +41,6 @@ const FAST_GAUGE: f64 = 10.0;
 
 pub struct AutoRate {
     nominal: Rate,
-    ceiling: Rate,
     broadcast: bool,
     is_dedicated: bool,
     byte_time: ByteTime,
@@ -52,6 +52,8 @@ pub struct AutoRate {
     arrivals: PerNode<Time>,
     /// Until when a link is known to be over twice as fast as the finding.
     fast_until: Time,
+    /// Until when the radio is known to be faster than the nominal rate on some way.
+    faster_until: Time,
     /// For each node, by how many its samples that outrun the finding lead the others.
     leads: Vec<u8>,
     /// The newest finding, and in how many more frames it is told.
@@ -65,7 +67,6 @@ impl AutoRate {
     pub fn new(size: usize, intervals: &Intervals) -> Self {
         Self {
             nominal: intervals.base_rate,
-            ceiling: intervals.base_rate.times(if intervals.broadcast { BROADCAST_CEILING } else { 1.0 }),
             broadcast: intervals.broadcast,
             is_dedicated: intervals.is_dedicated,
             byte_time: ByteTime::default(),
@@ -73,6 +74,7 @@ impl AutoRate {
             heard_at: Time::ZERO,
             arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
+            faster_until: Time::ZERO,
             queued: None,
             leads: vec![0; size],
             rate: Rate::MOST,
@@ -84,7 +86,7 @@ impl AutoRate {
 
     pub fn check_invariants(&self) {
         assert!(
-            (Rate::LEAST..self.ceiling).contains(&self.rate) || self.rate == Rate::MOST,
+            (Rate::LEAST..=self.nominal).contains(&self.rate) || self.rate == Rate::MOST,
             "{:?}",
             self.rate
         );
@@ -102,8 +104,23 @@ impl AutoRate {
 
     /// What a finding of this step stands for.
     fn rate_of(&self, step: u8) -> Rate {
-        let rate = if step == self.nominal.step() { self.nominal } else { Rate::of_step(step) };
-        if rate < self.ceiling { rate } else { Rate::MOST }
+        match step.cmp(&self.nominal.step()) {
+            Ordering::Less => Rate::of_step(step),
+            // A gauge runs high on so slow a broadcast radio, which would stretch the slots.
+            Ordering::Equal if self.broadcast => self.nominal,
+            _ => Rate::MOST,
+        }
+    }
+
+    /// The step that tells of a measured `rate`.
+    fn step_for(&self, rate: Rate) -> u8 {
+        match rate.over(self.nominal) {
+            share if share < NOMINAL_SHARE => rate.step().saturating_sub(1),
+            share if share <= NOMINAL_SHARE.recip() && self.heard_at >= self.faster_until => {
+                self.nominal.step()
+            }
+            _ => Rate::MOST.step(),
+        }
     }
 
     /// Notes a fresh frame, which took `wait` longer than its sender's quickest. `slowdown`: what the measure for
@@ -114,13 +131,8 @@ impl AutoRate {
             .then(|| self.rate.times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
             self.trial.end();
-            let is_nominal = (NOMINAL_SHARE..=NOMINAL_SHARE.recip()).contains(&rate.over(self.nominal));
-            let step = if is_nominal {
-                self.nominal.step()
-            } else {
-                rate.step().saturating_sub(u8::from(rate < self.ceiling))
-            };
-            if rate != self.rate && self.rate_of(step) != self.rate {
+            let step = self.step_for(rate);
+            if rate != self.rate && (self.rate_of(step) != self.rate || self.broadcast && self.number == 0) {
                 self.take_finding(self.number.saturating_add(1), step);
             }
         }
@@ -176,6 +188,9 @@ impl AutoRate {
         }
         if (number, self.rate) > (self.number, rate) {
             (self.number, self.rate) = (number, rate);
+            if rate == Rate::MOST {
+                self.faster_until = self.heard_at + FASTER_MEMORY;
+            }
             self.trial.end();
         }
     }
