@@ -71,6 +71,8 @@ pub struct Passage {
     pub bytes: usize,
     /// Whether it is nearly as long as its sender makes any.
     pub is_large: bool,
+    /// The most that it can show if it is not.
+    pub small_limit: Rate,
     /// Whether frames that this node does not hear may have come between it and the last.
     pub is_interleaved: bool,
     /// Its time on the way, less the link's steady delay.
@@ -94,7 +96,7 @@ impl Gauge {
 
     /// Notes a frame, and keeps the rate between `least` and `most`.
     pub fn hear(&mut self, passage: Passage, [least, most]: [Rate; 2]) {
-        let Passage { arrived, bytes, is_large, is_interleaved, transit, overhead } = passage;
+        let Passage { arrived, bytes, is_large, small_limit, is_interleaved, transit, overhead } = passage;
         let gap = arrived - std::mem::replace(&mut self.arrived, arrived);
         let time = transit.min(gap.saturating_sub(overhead.unwrap_or_default()).max(gap / 4));
         let shown = Rate::of_bytes(bytes, time);
@@ -128,6 +130,9 @@ impl Gauge {
         } else if !is_slow && bytes >= LEAST_BYTES && is_telling {
             let is_wary = self.lowered_at.is_some_and(|at| arrived < at + WARY_TIME);
             let growth = gap.min(GROWTH_STEP).as_secs_f64() * if is_wary { WARY_GROWTH } else { GROWTH };
+            // The error of a small frame's own time is as long as that time on a radio of the nominal rate.
+            let shown =
+                if is_interleaved && !is_large && time == transit { shown.min(small_limit) } else { shown };
             (self.rate, self.slow) =
                 (shown.clamp(self.rate, self.rate.times(growth.exp())), SlowFrames::default());
         }
@@ -162,6 +167,7 @@ mod tests {
                     arrived: Time(free),
                     bytes: 1250,
                     is_large: true,
+                    small_limit: Rate::MOST,
                     is_interleaved: overhead.is_some(),
                     transit,
                     overhead,
@@ -181,6 +187,7 @@ mod tests {
                 arrived,
                 bytes: 1250,
                 is_large: true,
+                small_limit: Rate::MOST,
                 is_interleaved: false,
                 transit,
                 overhead: None,
