@@ -44,3 +44,23 @@ In `uplink-falls-to-a-quarter` that pause takes the p95 from 125 to 240 ms to 92
 ## Not cured
 A shared radio without broadcast is still late at a slow start: 168 of 739 in 16 cases, and 157 with the rate declared, though in four cases and not nine. The trial's share gave 121 there.
 Starting each link at 40 kbit/s gave 111, but only frames of 200 bytes raise a link's rate, so a fast team with small records would stay at that.
+
+## As the default
+
+On Kestrel's own radio, `"auto"` lost 4 to 10 points against the declared rate. The gauge goes by a frame's time beyond that of its sender's quickest, and after each meeting the quickest may be a large frame. So it read far too high, the measure of
+slowdown made up for that by stretching the slots 2 to 2.8 times, and 16% of the air stayed idle. The comparison of frames of two lengths has no such error, and already served slower radios. Its finding now counts at the nominal rate too.
+
+Picture / delivered, for 120 s on three seeds, with pipes:
+
+| | declared | `"auto"` before | now |
+| --- | --- | --- | --- |
+| `kestrel-short` | 64.8 / 51.6 | 63.7 / 46.8 | 64.5 / 51.8 |
+| `tube-short` | 54.9 / 33.4 | 53.3 / 29.9 | 54.9 / 34.3 |
+| `patchy-short` | 79.1 / 75.1 | 74.6 / 66.0 | 79.3 / 75.4 |
+| `kestrel-wifi` | 64.3 / 51.7 | 60.4 / 41.5 | 64.0 / 51.7 |
+
+The last column is of the first form, whose findings reached 2.5 Mbit/s. That gained 2 to 4 points of the picture at 1.5 to 3 Mbit/s. But three hops of a mesh at 6 pass for 2, and `routed-mesh` fell from 62 delivered to 17.
+An access point is slow one way and fast the other, and its nodes took turns to find each. So findings end at the nominal rate, and a radio that has proved faster stays open for ten minutes.
+
+Without broadcast there is seldom a finding. There small frames raised the gauge, since the least lag creeps by about their own time. `unicast` on `"auto"` had 24 late on four seeds, and none once only large frames could raise it above the nominal rate.
+That cost up to 1.4 points at 5 Mbit/s. Counting only a frame's bytes beyond 200 or 300 left 4 late, or halved the throughput.

@@ -80,7 +80,7 @@ def eventually(condition: Callable[[], object]) -> None:
 
 
 def new_team(folder: Path, *names: str) -> Iterator[list[Node]]:
-    choices = ["--nodes", ",".join(names), "--addresses", free_addresses(len(names))]
+    choices = ["--nodes", ",".join(names), "--addresses", free_addresses(len(names)), "--rate-bps", "1000000"]
     subprocess.run([BINARY, "init", folder, *choices], check=True)
     nodes = [Node(folder / name) for name in names]
     yield nodes

@@ -27,7 +27,10 @@ pub fn stopped() -> (TempDir, [Node; 3]) {
     let sockets = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let addresses = sockets.map(|socket| socket.local_addr().unwrap().to_string()).join(",");
     let mut init = rille();
-    init.arg("init").arg(directory.path()).args(["--addresses", &addresses]).stdout(Stdio::null());
+    init.arg("init")
+        .arg(directory.path())
+        .args(["--addresses", &addresses, "--rate-bps", "1000000"])
+        .stdout(Stdio::null());
     assert!(init.status().unwrap().success());
     let nodes = ["lander", "rover-1", "rover-2"].map(|name| Node::at(directory.path().join(name)));
     (directory, nodes)

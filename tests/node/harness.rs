@@ -72,7 +72,8 @@ pub struct Team {
 impl Team {
     pub fn init(args: &[&str]) -> Self {
         let root = tempfile::tempdir().unwrap();
-        let output = rille(root.path(), &[&["init", "."], args].concat());
+        let rate: &[_] = if args.contains(&"--rate-bps") { &[] } else { &["--rate-bps", "1000000"] };
+        let output = rille(root.path(), &[&["init", "."], args, rate].concat());
         assert!(output.status.success(), "{output:?}");
         Self { root }
     }

@@ -174,7 +174,7 @@ impl FurtherRadioTable {
         let (Self { rate_bps, mtu, broadcast, shared, nodes, types, .. }, usual) =
             (self.clone(), RadioTable::default());
         RadioTable {
-            rate_bps: rate_bps.unwrap_or(usual.rate_bps),
+            rate_bps: rate_bps.unwrap_or(RateSetting::Bits(usual.rate_bps.nominal())),
             mtu: mtu.unwrap_or(usual.mtu),
             broadcast,
             shared,
@@ -291,7 +291,13 @@ impl TeamFile {
             let place = find("radio.types", "type", name, self.types.iter().map(|kind| &kind.name))?;
             barred.retain(|kind| kind.index() != place);
         }
-        Ok(RadioScope { nodes, barred, is_dedicated, is_auto: table.rate_bps == RateSetting::Auto })
+        let is_serial = transport.is_some_and(|it| it.kind == TransportKind::Serial);
+        Ok(RadioScope {
+            nodes,
+            barred,
+            is_dedicated,
+            is_auto: table.rate_bps == RateSetting::Auto && !is_serial,
+        })
     }
 
     /// For each radio and node, how its frames travel.

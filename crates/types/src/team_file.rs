@@ -102,7 +102,7 @@ impl RateSetting {
 impl Default for RadioTable {
     fn default() -> Self {
         Self {
-            rate_bps: RateSetting::Bits(USUAL_RATE_BPS),
+            rate_bps: RateSetting::Auto,
             mtu: 1500,
             broadcast: None,
             shared: None,

@@ -43,7 +43,7 @@ pub struct Choices {
     /// Use the emulated radio that listens at this address
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["interface", "addresses", "port"])]
     shim: Option<SocketAddr>,
-    /// Bits a second that the team shares [default: 1000000]
+    /// Bits a second that the team shares [default: the nodes measure it]
     #[arg(long, value_name = "BITS")]
     rate_bps: Option<u64>,
     /// The largest IP packet [default: 1500]
@@ -87,7 +87,7 @@ impl Choices {
             include_str!("team.toml.in"),
             name = toml::Value::from(file.name.as_str()),
             disk_faults = default_disk_faults(file.voters()),
-            rate_bps = file.radio.rate_bps.nominal(),
+            rate_bps = toml::Value::try_from(file.radio.rate_bps)?,
             mtu = file.radio.mtu,
             transport = transport,
             pose_hops = if file.nodes.len() > MOST_WITHOUT_HOPS { POSE_HOPS } else { "" },

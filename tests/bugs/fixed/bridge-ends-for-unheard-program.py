@@ -43,7 +43,17 @@ if not GATEWAY and not CONTROL:
         view.program.kill()
 elif not CONTROL:
     home = lab.FOLDER / "other"
-    words = [lab.RILLE, "init", home, "--nodes", "gate,base", "--addresses", "127.0.0.1:7001,127.0.0.1:7002"]
+    words = [
+        lab.RILLE,
+        "init",
+        home,
+        "--nodes",
+        "gate,base",
+        "--addresses",
+        "127.0.0.1:7001,127.0.0.1:7002",
+        "--rate-bps",
+        "1000000",
+    ]
     subprocess.run(words, check=True, capture_output=True)
     Robot(
         lab.Node(home / "gate").start(), rover.domain, [{"name": "/n0/notes", "type": "finding"}]

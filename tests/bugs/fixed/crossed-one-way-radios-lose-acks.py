@@ -14,7 +14,9 @@ from radios_lab import CONTROL, MESH, Air, need, now, verdict, wait
 
 air = Air("a", "b", "relay")
 air.add("wlan0"), air.add("wlan1")
-a, b, relay = nodes = air.init(MESH + '[radios.second]\nkind = "multicast"\ninterface = "wlan1"\n')
+a, b, relay = nodes = air.init(
+    MESH + '[radios.second]\nkind = "multicast"\ninterface = "wlan1"\nrate_bps = 1_000_000\n'
+)
 air.set("wlan0", "a", up=False), air.set("wlan1", "b", up=False)
 air.set("wlan0", "a", "b", up=True), air.set("wlan1", "a", "b", up=True)
 for node in nodes:

@@ -35,7 +35,7 @@ def radio(share: float) -> str:
     return f'kind = "emulated"\nshim = "127.0.0.1:{air.getsockname()[1]}"\n'
 
 
-text = "[transport]\n" + radio(1)
+text = "[radio]\nrate_bps = 1_000_000\n[transport]\n" + radio(1)
 text += "[radios.dock]\nrate_bps = 10_000_000\nbroadcast = false\nshared = false\n" + radio(FAINT)
 text += "".join(f'[[node]]\nname = "n{place}"\n' for place in range(SIZE)) + type_table("tile", "all", "key")
 (lab.FOLDER / "team.toml").write_text(text)

@@ -17,7 +17,7 @@ radio = claims_lab.Radio()
 radio.linked = lambda a, b: abs(a - b) == 1
 home = lab.FOLDER / "t"
 subprocess.run(
-    [lab.RILLE, "init", home, "--nodes", "far,relay,rover", "--shim", radio.address],
+    [lab.RILLE, "init", home, "--nodes", "far,relay,rover", "--shim", radio.address, "--rate-bps", "1000000"],
     check=True,
     capture_output=True,
 )

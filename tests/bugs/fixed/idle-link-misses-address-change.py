@@ -13,7 +13,7 @@ from radios_lab import CONTROL, Air, need, verdict, wait
 
 air = Air("a", "b")
 air.add("wlan0", shared=False)
-a, b = air.init('[radio]\nshared = false\n[transport]\nkind = "unicast"\n')
+a, b = air.init('[radio]\nrate_bps = 1_000_000\nshared = false\n[transport]\nkind = "unicast"\n')
 a.start(), b.start()
 warnings = b.watch("warning")
 need(wait(lambda: a.links()["b"], 20), "the nodes do not meet")

@@ -18,7 +18,9 @@ from radios_lab import CONTROL, MESH, Air, need, now, verdict, wait
 DELAY, SPAN = 0.4, 270 if "--long" in sys.argv else 40
 air = Air("a", "b", "c", "d")
 air.add("wlan0")
-a, b, c, d = nodes = air.init('[transport]\nkind = "unicast"\n' if "--unicast" in sys.argv else MESH)
+a, b, c, d = nodes = air.init(
+    '[radio]\nrate_bps = 1_000_000\n[transport]\nkind = "unicast"\n' if "--unicast" in sys.argv else MESH
+)
 air.set("wlan0", "d", delay=DELAY * CONTROL)
 for node in nodes:
     node.start()

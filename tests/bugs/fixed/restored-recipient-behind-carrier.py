@@ -15,7 +15,9 @@ import lab
 
 radio, home = claims_lab.Radio(), lab.FOLDER / "t"
 subprocess.run(
-    [lab.RILLE, "init", home, "--nodes", "n0,n1,n2", "--shim", radio.address], check=True, capture_output=True
+    [lab.RILLE, "init", home, "--nodes", "n0,n1,n2", "--shim", radio.address, "--rate-bps", "1000000"],
+    check=True,
+    capture_output=True,
 )
 nodes = [lab.Node(home / f"n{i}") for i in range(3)]
 for node in nodes:

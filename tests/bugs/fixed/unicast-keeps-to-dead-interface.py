@@ -16,7 +16,7 @@ air.add("wlan0")
 air.add("eth0", rate=50e6, shared=False)
 air.set("wlan0", delay=0.005)
 a, b = air.init(
-    f'[transport]\nkind = "{"multicast" if CONTROL else "unicast"}"\ninterface = ["wlan0", "eth0"]\n'
+    f'[radio]\nrate_bps = 1_000_000\n[transport]\nkind = "{"multicast" if CONTROL else "unicast"}"\ninterface = ["wlan0", "eth0"]\n'
 )
 a.start(), b.start()
 warnings = b.watch("warning")

@@ -91,6 +91,7 @@ def team(size: int, *options: object, binary: str = RILLE, edit=None) -> list[No
     (FOLDER / "logs").mkdir(exist_ok=True)
     base, names = Path(tempfile.mkdtemp(dir=FOLDER)), [f"n{i}" for i in range(size)]
     addresses = lab._free_addresses(size)
+    options += () if "--rate-bps" in options else ("--rate-bps", 1_000_000)
     run(binary, "init", base / "draft", "--nodes", ",".join(names), "--addresses", addresses, *options)
     text = lab.with_tile_histories((base / "draft/team.toml").read_text())
     shutil.rmtree(base / "draft")
