@@ -64,3 +64,6 @@ An access point is slow one way and fast the other, and its nodes took turns to 
 
 Without broadcast there is seldom a finding. There small frames raised the gauge, since the least lag creeps by about their own time. `unicast` on `"auto"` had 24 late on four seeds, and none once only large frames could raise it above the nominal rate.
 That cost up to 1.4 points at 5 Mbit/s. Counting only a frame's bytes beyond 200 or 300 left 4 late, or halved the throughput.
+
+Among several radios one that is measured counts as the fastest, or it would never get the bulk that measures it. So a default mesh would have beaten a declared dock. Counting the first radio at its measured rate instead took
+12 Mbit/s beside a declared 3 from 8.3 Mbit/s to 2.3, as an independent test by a model found. So the default is `"auto"` only for a team's only radio.

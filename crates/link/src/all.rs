@@ -237,14 +237,10 @@ impl Links {
     }
 
     /// The most at which a type's bytes can reach each of its recipients among the neighbours. A radio that measures its rate
-    /// does so only while it has bulk, so it must get that first. But the team's first radio is on `"auto"` by default, and must not
-    /// pass for faster than a dock that was added to it.
+    /// does so only while it has bulk, so it must get that first.
     fn bulk_rate(&self, kind: TypeId) -> Rate {
         let Intervals { top_rate, frame_bytes, broadcast, is_dedicated, .. } = self.intervals;
         let recipients = self.neighbours & self.schema[kind].to.unwrap_or(NodeSet::ANYBODY);
-        let is_default = self.radio == 0 && top_rate == Rate::MOST && !self.shares_key();
-        let top_rate =
-            if is_default { self.rate(recipients).max(self.intervals.base_rate) } else { top_rate };
         let air = match () {
             () if is_dedicated => top_rate.packet_time(frame_bytes),
             () if broadcast => top_rate.airtime(frame_bytes),

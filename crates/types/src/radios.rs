@@ -165,7 +165,7 @@ fn some_kind<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<Transpo
 
 impl From<RadioTable> for FurtherRadioTable {
     fn from(RadioTable { rate_bps, mtu, broadcast, shared, nodes, types }: RadioTable) -> Self {
-        Self { rate_bps: Some(rate_bps), mtu: Some(mtu), broadcast, shared, nodes, types, ..Self::default() }
+        Self { rate_bps, mtu: Some(mtu), broadcast, shared, nodes, types, ..Self::default() }
     }
 }
 
@@ -173,14 +173,7 @@ impl FurtherRadioTable {
     fn radio(&self) -> RadioTable {
         let (Self { rate_bps, mtu, broadcast, shared, nodes, types, .. }, usual) =
             (self.clone(), RadioTable::default());
-        RadioTable {
-            rate_bps: rate_bps.unwrap_or(RateSetting::Bits(usual.rate_bps.nominal())),
-            mtu: mtu.unwrap_or(usual.mtu),
-            broadcast,
-            shared,
-            nodes,
-            types,
-        }
+        RadioTable { rate_bps, mtu: mtu.unwrap_or(usual.mtu), broadcast, shared, nodes, types }
     }
 
     fn transport(&self, first: Option<&TransportTable>) -> Result<Option<TransportTable>, Mistake> {
@@ -291,13 +284,11 @@ impl TeamFile {
             let place = find("radio.types", "type", name, self.types.iter().map(|kind| &kind.name))?;
             barred.retain(|kind| kind.index() != place);
         }
-        let is_serial = transport.is_some_and(|it| it.kind == TransportKind::Serial);
-        Ok(RadioScope {
-            nodes,
-            barred,
-            is_dedicated,
-            is_auto: table.rate_bps == RateSetting::Auto && !is_serial,
-        })
+        // Among several radios, one that is measured counts as the fastest.
+        let is_measured =
+            self.radios.is_empty() && transport.is_none_or(|it| it.kind != TransportKind::Serial);
+        let is_auto = table.rate_bps.map_or(is_measured, |stated| stated == RateSetting::Auto);
+        Ok(RadioScope { nodes, barred, is_dedicated, is_auto })
     }
 
     /// For each radio and node, how its frames travel.

@@ -23,9 +23,13 @@ impl TransportTable {
         Ok(Transport::Serial { device: device.clone(), baud: self.baud()? })
     }
 
-    /// The radio's rate, which is at most the line's, and is never measured. Each byte there has a start bit and a stop bit.
+    /// The radio's rate, which is at most the line's. Each byte there has a start bit and a stop bit.
     pub(crate) fn serial_rate(&self, stated: RateSetting) -> Result<u64, Mistake> {
-        Ok(stated.nominal().min(u64::from(self.baud()?) * 8 / 10))
+        let RateSetting::Bits(bits) = stated else {
+            let fix = "give the modem's rate on the air, or remove the line if `baud` is the limit";
+            return Err(Mistake::new("radio.rate_bps", "a serial radio's rate cannot be \"auto\"", fix));
+        };
+        Ok(bits.min(u64::from(self.baud()?) * 8 / 10))
     }
 
     fn baud(&self) -> Result<u32, Mistake> {
@@ -60,7 +64,6 @@ mod tests {
             |devices: [&str; 2], baud| devices.map(|it| Some(Transport::Serial { device: it.into(), baud }));
         assert_eq!(deployment.transports, [on(["/m0", "/b0"], 57_600), on(["/a1", "/m1"], 19_200)]);
         assert!(deployment.team.radios().map(|radio| radio.figures.rate_bps).eq([46_080, 12_000]));
-        assert!(deployment.team.radios().all(|radio| !radio.is_auto));
     }
 
     #[test]
@@ -72,6 +75,7 @@ mod tests {
             ("/a1", "a1", "not an absolute path"),
             ("/a1", "/m0", "another radio"),
             ("devices.a", "devices.z", "no node is named \"z\""),
+            ("12_000", "\"auto\"", "cannot be \"auto\""),
             ("57_600", "57_600, port = 1", "has no `port`"),
             ("\"serial\"", "\"unicast\"", "has no `device`"),
         ] {

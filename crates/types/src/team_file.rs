@@ -67,8 +67,8 @@ pub(crate) fn exact_bytes<S: serde::Serializer>(
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioTable {
-    /// See [`Radio::rate_bps`].
-    pub rate_bps: RateSetting,
+    /// See [`Radio::rate_bps`]. Without it a team's only radio is measured, unless that is serial.
+    pub rate_bps: Option<RateSetting>,
     /// See [`Radio::mtu`].
     pub mtu: usize,
     /// See [`Radio::broadcast`]. It follows from every transport but the emulated one.
@@ -101,20 +101,18 @@ impl RateSetting {
 
 impl Default for RadioTable {
     fn default() -> Self {
-        Self {
-            rate_bps: RateSetting::Auto,
-            mtu: 1500,
-            broadcast: None,
-            shared: None,
-            nodes: None,
-            types: None,
-        }
+        Self { rate_bps: None, mtu: 1500, broadcast: None, shared: None, nodes: None, types: None }
     }
 }
 
 impl From<Radio> for RadioTable {
     fn from(Radio { rate_bps, mtu, broadcast }: Radio) -> Self {
-        Self { rate_bps: RateSetting::Bits(rate_bps), mtu, broadcast: Some(broadcast), ..Self::default() }
+        Self {
+            rate_bps: Some(RateSetting::Bits(rate_bps)),
+            mtu,
+            broadcast: Some(broadcast),
+            ..Self::default()
+        }
     }
 }
 
@@ -130,6 +128,7 @@ impl RadioTable {
             let fix = "remove the line; a radio without broadcast needs the transport kind \"unicast\"";
             return Err(Mistake::new("radio.broadcast", "`broadcast` contradicts the transport's kind", fix));
         }
+        let rate_bps = rate_bps.unwrap_or(RateSetting::Bits(USUAL_RATE_BPS));
         let rate_bps = match transport {
             Some(table) if table.kind == TransportKind::Serial => table.serial_rate(rate_bps)?,
             _ => rate_bps.nominal(),

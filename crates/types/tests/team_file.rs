@@ -225,3 +225,19 @@ fn only_a_shared_time_sensitive_type_has_hops() {
             .contains("for time-sensitive types")
     );
 }
+
+#[test]
+fn without_a_rate_only_a_teams_only_radio_is_measured() {
+    let nodes = "node = [{ name = 'a' }, { name = 'b' }]\n";
+    let is_auto = |more: &str| -> Vec<_> {
+        TeamFile::parse(&format!("{nodes}{more}")).unwrap().team.radios().map(|radio| radio.is_auto).collect()
+    };
+    let mesh = "transport = { kind = 'multicast', interface = 'wlan0' }\n";
+    assert_eq!(is_auto(mesh), [true]);
+    assert_eq!(is_auto(&format!("{mesh}radio.rate_bps = 1_000_000")), [false]);
+    assert_eq!(
+        is_auto(&format!("{mesh}radios.dock = {{ kind = 'multicast', interface = 'eth0' }}")),
+        [false; 2]
+    );
+    assert_eq!(is_auto("transport = { kind = 'serial', device = '/m', baud = 57_600 }"), [false]);
+}

@@ -68,7 +68,7 @@ impl Choices {
         let file = TeamFile {
             name: self.name.as_deref().unwrap_or(default_name).to_owned(),
             radio: RadioTable {
-                rate_bps: self.rate_bps.map_or(usual.rate_bps, rille_types::RateSetting::Bits),
+                rate_bps: self.rate_bps.map(rille_types::RateSetting::Bits),
                 mtu: self.mtu.unwrap_or(usual.mtu),
                 ..usual
             },
@@ -87,7 +87,7 @@ impl Choices {
             include_str!("team.toml.in"),
             name = toml::Value::from(file.name.as_str()),
             disk_faults = default_disk_faults(file.voters()),
-            rate_bps = toml::Value::try_from(file.radio.rate_bps)?,
+            rate = self.rate_bps.map_or("# rate_bps = 1000000".into(), |bits| format!("rate_bps = {bits}")),
             mtu = file.radio.mtu,
             transport = transport,
             pose_hops = if file.nodes.len() > MOST_WITHOUT_HOPS { POSE_HOPS } else { "" },

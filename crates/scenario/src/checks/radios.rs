@@ -76,7 +76,7 @@ impl RadioTable {
         let figures =
             Radio { rate_bps: self.rate_bps, mtu: self.mtu.saturating_sub(extra), broadcast: self.broadcast };
         Ok(rille_types::RadioTable {
-            rate_bps: if self.declared { RateSetting::Bits(self.rate_bps) } else { RateSetting::Auto },
+            rate_bps: Some(if self.declared { RateSetting::Bits(self.rate_bps) } else { RateSetting::Auto }),
             shared: (self.access == Access::Duplex).then_some(false),
             nodes: self.nodes.clone(),
             types: self.types.clone(),
