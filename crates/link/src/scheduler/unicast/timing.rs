@@ -53,6 +53,8 @@ const BUSY_WAY_WAIT: f64 = 0.15;
 const STUCK_TIME: f64 = 0.15;
 /// If this many neighbours, and most of all, are heard and miss frames at once, those are taken to wait in this node's radio.
 const JAM_WITNESSES: usize = 3;
+/// An answer may wait for the other writers' records this many times over, since each brings an answer and some a retry.
+const ANSWER_ROUNDS: f64 = 2.4;
 /// The gap between a writer's frames for its hub, which needs most of the deadline for its own.
 const HUB_GAP: Duration = Duration::from_millis(80);
 /// The gap between the hub's frames for one listener. Each is answered, which leaves time for another try.
@@ -343,7 +345,8 @@ impl AskingPeer<'_> {
         // The receipts that would show a jam wait behind it, and each further try would add to it.
         let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap() };
         // So would one that leaves while the answer may still wait behind the other writers' frames and their answers.
-        let least = least.max((self.round() * 2).min(self.tries().gap_after_first()));
+        let others = 1.0 - self.unicast.writers.expected().recip();
+        let least = least.max(self.round().mul_f64(others * ANSWER_ROUNDS).min(self.tries().gap_after_first()));
         let [usual, in_burst] =
             [self.tries().gap_after_first(), self.tries().in_burst().gap()].map(|gap| gap.max(least));
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
