@@ -67,3 +67,13 @@ That cost up to 1.4 points at 5 Mbit/s. Counting only a frame's bytes beyond 200
 
 Among several radios one that is measured counts as the fastest, or it would never get the bulk that measures it. So a default mesh would have beaten a declared dock. Counting the first radio at its measured rate instead took
 12 Mbit/s beside a declared 3 from 8.3 Mbit/s to 2.3, as an independent test by a model found. So the default is `"auto"` only for a team's only radio.
+
+What the default costs, against a declared 1 Mbit/s on a radio that has just that, by the same test and six seeds of mine:
+
+| | declared | `"auto"` before | now |
+| --- | --- | --- | --- |
+| Late, of about 30,000, behind an access point | 0 | 118 | 15 |
+| The same on a line of five that routes, which its poses nearly fill | 369 | 342 | **852** |
+| Goodput with 20 ms of jitter; with unicast among eight | 1; 1 | 0.87; 0.79 | the same |
+
+The line is not traced. Letting only a team's first finding be the nominal rate gave 964 there, and 81 behind the access point.

@@ -127,7 +127,7 @@ impl AutoRate {
     /// declared rates shows, which copes better with jitter. It needs a rate that is fixed.
     pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64) {
         let gap = self.note_arrival(heard);
-        let slowed = (self.rate < Rate::MOST && links.intervals.top_rate == self.rate && slowdown > 1.0)
+        let slowed = (self.rate < self.nominal && links.intervals.top_rate == self.rate && slowdown > 1.0)
             .then(|| self.rate.times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
             self.trial.end();

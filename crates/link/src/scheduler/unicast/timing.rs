@@ -346,7 +346,8 @@ impl AskingPeer<'_> {
         let least = if self.is_jammed { DEADLINE / 4 } else { self.least_gap() };
         // So would one that leaves while the answer may still wait behind the other writers' frames and their answers.
         let others = 1.0 - self.unicast.writers.expected().recip();
-        let least = least.max(self.round().mul_f64(others * ANSWER_ROUNDS).min(self.tries().gap_after_first()));
+        let least =
+            least.max(self.round().mul_f64(others * ANSWER_ROUNDS).min(self.tries().gap_after_first()));
         let [usual, in_burst] =
             [self.tries().gap_after_first(), self.tries().in_burst().gap()].map(|gap| gap.max(least));
         let answer_by = if peer.is_missing_frames() { Time::ZERO } else { peer.answer_by };
