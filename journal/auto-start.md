@@ -77,3 +77,12 @@ What the default costs, against a declared 1 Mbit/s on a radio that has just tha
 | Goodput with 20 ms of jitter; with unicast among eight | 1; 1 | 0.87; 0.79 | the same |
 
 The line is not traced. Letting only a team's first finding be the nominal rate gave 964 there, and 81 behind the access point.
+
+On real processes and modelled networks, in runs of 20 s on a busy host, a second model measured these Mbit/s with no rate in the team file. No pose was late.
+
+| | LAN | access point | cellular hub | routed mesh, four runs |
+| --- | --- | --- | --- | --- |
+| Rille | 66.4 | 2.37 | 0.93 | **1.02**, 2.42, 2.99, **0.29** |
+| TCP | 23.3 | 1.20 | 1.13 | 1.52 |
+
+The mesh's two slow runs are not traced. Its four hops may pass for the nominal rate.
