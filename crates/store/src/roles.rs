@@ -31,7 +31,7 @@ pub struct Cast {
     roster: RosterView,
     /// Whether this boot has been given any.
     is_set: bool,
-    /// The teammates to which no way is known. A team without guests has no use for this, and leaves it empty.
+    /// The teammates to which no way is known.
     out_of_reach: NodeSet,
 }
 

@@ -116,9 +116,18 @@ impl Index<TypeId> for Schema {
     }
 }
 
-/// Covers what two nodes must agree on to exchange a type. Priorities and budgets may differ.
+/// The bits of a [`fingerprint`] for the recipients and the urgency of a bulk type. A type flows although they differ.
+const ADVISORY_BITS: u32 = 0xfff;
+
+/// Covers what two nodes should agree on about a type. Priorities and budgets may differ.
 pub fn fingerprint(def: &TypeDef) -> u32 {
-    digest(&(def.policy, def.to, def.urgency, def.limits.map(|limits| limits.expiry)))
+    let binding = digest(&(def.policy, def.limits.map(|limits| limits.expiry)));
+    binding & !ADVISORY_BITS | digest(&(def.to, def.urgency)) & ADVISORY_BITS
+}
+
+/// Whether two nodes can exchange a type.
+pub fn are_compatible(fingerprint: u32, other: u32) -> bool {
+    (fingerprint ^ other) & !ADVISORY_BITS == 0
 }
 
 fn digest(value: &impl serde::Serialize) -> u32 {

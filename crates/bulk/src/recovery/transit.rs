@@ -194,7 +194,7 @@ impl Bulk {
 /// Whether every teammate that has been met has the run's type, and no absent guest may have the only copy of its next bytes.
 fn can_spread(cx: &Context, no: RunNo) -> bool {
     let mut sessions = cx.store.awaited().iter().flat_map(|node| &cx.links.peer(node).session);
-    sessions.all(|session| session.kinds.shares(cx.store[no].name.kind))
+    sessions.all(|session| session.kinds.agrees_on(cx.store[no].name.kind))
         && (!cx.store.absent_guests().contains(cx.store[no].name.origin) || cx.store.is_ahead_somewhere(no))
 }
 

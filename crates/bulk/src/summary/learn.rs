@@ -246,17 +246,20 @@ impl Bulk {
             self.remind(no);
         }
         self.find_present(cx, no, from);
-        self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
+        let counts = !(summary.as_carrier && cx.store.is_recipient(no, from));
+        if counts {
+            self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
+        }
         if summary.ack.is_rooted {
-            self.take_ancestors(cx, from, no, summary.ack.as_guest);
+            self.take_ancestors(cx, from, no, counts.then_some(summary.ack));
         } else if is_first {
             self.ask_about_parent(cx, no, from);
         }
         self.skip_pruned_claims(cx, no);
     }
 
-    /// Notes that `from` has fsynced all that precedes a run.
-    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo, as_guest: bool) {
+    /// Notes that `from` has fsynced all that precedes a run. `said`: its acknowledgement of the run, if that counts.
+    fn take_ancestors(&mut self, cx: &mut Context, from: NodeId, mut no: RunNo, said: Option<Ack>) {
         while let Some((parent, len)) = cx.store[no].parent {
             let view = &mut self.views[parent as usize];
             let node = &mut view.nodes[from.index()];
@@ -276,9 +279,11 @@ impl Bulk {
                     view.known.insert(from);
                 }
                 // Its word on a later run does not say what it has skipped of this one.
-                let known = cx.store[parent].ack(from);
-                let bare = Ack { from: len, to: len, is_rooted: false, as_guest };
-                self.acknowledge(cx, parent, from, if known.to < len { bare } else { known });
+                if let Some(Ack { as_guest, .. }) = said {
+                    let known = cx.store[parent].ack(from);
+                    let bare = Ack { from: len, to: len, is_rooted: false, as_guest };
+                    self.acknowledge(cx, parent, from, if known.to < len { bare } else { known });
+                }
             }
             no = parent;
         }

@@ -190,9 +190,9 @@ impl Bulk {
         }
     }
 
-    /// Has a relay that is short of room ask for more of a run at once. Only one window crosses it in each round.
+    /// Has a carrier that is short of room ask for more of a run at once. Only one window crosses it in each round.
     fn move_window(&mut self, cx: &mut Context, no: RunNo) {
-        if cx.store.is_relayed(no) && !cx.store.has_room(Class::Key) {
+        if cx.store.is_carried(no) && !cx.store.has_room(Class::Key) {
             let before = cx.store[no].delivered;
             cx.store.follow_keepers(cx.now, no);
             if cx.store[no].delivered != before {

@@ -335,7 +335,9 @@ impl Bulk {
         let (ack, limit) = (cx.store.own_ack(no), cx.store.limit(no));
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
-        let summary = |run| Item::Summary(Summary { run, prefix, ack, ask, extent, limit, ranges });
+        let as_carrier = !cx.store.is_recipient(no, cx.store.me);
+        let summary =
+            |run| Item::Summary(Summary { run, prefix, ack, as_carrier, ask, extent, limit, ranges });
         self.tell_history(cx, no, listeners, draft);
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;

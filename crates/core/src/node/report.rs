@@ -2,6 +2,7 @@
 
 mod radios;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Role, Time, TypeId};
@@ -164,6 +165,16 @@ impl Node {
             return Some(format!(
                 "The team file of {name:?} differs: {}. The other types keep flowing.",
                 differences.join("; ")
+            ));
+        }
+        let at_odds = peer.session.iter().flat_map(|session| session.kinds.at_odds());
+        let at_odds: BTreeSet<_> =
+            at_odds.map(|kind| self.schema.team.declared_name(&self.schema[kind])).collect();
+        if !at_odds.is_empty() {
+            return Some(format!(
+                "The team file of {name:?} differs: it gives {} another `to` or urgency. Each node follows its own file, so a \
+                 recipient that only one of them names may miss records, or be waited for in vain.",
+                at_odds.iter().map(|name| format!("{name:?}")).collect::<Vec<_>>().join(", ")
             ));
         }
         if peer.full.is_some() && self.roles().keepers().contains(node) && link == Link::Up {

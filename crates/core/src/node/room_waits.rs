@@ -1,4 +1,4 @@
-//! Has a write wait for the room that pruning has left to readers who lag or may come back.
+//! Has a write wait for the room that pruning has left to readers who lag or may come back, or that carried bytes take.
 //!
 //! - A write waits for [`LONGEST_WAIT`] at most, and nothing of it is stored meanwhile.
 //! - Later writes of its types wait behind it. If one cannot, those that wait are decided at once.
@@ -65,11 +65,11 @@ impl Node {
     fn waits_for_room(&mut self, records: &[Write], spared: u64, is_behind: bool) -> bool {
         let may_wait =
             |record: &Write| !self.schema.is_urgent(record.kind) && self.check_transit(record).is_ok();
-        if spared == 0 && !is_behind || self.admission.is_behind(records) || !records.iter().all(may_wait) {
+        if self.admission.is_behind(records) || !records.iter().all(may_wait) {
             return false;
         }
         let (bytes, room) = self.need_and_room(records);
-        (is_behind || bytes > room) && bytes <= room.saturating_add(spared)
+        (is_behind || bytes > room) && bytes <= room.saturating_add(spared + self.store.room_from_carried())
     }
 
     /// Accepts the waiting writes as far as they fit, and refuses those that are overdue. With `are_due`, all are.
@@ -80,11 +80,14 @@ impl Node {
             match storable {
                 Ok(()) => self.accept(now, write.wall_ms, write.call, write.batch),
                 Err(Refusal::DiskFull(_)) if !are_due && now < write.since + LONGEST_WAIT => {
+                    let (bytes, _) = self.need_and_room(records);
+                    self.store.set_waiting_write(bytes);
                     return self.room_waits.queue.push_front(write);
                 }
                 Err(refusal) => self.notices.push_back(Notice::Refused(write.call, refusal)),
             }
         }
         self.room_waits.kinds.clear();
+        self.store.set_waiting_write(0);
     }
 }

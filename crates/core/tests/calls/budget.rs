@@ -1,6 +1,7 @@
 //! Pruning under a disk budget.
 
 mod branches;
+mod carriers;
 mod history;
 mod intake;
 mod keys;

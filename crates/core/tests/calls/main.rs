@@ -40,6 +40,7 @@ mod piles;
 mod prefixes;
 mod prompts;
 mod random_breaks;
+mod readdressing;
 mod reading;
 mod recipients;
 mod refill;

@@ -51,7 +51,7 @@ impl Store {
             Class::MissionCritical => self.room_after_transit() > 0,
             _ => self.log.room() + self.step_room() > self.room_kept_from(class),
         };
-        match has_room && self[no].rooted && !self.stops_early(self[no].name.kind) && !self.is_dead_end(no) {
+        match has_room && self[no].rooted && !self.stops_early(self[no].name.kind) {
             true => self.acked_by_all(no).max(self[no].delivered).min(self[no].prefix()) + self.step_window(),
             false => 0,
         }
@@ -134,7 +134,7 @@ impl Store {
         };
         let after_pruning = || self.log.room() + self.bulk_runs().map(passing).sum::<u64>();
         self[no].prefix() < end
-            && !self.is_relayed(no)
+            && !self.is_carried(no)
             && !(self.has_records(no) && self.is_full_of_values() && self.log.room() > self.least_room())
             && (self.log.room() == 0 || after_pruning() < self.least_room() + self.largest_record())
     }
@@ -150,6 +150,7 @@ impl Store {
     /// Whether a transit up to `end` would leave its room taken on this node.
     pub fn would_keep_transit(&self, no: RunNo, end: u64) -> bool {
         self[no].prefix() < end
+            && !self.is_carried(no)
             && (self.is_piling_up(self[no].name.kind) || self.readable_end(no) < end)
             && self.log.room() < self.room_kept_from(Class::Key) + self.transit_room()
     }

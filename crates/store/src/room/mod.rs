@@ -58,6 +58,10 @@ pub struct Room {
     refused: BTreeSet<TypeId>,
     /// For each type, the size of the last write that was refused, until there is room for it.
     unwritten: BTreeMap<TypeId, u64>,
+    /// The size of the write that waits for room, or 0.
+    waiting_bytes: u64,
+    /// The carried bytes that have been let go since compaction last had nothing to do.
+    dropped_bytes: u64,
     /// The bytes of the disk that files need to be free.
     wanted_free: u64,
     /// The bytes that pruning is to free.

@@ -25,14 +25,9 @@ use crate::Store;
 const TURN: Duration = Duration::from_secs(4);
 
 impl Store {
-    /// Whether this node only passes a run on, and keeps no room for a transit of it.
-    pub fn is_relayed(&self, no: RunNo) -> bool {
-        self.role() == Role::Relay && self.is_carried(no)
-    }
-
     /// If a carrier is short of room, frees some and returns the offset before which it wants no more of a run.
     pub(crate) fn pass_on(&mut self, now: Time, no: RunNo) -> Option<u64> {
-        if !self.has_guests() || !self.is_tight(0) {
+        if !self.is_tight(0) {
             return None;
         }
         let places = self.places_in_reach(no);
@@ -54,9 +49,14 @@ impl Store {
         open.get(turn % open.len().max(1)).copied().or(places.last()).copied()
     }
 
-    /// Frees a stride of what this node carries, if key records have no room and compaction will make none. Returns its run.
+    /// Frees a stride or more of what this node carries, if a key record has no room and compaction will make none. Returns its run.
     pub fn drop_carried(&mut self) -> Option<RunNo> {
-        if !self.has_guests() || self.has_room(Class::Key) || self.log.wants_upkeep() {
+        let needed = self.room_kept_from(Class::Key) + self.room.waiting_bytes;
+        if self.log.wants_upkeep() {
+            return None;
+        }
+        self.room.dropped_bytes = 0;
+        if self.log.room() > needed {
             return None;
         }
         let first = self.yielding().max_by_key(|(no, bytes)| {
@@ -64,27 +64,47 @@ impl Store {
             (self.class_of(*no), is_passed, bytes.end, Reverse(*no))
         });
         let (no, last) = first?;
-        let (mut left, pieces) = (self.step_room(), self.yielding_of(no));
+        let (mut left, pieces) = (
+            self.step_room() + (needed - self.log.room()).min(self.room.waiting_bytes),
+            self.yielding_of(no),
+        );
         for bytes in pieces.into_iter().rev().filter(|bytes| bytes.end <= last.end) {
             let len = left.min(bytes.end - bytes.start);
             self.let_go(no, bytes.end - len..bytes.end);
             left -= len;
+            self.room.dropped_bytes += len;
         }
         Some(no)
     }
 
-    /// The offset from which a relay refuses the bytes of a run that it carries, if there is one.
-    pub(super) fn relayed_limit(&self, no: RunNo) -> Option<u64> {
+    /// Says how large the write is that waits for room, or 0.
+    pub fn set_waiting_write(&mut self, bytes: u64) {
+        self.room.waiting_bytes = bytes;
+    }
+
+    /// The room that carried bytes would give to a write, or are about to.
+    pub fn room_from_carried(&self) -> u64 {
+        self.yielding_bytes() + self.room.dropped_bytes
+    }
+
+    pub(super) fn yielding_bytes(&self) -> u64 {
+        self.yielding().map(|(_, bytes)| bytes.end - bytes.start).sum()
+    }
+
+    /// The offset from which a carrier refuses the bytes of a run, if there is one.
+    pub(super) fn carried_limit(&self, no: RunNo) -> Option<u64> {
         let class = self.class_of(no);
         let is_lesser = |(other, _): (RunNo, _)| {
             let is_worth_a_stride =
                 || self.held_bytes(other, self.kept(other)..u64::MAX) > 2 * self.step_room();
             self.class_of(other) > class && self.is_carried(other) && is_worth_a_stride()
         };
-        if self.has_room_to_spare() || self.has_room(class) && self.bulk_runs().any(is_lesser) {
+        let has_room =
+            self.has_room_to_spare() && self.log.room() > self.room_to_spare() + self.room.waiting_bytes;
+        if has_room || self.has_room(class) && self.bulk_runs().any(is_lesser) {
             return None;
         }
-        let is_wanted = !self.is_dead_end(no) && self.window(no) > 0;
+        let is_wanted = !self.places_in_reach(no).is_empty() && self.window(no) > 0;
         Some(if is_wanted { self[no].delivered + self.window(no) } else { 0 })
     }
 
@@ -102,11 +122,6 @@ impl Store {
         }
     }
 
-    /// Whether this node carries a run for no recipient that it could pass more on to.
-    pub(super) fn is_dead_end(&self, no: RunNo) -> bool {
-        self.has_guests() && self.is_carried(no) && self.places_in_reach(no).is_empty()
-    }
-
     /// How far the recipients in reach have come in a run, from the slowest on. An origin that has all of it has no place.
     fn places_in_reach(&self, no: RunNo) -> Vec<u64> {
         let acked = (self.targets(no) - self.out_of_reach()).iter().map(|node| self[no].ack(node).to);
@@ -116,13 +131,16 @@ impl Store {
         places
     }
 
-    /// How many bytes are kept ready at each of those places. A relay's window shrinks as it fills, so it leaves as much room as it takes.
+    /// How many bytes are kept ready at each of those places. A window shrinks as it fills, so it leaves as much room as it takes.
+    /// A node that keeps records leaves the room for their transit, unless that is of this run.
     fn window(&self, no: RunNo) -> u64 {
-        if !self.is_relayed(no) {
-            return self.step_window();
-        }
+        let is_in_transit = self.transit_end(no) > self[no].delivered;
+        let for_transit = if self.role() == Role::Relay || is_in_transit { 0 } else { self.transit_room() };
         let for_more_urgent = if self.class_of(no) == Class::Key { self.step_window() } else { 0 };
-        self.log.room().saturating_sub(self.least_room() + for_more_urgent).min(self.step_room())
+        self.log
+            .room()
+            .saturating_sub(self.least_room() + for_transit + for_more_urgent)
+            .min(self.step_room())
     }
 
     /// What may go of some `ranges` of a run.

@@ -167,7 +167,7 @@ impl Store {
             false => self.held_bytes(no, self.acked_by_all(no).min(self.retained_from(no))..u64::MAX),
         };
         let staying = self.bulk_runs().map(staying).sum::<u64>() + self.spared_bytes();
-        self.log.segment_bytes().saturating_sub(staying)
+        self.log.segment_bytes().saturating_sub(staying.saturating_sub(self.yielding_bytes()))
     }
 
     pub(super) fn held_bytes(&self, no: RunNo, range: Range<u64>) -> u64 {

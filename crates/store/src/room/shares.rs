@@ -94,7 +94,7 @@ impl Store {
         self.log.room() > self.room_to_spare() && self.lacking_for_files() == 0
     }
 
-    fn room_to_spare(&self) -> u64 {
+    pub(super) fn room_to_spare(&self) -> u64 {
         self.room_kept_from(Class::Key) + self.headroom() / 4
     }
 
@@ -154,8 +154,8 @@ impl Store {
         let class = self.class_of(no);
         if class == Class::Claims {
             return self.claims_limit(no);
-        } else if self.is_relayed(no) {
-            return self.relayed_limit(no);
+        } else if self.is_carried(no) {
+            return self.carried_limit(no);
         } else if let Some(start) = self.stranded_from(no) {
             return Some(start);
         } else if self.has_room(class) && (self.has_room_to_spare() || !self.stops_early(self[no].name.kind))

@@ -108,9 +108,9 @@ impl Store {
         from < end && end <= to && self.needs_nothing_before(no, end, from)
     }
 
-    /// Voids, with the next commit, what all but the origin have acknowledged of a run.
-    pub(super) fn forget_acks(&mut self, no: RunNo) {
-        for node in (self.schema.team.everyone() - NodeSet::of(self[no].name.origin)).iter() {
+    /// Voids, with the next commit, what `nodes` have acknowledged of a run that is not their own.
+    pub(super) fn forget_acks(&mut self, no: RunNo, nodes: NodeSet) {
+        for node in ((self.schema.team.everyone() & nodes) - NodeSet::of(self[no].name.origin)).iter() {
             self.set_ack(no, node, Ack::default());
         }
         self.save_acks();

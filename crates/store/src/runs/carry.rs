@@ -7,8 +7,8 @@
 //! Invariants:
 //! - A carrier counts what it has let go as done, so that it asks for none of it. That is never saved, and ends when a
 //!   keeper turns out to lack the bytes again.
-//! - So a carrier's acknowledgement does not vouch for what it has let go. Pruning could take it for a keeper's once the
-//!   type's `to` has changed, so a change voids all that was acknowledged.
+//! - So a carrier's acknowledgement does not vouch for what it has let go. Team files may differ, so it is marked. What
+//!   a node knows of a recipient's acknowledgement, that has said as one: it ignores a marked word, and voids what it has of a new recipient.
 //! - What a node held as a keeper stays when it becomes a carrier, and is given to its subscribers, until pruning
 //!   would take it. The file may be wrong, and a role may change back.
 //! - What it may have held as either is *disputed*. That stays too, and is given to nobody until an operator has said which.
@@ -60,6 +60,12 @@ impl Store {
         (nodes & self.teammates()) - (self.roles().guests() & self.out_of_reach())
     }
 
+    /// Whether this node's team file has `node` keep a run, if its role allows.
+    pub fn is_recipient(&self, no: RunNo, node: NodeId) -> bool {
+        let RunName { kind, origin, .. } = self[no].name;
+        node == origin || !self.has_records(no) || self.schema[kind].to.is_none_or(|to| to.contains(node))
+    }
+
     /// Whether this node is only a carrier of a run.
     pub fn is_carried(&self, no: RunNo) -> bool {
         let name = self[no].name;
@@ -91,9 +97,12 @@ impl Store {
                 _ => before.is_none_or(|to| to.contains(self.me)),
             };
             let is_disputed = is_unknown && !was_keeper;
+            let recipients = |to: Option<NodeSet>| to.unwrap_or(NodeSet::ANYBODY);
+            let former_carriers =
+                if is_unknown { NodeSet::ANYBODY } else { recipients(to) - recipients(before) };
             for no in runs {
                 self.presume_delivered(no, is_unknown);
-                self.forget_acks(no);
+                self.forget_acks(no, former_carriers);
                 if (was_keeper || is_disputed) && self.is_carried(no) && self[no].rooted {
                     let readable = self.last_boundary(no);
                     table::save(&mut self.log, &kept_key(no), &readable);
@@ -114,8 +123,7 @@ impl Store {
 
     /// Keeps what this node, which has become a relay, holds of a run as one of its recipients.
     pub(crate) fn keep_for_readers(&mut self, no: RunNo) {
-        let is_recipient = self.schema[self[no].name.kind].to.is_none_or(|to| to.contains(self.me));
-        if is_recipient && self.is_carried(no) && self[no].rooted {
+        if self.is_recipient(no, self.me) && self.is_carried(no) && self[no].rooted {
             let readable = self.last_boundary(no).max(self.kept(no));
             table::save(&mut self.log, &kept_key(no), &readable);
         }

@@ -23,6 +23,7 @@ const PRUNED: u8 = 4;
 const LIMITED: u8 = 8;
 const SKIPPED: u8 = 16;
 const GUEST: u8 = 32;
+const CARRIER: u8 = 64;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -64,6 +65,8 @@ pub struct Summary {
     pub prefix: u64,
     /// It ends no later than `prefix`.
     pub ack: Ack,
+    /// The `to` of its own team file leaves it out, so it may drop what it acknowledges.
+    pub as_carrier: bool,
     /// The nodes whose summaries of this run it wants.
     pub ask: NodeSet,
     /// The run is at least `end` long, and the sender has pruned what precedes `pruned`.
@@ -86,7 +89,8 @@ impl Summary {
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags = rare().map(|(flag, _)| flag).sum::<u8>()
             + ASKS * u8::from(!self.ask.is_empty())
-            + GUEST * u8::from(self.ack.as_guest);
+            + GUEST * u8::from(self.ack.as_guest)
+            + CARRIER * u8::from(self.as_carrier);
         out.push(ItemKind::Summary.tag(&[
             self.ack.is_rooted,
             self.extent.is_some(),
@@ -141,7 +145,7 @@ impl Summary {
             after = start + take_bytes(input).filter(|len| *len > 0)?;
             ranges.push(start..after);
         }
-        Some(Self { run, prefix, ack, ask, extent, limit, ranges })
+        Some(Self { run, prefix, ack, as_carrier: flags & CARRIER != 0, ask, extent, limit, ranges })
     }
 }
 
@@ -252,6 +256,7 @@ mod tests {
         let extent = rng.random_bool(0.5).then(|| Extent { end: prefix + bytes(rng), pruned });
         let ask = NodeSet::from_bits(if rng.random() { rng.random() } else { 0 });
         Summary {
+            as_carrier: rng.random(),
             run: label(rng),
             prefix,
             ack: Ack {

@@ -25,8 +25,7 @@ impl Watch {
 impl Node {
     pub(in crate::node) fn watch_claims(&mut self, now: Time) {
         self.store.set_in_range(self.links.neighbours);
-        let sought = if self.store.has_guests() { self.store.teammates() } else { NodeSet::EMPTY };
-        self.store.set_out_of_reach(self.links.out_of_reach(now, sought));
+        self.store.set_out_of_reach(self.links.out_of_reach(now, self.store.teammates()));
         self.claims.machine.set_capacity(self.store.capacity(self.claims.machine.capacity()));
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
