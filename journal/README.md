@@ -136,6 +136,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [figures-0.6](figures-0.6.md) | How does 0.6.0 compare with its peers, with 0.5.0 and with the first version? |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |
+| [carriers](carriers.md) | When does a carrier's word count, and what does its room yield to? |
 | [retention](retention.md) | When does history go, and who waits for an observer? |
 | [breaks](breaks.md) | What is a subscriber told when a disk fault breaks the order of a stream? |
 | [impossible](impossible.md) | Which known issues can no design remove, and which break no promise? |
