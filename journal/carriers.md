@@ -26,7 +26,8 @@ writes. With an absent observer in the team it dropped carried bytes and took th
 
 **Design.** Both conditions are gone. Two rules are new, since a member is no relay:
 
-- Its windows leave the room for a transit, unless the transit is of that run. It signs transits of the runs that it keeps.
+- Its windows leave the room for a transit, unless the transit is of that run. It signs transits of the runs that it keeps. They also shrink to a 64th of the budget
+  before its own writes are refused. With a relay's windows, an independent test found an eighth of the budget held for a recipient that had just left.
 - A write that does not fit waits, as it does for a lagging reader, while carried bytes go. A first trial dropped them only when no key record at all had room.
   With a little room left it then refused a third of its images, and never dropped anything.
 

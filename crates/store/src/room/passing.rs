@@ -132,15 +132,16 @@ impl Store {
     }
 
     /// How many bytes are kept ready at each of those places. A window shrinks as it fills, so it leaves as much room as it takes.
-    /// A node that keeps records leaves the room for their transit, unless that is of this run.
+    /// A node that keeps records leaves the room for their transit, unless that is of this run. Of the room of its own writes it takes only a step's window.
     fn window(&self, no: RunNo) -> u64 {
-        let is_in_transit = self.transit_end(no) > self[no].delivered;
-        let for_transit = if self.role() == Role::Relay || is_in_transit { 0 } else { self.transit_room() };
         let for_more_urgent = if self.class_of(no) == Class::Key { self.step_window() } else { 0 };
-        self.log
-            .room()
-            .saturating_sub(self.least_room() + for_transit + for_more_urgent)
-            .min(self.step_room())
+        let above = |kept: u64| self.log.room().saturating_sub(kept).min(self.step_room());
+        let least = self.least_room() + for_more_urgent;
+        if self.role() == Role::Relay || self.transit_end(no) > self[no].delivered {
+            return above(least);
+        }
+        let unneeded = above(self.room_kept_from(Class::Key) + self.room.waiting_bytes);
+        unneeded.max(above(least + self.transit_room()).min(self.step_window()))
     }
 
     /// What may go of some `ranges` of a run.

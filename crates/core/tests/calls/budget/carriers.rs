@@ -9,6 +9,12 @@ const OWN: TypeId = TypeId(3);
 
 /// Node 1 is full of node 0's records for node 2, which is away. Its own type is for node 0.
 fn full_mule(roles: &[Role]) -> Script {
+    let team = mule(roles, 120);
+    assert!(team.export(1, ALL).iter().flatten().count() > 20);
+    team
+}
+
+fn mule(roles: &[Role], records: usize) -> Script {
     let mut team = team_of(roles, None);
     let to = |node| Some(NodeSet::of(NodeId(node)));
     team.team.types.push(TypeDef { name: "own".into(), to: to(0), ..team.team.types[0].clone() });
@@ -18,9 +24,8 @@ fn full_mule(roles: &[Role]) -> Script {
         team.team.disk_budget = BUDGET.filter(|_| node == 1);
         team.restart(node);
     }
-    (0..120).for_each(|_| drop(team.write(0, ALL, "", &[1; 50_000])));
+    (0..records).for_each(|_| drop(team.write(0, ALL, "", &[1; 50_000])));
     team.run(20);
-    assert!(team.export(1, ALL).iter().flatten().count() > 20);
     team
 }
 
@@ -49,6 +54,21 @@ fn a_large_write_takes_only_the_room_that_it_needs_and_small_ones_follow_it() {
     team.run(3);
     assert!(team.export(1, ALL).iter().flatten().count() > 12);
     (0..10).for_each(|key| drop(team.write(1, LATEST, &key.to_string(), &[3; 50_000])));
+}
+
+#[test]
+fn a_recipient_in_reach_that_takes_nothing_leaves_a_carrier_its_room() {
+    let count = |carried: usize| {
+        let mut team = mule(&[Role::Voter; 3], carried);
+        team.stuck_disks = vec![2];
+        team.group(&[0, 1, 2]);
+        team.cut = vec![(0, 2), (2, 0)];
+        team.run(5);
+        super::intake::fill_up(&mut team, 1, NONE, 50_000)
+    };
+    let [empty, full] = [0, 120].map(count);
+    // A relay's windows would take the room of ten.
+    assert!(full + 7 >= empty, "{full} of {empty}");
 }
 
 #[test]
