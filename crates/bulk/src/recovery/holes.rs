@@ -151,10 +151,12 @@ impl Bulk {
     fn pruned_by_suppliers(&self, cx: &Context, no: RunNo) -> Option<Range<u64>> {
         let (view, run) = (&self.views[no as usize], &cx.store[no]);
         // The others prune without regard to an observer, which would lose more for each moment that it waits.
+        // One that is waited for recalls, but only once its carrier has skipped.
         // Calls wait for claim messages, and lose nothing by a gap.
         let is_patient = cx.store.role() != Role::Observer
             && cx.store.has_records(no)
             && !cx.store.is_for_askers(no)
+            && !cx.store.is_kept_for_observer(no)
             && cx.now < self.holes.stuck[&no].since + ABSENCE;
         let (asked, awaited) = match is_patient {
             true => (cx.store.teammates() | cx.links.neighbours, cx.store.awaited()),

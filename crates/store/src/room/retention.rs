@@ -154,9 +154,18 @@ impl Store {
 
     /// The keepers that wait for this node, as an observer, and so may have what others have pruned of a run.
     pub fn keeping_for_me(&self, no: RunNo) -> NodeSet {
+        self.keeping_for(no, NodeSet::of(self.me))
+    }
+
+    /// Whether an observer in reach will recall what it lacks of a run.
+    pub fn is_kept_for_observer(&self, no: RunNo) -> bool {
+        !self.keeping_for(no, self.targets(no) & self.roles().observers()).is_empty()
+    }
+
+    fn keeping_for(&self, no: RunNo, observers: NodeSet) -> NodeSet {
         let (def, keepers) = (&self.schema[self[no].name.kind], self.keepers(no));
         let is_named =
-            self.keeps_history(self[no].name.kind) && def.to.is_some_and(|to| to.contains(self.me));
+            self.keeps_history(self[no].name.kind) && def.to.is_some_and(|to| !(to & observers).is_empty());
         let waits = |node: &NodeId| match def.retention.of(*node) {
             Some(Keep::WhileRoom) => false,
             Some(Keep::Delivered | Keep::Always) => true,
