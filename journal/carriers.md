@@ -39,4 +39,6 @@ writes. With an absent observer in the team it dropped carried bytes and took th
 | 0.7.0, with an absent observer | 6 | 33.6 MB |
 | Now, either way | 21 | 4.6 MB, of which the images are 2.1 |
 
+The cost: a mule of 8 MiB that holds 2 MB of its own ferried 17 to 20 records of 100 kB a trip, against 35 when it refused its own writes (real nodes, once each).
+
 12 MB cross a member of 4 MiB in 4.2 minutes, as before.

@@ -162,7 +162,7 @@ impl Bulk {
             // A holder that prunes behind the asker stays one, or each stride would take a round of its own.
             let is_serving = holders.contains(me) && store.has_carriers(*no);
             let place = range.start.max(if is_serving { store[*no].ack(asker).to } else { 0 });
-            let is_ahead = place > range.start && place < range.end && store.held(*no).contains(&place);
+            let is_ahead = place > range.start && store.held(*no).contains(&place);
             match store.held(*no).overlapping(&*range).find(is_news).map_or(range.end, |held| held.start) {
                 first_held if first_held <= range.start || is_ahead => holders.insert(me),
                 first_held => {
