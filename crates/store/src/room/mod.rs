@@ -60,6 +60,8 @@ pub struct Room {
     unwritten: BTreeMap<TypeId, u64>,
     /// The size of the write that waits for room, or 0.
     waiting_bytes: u64,
+    /// That of the last write for which pruning and compaction were to make room.
+    refused_bytes: u64,
     /// The carried bytes that have been let go since compaction last had nothing to do.
     dropped_bytes: u64,
     /// The bytes of the disk that files need to be free.

@@ -51,7 +51,9 @@ impl Store {
 
     /// Frees a stride or more of what this node carries, if a key record has no room and compaction will make none. Returns its run.
     pub fn drop_carried(&mut self) -> Option<RunNo> {
-        let needed = self.room_kept_from(Class::Key) + self.room.waiting_bytes;
+        // Pruning and compaction have their turn first.
+        let waiting = self.room.waiting_bytes.min(self.room.refused_bytes);
+        let needed = self.room_kept_from(Class::Key) + waiting;
         if self.log.wants_upkeep() {
             return None;
         }
@@ -64,10 +66,8 @@ impl Store {
             (self.class_of(*no), is_passed, bytes.end, Reverse(*no))
         });
         let (no, last) = first?;
-        let (mut left, pieces) = (
-            self.step_room() + (needed - self.log.room()).min(self.room.waiting_bytes),
-            self.yielding_of(no),
-        );
+        let (mut left, pieces) =
+            (self.step_room() + (needed - self.log.room()).min(waiting), self.yielding_of(no));
         for bytes in pieces.into_iter().rev().filter(|bytes| bytes.end <= last.end) {
             let len = left.min(bytes.end - bytes.start);
             self.let_go(no, bytes.end - len..bytes.end);
@@ -99,13 +99,34 @@ impl Store {
                 || self.held_bytes(other, self.kept(other)..u64::MAX) > 2 * self.step_room();
             self.class_of(other) > class && self.is_carried(other) && is_worth_a_stride()
         };
-        let has_room =
-            self.has_room_to_spare() && self.log.room() > self.room_to_spare() + self.room.waiting_bytes;
-        if has_room || self.has_room(class) && self.bulk_runs().any(is_lesser) {
+        if self.log.room() > self.room_to_spare() + self.room.waiting_bytes.max(self.headroom() / 2)
+            && self.has_room_to_spare()
+            || self.has_room(class) && self.bulk_runs().any(is_lesser)
+        {
             return None;
         }
         let is_wanted = !self.places_in_reach(no).is_empty() && self.window(no) > 0;
-        Some(if is_wanted { self[no].delivered + self.window(no) } else { 0 })
+        Some(self.spare_end_of_carried(no).max(if is_wanted {
+            self[no].delivered + self.window(no)
+        } else {
+            0
+        }))
+    }
+
+    /// The offset before which the missing bytes of a run fit in the room that is to spare. A fast link would send far more before it heard of a limit.
+    fn spare_end_of_carried(&self, no: RunNo) -> u64 {
+        let spare = self.log.room().saturating_sub(self.room_to_spare() + self.room.waiting_bytes);
+        if spare == 0 || !self.has_room_to_spare() {
+            return 0;
+        }
+        let mut left = spare + self.step_window();
+        let mut gaps = self[no].done.gaps(&(0..u64::MAX));
+        gaps.find_map(|gap| {
+            let end = gap.start + left;
+            left = left.saturating_sub(gap.end - gap.start);
+            (left == 0).then_some(end)
+        })
+        .unwrap_or(u64::MAX)
     }
 
     /// How much of a run a full observer may prune whatever absent keepers lack, because one in reach has it.

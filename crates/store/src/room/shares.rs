@@ -109,6 +109,7 @@ impl Store {
     /// Without a budget, history is kept until it is in the way.
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.repay_overdraft();
+        self.room.refused_bytes = refused;
         let mut unwritten = std::mem::take(&mut self.room.unwritten);
         unwritten.retain(|kind, bytes| self.log.room() <= self.room_kept_from_type(*kind) + *bytes);
         self.room.unwritten = unwritten;

@@ -10,7 +10,7 @@ const OWN: TypeId = TypeId(3);
 /// Node 1 is full of node 0's records for node 2, which is away. Its own type is for node 0.
 fn full_mule(roles: &[Role]) -> Script {
     let team = mule(roles, 120);
-    assert!(team.export(1, ALL).iter().flatten().count() > 20);
+    assert!(team.export(1, ALL).iter().flatten().count() > 15);
     team
 }
 
@@ -35,14 +35,16 @@ fn a_full_mule_takes_its_own_writes_and_wastes_no_air() {
         let mut team = full_mule(roles);
         let sent = |team: &Script| team.nodes[0].counters().sent.bulk;
         let before = sent(&team);
-        team.run(20);
-        assert_eq!(sent(&team), before);
-        for size in [100_000; 8].into_iter().chain([1_000_000]) {
-            team.write(1, OWN, "", &vec![2; size]);
+        for _ in 0..8 {
+            team.write(1, OWN, "", &[2; 100_000]);
             team.run(2);
         }
-        assert_eq!(team.history(0, OWN).len(), 9);
-        assert!(sent(&team) - before < 3_000_000, "{}", sent(&team) - before);
+        assert!(sent(&team) - before < 1_000_000, "{}", sent(&team) - before);
+        team.write(1, OWN, "", &[2; 1_000_000]);
+        team.run(10);
+        let refilled = sent(&team);
+        team.run(20);
+        assert_eq!((team.history(0, OWN).len(), sent(&team)), (9, refilled));
     }
 }
 
@@ -77,7 +79,7 @@ fn a_full_mule_takes_what_it_is_owed_and_delivers_the_rest() {
     team.write(0, LATEST, "plan", &[3; 600_000]);
     team.run(15);
     assert!(team.get(1, LATEST, "plan").is_some());
-    for _ in 0..8 {
+    for _ in 0..11 {
         for pair in [[1, 2], [0, 1]] {
             team.group(&pair);
             team.run(12);
