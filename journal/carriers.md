@@ -28,8 +28,8 @@ writes. With an absent observer in the team it dropped carried bytes and took th
 
 - A member's windows leave the room for a transit, unless the transit is of that run. It signs transits of the runs that it keeps. They also shrink to a 64th of the budget
   before its own writes are refused. With a relay's windows, an independent test found an eighth of the budget held for a recipient that had just left.
-- Near its limit, any carrier says how much still fits. With "no limit" until it was full, a fast link sent 2.8 MB for each 200 kB of room.
-  It still overshoots once when over a fifth of the budget comes free at a time: up to 5 MB for 2 MB of room.
+- Near its limit, a carrier with no recipient in reach says how much still fits. With "no limit" until it was full, a fast link sent 2.8 MB for each 200 kB of room.
+  With recipients in reach, such a limit kept a relay at the slowest one's place (`guests-37`). A mule still overshoots once when over a fifth of the budget comes free at a time: up to 5 MB for 2 MB of room.
 - A write that does not fit waits, as it does for a lagging reader, while carried bytes go. A first trial dropped them only when no key record at all had room.
   With a little room left it then refused a third of its images, and never dropped anything. Dropping before compaction has had its turn took 7.2 MB of air below.
 

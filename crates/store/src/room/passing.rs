@@ -99,34 +99,28 @@ impl Store {
                 || self.held_bytes(other, self.kept(other)..u64::MAX) > 2 * self.step_room();
             self.class_of(other) > class && self.is_carried(other) && is_worth_a_stride()
         };
-        if self.log.room() > self.room_to_spare() + self.room.waiting_bytes.max(self.headroom() / 2)
-            && self.has_room_to_spare()
-            || self.has_room(class) && self.bulk_runs().any(is_lesser)
-        {
-            return None;
-        }
-        let is_wanted = !self.places_in_reach(no).is_empty() && self.window(no) > 0;
-        Some(self.spare_end_of_carried(no).max(if is_wanted {
-            self[no].delivered + self.window(no)
+        let spare = self.log.room().saturating_sub(self.room_to_spare() + self.room.waiting_bytes);
+        let is_dead_end = self.places_in_reach(no).is_empty();
+        if self.has_room(class) && self.bulk_runs().any(is_lesser) {
+            None
+        } else if spare > 0 && self.has_room_to_spare() {
+            // A fast link would send a mule far more than fits, before it heard of a limit.
+            (is_dead_end && spare < self.headroom() / 2)
+                .then(|| self.end_after_missing(no, spare + self.step_window()))
         } else {
-            0
-        }))
+            Some(if !is_dead_end && self.window(no) > 0 { self[no].delivered + self.window(no) } else { 0 })
+        }
     }
 
-    /// The offset before which the missing bytes of a run fit in the room that is to spare. A fast link would send far more before it heard of a limit.
-    fn spare_end_of_carried(&self, no: RunNo) -> u64 {
-        let spare = self.log.room().saturating_sub(self.room_to_spare() + self.room.waiting_bytes);
-        if spare == 0 || !self.has_room_to_spare() {
-            return 0;
+    /// The offset before which this node needs `bytes` of a run.
+    fn end_after_missing(&self, no: RunNo, mut bytes: u64) -> u64 {
+        for gap in self[no].done.gaps(&(0..u64::MAX)) {
+            if bytes <= gap.end - gap.start {
+                return gap.start + bytes;
+            }
+            bytes -= gap.end - gap.start;
         }
-        let mut left = spare + self.step_window();
-        let mut gaps = self[no].done.gaps(&(0..u64::MAX));
-        gaps.find_map(|gap| {
-            let end = gap.start + left;
-            left = left.saturating_sub(gap.end - gap.start);
-            (left == 0).then_some(end)
-        })
-        .unwrap_or(u64::MAX)
+        u64::MAX
     }
 
     /// How much of a run a full observer may prune whatever absent keepers lack, because one in reach has it.
