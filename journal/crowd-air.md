@@ -8,7 +8,7 @@ This is `rille sim` on seeds 170101 to 170103, before and after the work on [mee
 | `all-each-16` | 57.1 / 34.5 | 1 of 433,000 | 59.9 / 42.3 | 43, 40, 44 | 0 | 62 / 48 |
 | `platoon` | 43.6 / 8.4 | 0 of 28,611 | 59.6 / 29.9 | 30, 29, 31 | 0 | 61 / 35 |
 
-All three goals are missed, and `jitter` is unchanged.
+All three goals are missed, and `jitter` was not worked on. On seed 171001, Kestrel's three short shifts have no late record, and deliver the same or up to 1.6 points more.
 
 | ms | pose: median, slowest 1% | connected claim: p95 |
 | --- | --- | --- |
@@ -42,4 +42,4 @@ All of `throng`'s maps need about 30% of the air, so it is within a fifth of wha
 - **`throng`.** Parities are ten times what the losses need, since each loss must be solved within 150 ms. Of the maps, each of 30 origins has one unfinished at the end, and the first seconds go to the meeting.
 - **`platoon`.** Feedback and headers take 37%. Frames are still 152 a second, of which a fifth are new poses and tries outside the slots. Short headers need a session with the whole team, which a spread one never has.
   Each outage ends the calm, and guards then idle the air for a second or two.
-- **The last records** are those of a first meeting: about one in four runs of 32 nodes that start together has one late.
+- **The last records** are those of a first meeting: of 50 seeds in which 32 nodes start together, 14 had any late, and 29 in all. Before, each seed had about 30.

@@ -105,7 +105,7 @@ So among over ten nodes in open slots the target falls with their number. On a s
 
 Twenty drawn teams of 9 to 32 nodes served as a guard, with joins, splits and outages. A second model drew 26 more, which had 100 late records before this and [parity](parity.md), and 40 after. Four of them lost 2 to 4 points of air on one seed.
 
-`split-and-join` was worse in the last build that played it, before the shorter queue: 21 late for 10 in ten seeds, and 17.8% useful air for 20.6. The first design had 109 in one seed.
+`split-and-join` is worse than with the cure for meetings alone: 15 late for 10 in ten seeds, and 17.9% useful air for 20.6. That is not traced. The first design had 109 late in one seed.
 
 ## What stands in the way
 
