@@ -212,12 +212,13 @@ impl Matching {
     }
 
     /// Whether one of `nodes`, or a node that has just left, has a skipped value that this node lacks, or may have such a deletion.
-    pub(super) fn is_lacking(&self, now: Time, kind: TypeId, nodes: NodeSet) -> bool {
+    /// Only `teammates` count, since no digest of a retired node ends a difference.
+    pub(super) fn is_lacking(&self, now: Time, kind: TypeId, nodes: NodeSet, teammates: NodeSet) -> bool {
         let mut comparisons = Scope::EACH.iter().filter_map(|scope| self.trees.get(&(kind, *scope)));
         comparisons.any(|Comparison { walk, unmatched, near_until, .. }| {
             let is_near = |node| nodes.contains(node) || near_until.get(&node) > Some(&now);
-            unmatched.iter().any(|(node, from)| is_near(*node) && *from <= now)
-                || walk.as_ref().is_some_and(|walk| !walk.lacking.is_empty())
+            unmatched.iter().any(|(node, from)| teammates.contains(*node) && is_near(*node) && *from <= now)
+                || walk.as_ref().is_some_and(|walk| teammates.contains(walk.peer) && !walk.lacking.is_empty())
         })
     }
 

@@ -116,7 +116,7 @@ impl Bulk {
         let neighbours = self.neighbours & self.takers[kind.index()];
         self.level.is_level(kind)
             && !self.lags.get(&kind).is_some_and(|lag| lag.is_late)
-            && !self.matching.is_lacking(now, kind, neighbours)
+            && !self.matching.is_lacking(now, kind, neighbours, store.teammates())
             && !self.digests.is_overdue(now, kind, neighbours & store.teammates())
             && store.unentered(kind).next().is_none()
     }
