@@ -31,6 +31,7 @@ A node whose own team file is edited so that it no longer fits the revision does
 | --- | --- | --- |
 | Sleep, a mule | The node skips to the newest revision. A mule takes it, and then carries the new type. | swarm, real nodes |
 | A lost or restored disk | The directory's revision stays until the roster has caught up. A blank one gets it from the team. | swarm, real nodes |
+| A new `to` | Each node serves the recipients of its own revision: [carriers](carriers.md). The design also had a lost disk prune nothing addressed until it has caught up. That is not built: such a node is like one that has slept. One that was kept from the revision while its budget was filled did prune its copies, and the new recipient got all 30 records once their writer was back. | real nodes |
 | A newcomer | Its directory gets the file. | real nodes |
 | Roles, retirement | Relays follow, and cannot apply. A new `to` may not name a relay. | swarm |
 | Two operators | One wins, and a call that was cut off never follows a later one. | scripts, swarm |

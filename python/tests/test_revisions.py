@@ -83,6 +83,24 @@ def test_a_mule_brings_a_new_type_to_a_rover_and_its_records_back(team: list[Nod
     assert first_payload(lander, "sample") == b"basalt"
 
 
+def test_a_spare_that_is_named_while_it_is_away_gets_all_from_another_recipient(team: list[Node]) -> None:
+    lander, rover, spare = team
+    apply(lander, show(lander) + SAMPLE + 'to = ["lander"]\n')
+    await_revision(1, *team)
+    eventually(lambda: all(node.client.status().voting for node in team))
+    assert rover.client.wait_replicated(rover.client.write("sample", "", b"before"), timeout=LONG)
+    spare.kill()
+    edit = with_key(show(lander), "sample", 'to = ["lander", "rover-2"]')
+    assert len(apply(lander, with_key(edit, "sample", 'urgency = "mission-critical"'))) == 2
+    await_revision(2, rover)
+    assert rover.client.wait_replicated(rover.client.write("sample", "", b"after"), timeout=LONG)
+    rover.kill()
+    spare.start()
+    with spare.client.subscribe("sample") as records:
+        events = [records.next(timeout=LONG) for _ in range(2)]
+    assert [isinstance(it, rille.Record) and it.payload for it in events] == [b"before", b"after"]
+
+
 def test_a_repeat_is_done_an_older_edit_is_refused_and_a_setting_goes_back(team: list[Node]) -> None:
     lander, rover, _ = team
     first = show(lander)

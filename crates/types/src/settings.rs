@@ -178,7 +178,6 @@ impl TeamSettings {
                 let cause = format!("the type {name:?} is missing, and a robot may still owe its records");
                 return Err(Mistake::new("", cause, "put it back, with read_only = true"));
             };
-            let recipients = |table: &TypeTable| table.to.clone().map(BTreeSet::from_iter);
             let is_urgent = |table: &TypeTable| table.urgency == Urgency::TimeSensitive;
             let [in_logs, between] =
                 ["the robots' logs may hold its records", "it would stop between the robots that differ"];
@@ -187,8 +186,6 @@ impl TeamSettings {
                 ("urgency", is_urgent(table) != is_urgent(before), in_logs),
                 ("files", table.files != before.files, in_logs),
                 ("expiry", table.expiry != before.expiry, between),
-                ("urgency", table.urgency != before.urgency, between),
-                ("to", recipients(table) != recipients(before), between),
             ];
             if let Some((key, _, why)) = fixed.into_iter().find(|(_, differs, _)| *differs) {
                 let cause = format!("a revision cannot change `{key}` of {name:?}, since {why}");

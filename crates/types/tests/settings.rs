@@ -78,6 +78,9 @@ fn an_edit_that_a_log_could_refuse_is_refused_with_its_key() {
     ] {
         assert_eq!(file("", &[&map, &pose]).settings().may_follow(&old).unwrap_err().key, key);
     }
-    let harmless = [with(POSE, "hops = 2, max_bytes = 99"), with(MAP, "read_only = true, compress = false")];
+    let harmless = [
+        with(POSE, "hops = 2, max_bytes = 99"),
+        with(&MAP.replace("key", "mission-critical"), r#"read_only = true, compress = false, to = ["b"]"#),
+    ];
     assert_eq!(file("", &[&harmless[0], &harmless[1]]).settings().may_follow(&old), Ok(()));
 }
