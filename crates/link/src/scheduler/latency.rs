@@ -58,6 +58,11 @@ impl Latency {
         self.latency.map(|latency| Duration::from_micros(latency.max(0) as u64))
     }
 
+    /// Whether the broadcasts to and from any of `nodes` take as long as the nominal rate says.
+    pub fn is_as_slow_as_nominal(&self, nodes: NodeSet) -> bool {
+        nodes.iter().any(|node| self.reported.get(&node).is_some_and(|latency| *latency >= 0))
+    }
+
     /// Tells `node` the least lag of its frames here.
     pub fn lag_report(node: NodeId, lag: i64) -> Schedule {
         Schedule::Lag { node, ticks: lag.div_euclid(CLOCK_TICK_MICROS) as u32 & ((1 << LAG_BITS) - 1) }

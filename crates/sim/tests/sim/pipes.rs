@@ -152,3 +152,16 @@ fn the_worst_node_loses_nothing_to_the_fast_links_of_others() {
     let report = play_text(include_str!("../pipes/few-moving-links.toml"));
     assert!(report.worst_node_share > 0.075, "the worst node has less\n{report}");
 }
+
+#[test]
+fn a_rate_that_is_declared_too_low_still_holds() {
+    for routing in ["", r#", routing = "hub", hub = "a""#] {
+        let body = format!(
+            r#"radio = {{ rate_bps = 1_000_000, loss = 0 {routing} }}
+            topology = [{{ rate_bps = 12_000_000, {} }}]"#,
+            rates("ab ac ad")
+        );
+        let report = play_backlog("abcd", "b", 10, &body);
+        assert!((1.5e6..3.3e6).contains(&report.goodput_bps), "{report}");
+    }
+}

@@ -70,6 +70,8 @@ pub struct PipeNews {
     pub air: u8,
     /// Whether it gets bulk by other means than this radio's broadcasts, and mission-critical bulk in particular.
     pub is_fed: [bool; 2],
+    /// Whether it has seen broadcasts to be no faster than declared. An access point cannot see that.
+    pub is_as_declared: bool,
     /// Whether it has just lost a pipe.
     pub has_lost: bool,
     /// The air that a full frame takes from it to recipients. There are fewer than eight.
@@ -172,7 +174,8 @@ impl Direct {
 
 impl PipeNews {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let flags = bits(&[self.has_pipe, self.has_lost, self.is_fed[0], self.is_fed[1]]);
+        let flags =
+            bits(&[self.has_pipe, self.has_lost, self.is_fed[0], self.is_fed[1], self.is_as_declared]);
         let flags = flags | (self.ways.len() as u8) << 5;
         out.extend([ItemKind::Pipes.tag(&[]), Cost::byte(self.price), self.flying, self.air, flags]);
         out.extend(self.ways.iter().flat_map(|(node, cost)| [node.0, cost.0]));
@@ -188,6 +191,7 @@ impl PipeNews {
             flying,
             air,
             is_fed: [is_fed, is_fed_critical],
+            is_as_declared: flags & 16 != 0,
             has_lost,
             ways: ways.collect::<Option<_>>()?,
         })

@@ -70,6 +70,8 @@ pub struct Pipes {
     mean_flying: f64,
     others_flying: f64,
     piping: Piping,
+    /// Whether it may have pipes. A radio that is faster than declared has been left air on purpose.
+    is_allowed: bool,
     /// Whether mission-critical records wait for this node's broadcasts, which then do not give way.
     has_critical: bool,
     review_at: Time,
@@ -112,6 +114,7 @@ impl Pipes {
             mean_flying: 0.0,
             others_flying: 0.0,
             piping: Piping::default(),
+            is_allowed: false,
             has_critical: false,
             review_at: now,
             reviewed_at: now,
@@ -208,7 +211,8 @@ impl Pipes {
                 let answer = self.feeds.answer(arrived, from, question);
                 // A link that is fast one way needs no scout for the other.
                 let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.least().mul_f64(FAST_SHARE);
-                if question.cost.is_some()
+                if self.is_allowed
+                    && question.cost.is_some()
                     && answer.spacing.is_some_and(is_fast)
                     && self.search.is_wanted(arrived, from)
                 {

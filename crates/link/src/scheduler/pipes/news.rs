@@ -100,6 +100,9 @@ impl Pipes {
         if now < self.review_at {
             return;
         }
+        let is_as_declared = medium.flight.is_as_slow_as_nominal(links.neighbours);
+        self.is_allowed =
+            medium.intervals.is_auto || is_as_declared || self.news.iter().any(|news| news.is_as_declared);
         self.follow_links(now, medium, links);
         self.search.advance(now, links.neighbours.len() + 1, self.broadcasts.is_strained());
         self.review_at = now + REVIEW_GAP;
@@ -176,6 +179,7 @@ impl Pipes {
             flying: if served.is_empty() { 0 } else { (self.mean_flying * FLYING_STEPS).max(1.0) as u8 },
             air: (self.air / AIR_MEMORY.as_secs_f64() * AIR_STEPS) as u8,
             is_fed,
+            is_as_declared,
             has_lost: now < self.lost_until,
             ways: self.ways.told(),
         };
@@ -209,7 +213,9 @@ impl Pipes {
         self.is_wary = now < self.wary_until || self.broadcasts.is_strained();
         let idle_time = IDLE_TIMES[usize::from(has_lost && self.search.hurry(now))];
         for pipe in &mut self.pipes {
-            pipe.take_if(|pipe| pipe.flying() == 0 && now > pipe.used_at.max(pipe.opened_at) + idle_time);
+            pipe.take_if(|pipe| {
+                pipe.flying() == 0 && (now > pipe.used_at.max(pipe.opened_at) + idle_time || !self.is_allowed)
+            });
         }
     }
 }

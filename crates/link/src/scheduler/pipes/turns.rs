@@ -143,7 +143,7 @@ impl Pipes {
     fn next_scout(&self, now: Time, medium: &Medium, links: &Links) -> Option<(Time, NodeId)> {
         // Behind a long delay, a window for each round trip carries less than broadcasts do.
         let most = self.most_window(medium);
-        if most < 2 || medium.flight_time() * 4 > medium.intervals.full_frame * most {
+        if !self.is_allowed || most < 2 || medium.flight_time() * 4 > medium.intervals.full_frame * most {
             return None;
         }
         let nodes = links.served() & (links.neighbours - self.all().map(|(node, _)| node).collect());
