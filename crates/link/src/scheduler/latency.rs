@@ -60,7 +60,7 @@ impl Latency {
 
     /// Whether the broadcasts to and from any of `nodes` take as long as the nominal rate says.
     pub fn is_as_slow_as_nominal(&self, nodes: NodeSet) -> bool {
-        nodes.iter().any(|node| self.reported.get(&node).is_some_and(|latency| *latency >= 0))
+        nodes.iter().any(|node| self.reported.get(&node).is_some_and(|latency| *latency > 0))
     }
 
     /// Tells `node` the least lag of its frames here.

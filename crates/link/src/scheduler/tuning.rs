@@ -125,7 +125,7 @@ tuning! {
     /// The frames of a node's pipes that are not answered take this long at the rate of broadcasts.
     pipe_window = 0.08,
     /// Those of all nodes around here fill this many such windows.
-    pipe_windows = 2.5,
+    pipe_windows = 2,
     /// A pipe's cost is at least this share of its round trip.
     pipe_trip = 0.4,
     /// A dear pipe's share of the air falls with this power of its cost.
