@@ -146,6 +146,10 @@ impl Pipes {
         if !self.is_allowed || most < 2 || medium.flight_time() * 4 > medium.intervals.full_frame * most {
             return None;
         }
+        // A scout that collides is tried again after ever longer waits, and this node's records wait behind it.
+        if medium.delay.queue(now) > medium.queue_target() {
+            return None;
+        }
         let nodes = links.served() & (links.neighbours - self.all().map(|(node, _)| node).collect());
         let relays = if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
         // Before pipes have been seen, only those search who have a backlog.
