@@ -53,3 +53,8 @@ Six real nodes on a busy host, with poses at 10 Hz, had eight revisions. Half pu
 In 352 new seeds of the swarm, three on 250 kbps had late records just after a revision and none without it. Two objections about waiting values were one error of the checker.
 
 Every confirmed record arrived once. The node has not run most of those unknown writes, but its answer while it reopens is the one of a node that has failed. An answer of its own would let clients repeat them.
+
+## Not built
+
+The same design has upgrades one node at a time, by a `level` and an `aim` in the roster. None of that is built, so the next release that changes the wire still needs the whole team at once.
+The record check applies no revisions, and the story of a mule, an upgrade and a restored lander has not been played as a whole under Kestrel's load.
