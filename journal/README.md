@@ -97,6 +97,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | --- | --- | --- |
 | [daemon](daemon.md), [local-speed](local-speed.md) | How does a node serve its programs? | One thread, and one for commits. |
 | [node-cost](node-cost.md) | Where do a node's processor time and wear go? | To wake-ups and whole blocks. Nothing that keeps the promises has cut them much. |
+| [guided-build](guided-build.md) | How are packages built? | With thin LTO and a profile of running nodes, which saves over a fifth. |
 | [plain-transport](plain-transport.md) | What does HTTP/2 cost a node and its clients? | A twelfth of a node and most of a Python call, so the clients do without it. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | A longer lease and fewer calls. Gathering frames costs too much so far. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |

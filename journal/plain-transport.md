@@ -61,7 +61,7 @@ Two dev nodes on loopback, with unicast and records of 32 kB, at load 40:
 | 20 | 14.6 | 108 | 67 |
 | 100 | 50 to 67 | 69 to 73 | 48 to 61 |
 
-That is half a core at 55 Mbit/s, and **it is not mended**. Saving the records took 3.4 ms for a MB, so the cost is each frame's.
+That is half a core at 55 Mbit/s. A release build takes 56 and 36 ms, and the [guided one](guided-build.md) 49 and 25. **The sender is not mended.** Saving the records took 3.4 ms for a MB, so the cost is each frame's.
 The sender spends 29% in `sendmsg`, which includes loopback's delivery, 10% in reading the log, 7% on offers and 6% on sealing. The receiver spends 26% in waiting and waking, and 9% each on opening, decoding and `recvmsg`. The rest is flat.
 
 I guessed that the cause was a wake-up for each frame, and had a busy driver sleep between turns, on an early form of [pipes](pipes.md). One run each, at 100 Mbit/s:
