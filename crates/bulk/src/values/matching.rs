@@ -431,3 +431,24 @@ impl Bulk {
         self.level.conclude(cx);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_difference_with_a_node_counts_only_until_it_is_retired() {
+        let air = || Bucket::new(1.0, 1.0, Time::ZERO);
+        let mut matching = Matching {
+            trees: BTreeMap::new(),
+            value_air: air(),
+            deletion_air: air(),
+            outbox: VecDeque::new(),
+        };
+        let (now, kind, node) = (Time::ZERO, TypeId(0), NodeId(1));
+        let in_range = NodeSet::of(node);
+        matching.note_unmatched(now, now, (kind, Scope::Tombstones), node);
+        assert!(matching.is_lacking(now, kind, in_range, in_range));
+        assert!(!matching.is_lacking(now, kind, in_range, NodeSet::of(NodeId(0))));
+    }
+}
