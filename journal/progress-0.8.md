@@ -30,7 +30,6 @@ Each is in `patches/`, with its figures and faults in the journal's entry. None 
 - `test_a_file_survives_kills_at_both_ends` timed out in two runs at a load of over 100. At 41, twelve variants took 10 to 20 s of its 60. The cause is not traced.
 - At a load of 160, `bridge-volatile-misses-second-publisher --busy` once gave a frozen subscriber the newest message twice. That is not traced.
 - One audit with `--mixed --unicast` drained slowly on a busy host, and was cut off without a verdict: [record-check](record-check.md).
-- Python's two stalls after a fork lie in gRPC's C library. A local transport without HTTP/2 would remove them.
 
 ## 150 teams
 
