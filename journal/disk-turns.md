@@ -22,15 +22,22 @@ Runs of 45 s with 150 teams and 0.7 to 0.8 million deliveries, on a virtual mach
 | A short time slice for the commit thread | 167,819 (3.6). G, with the last two: 13,029 (1.8) | No gain seen. |
 | The throttle off | 0 (1.2); 47,685 (2.6). G: 0 (1.3); 0 (0.8) | It needs root, and changes the whole host. |
 | `O_DIRECT`, which the throttle spares | Not built | Two of the three requests would still pass it, and reads of new records would go to the device. |
-| G, at most 128 commits at once | 137,990 (5.9); 2,862 (1.1) | The throttle still begins. |
-| G, 64 | 6,443 (2.9); 0 (0.8); 0 (0.4) | **Chosen**, for every sync of the log. |
+| G, at most 128 commits at once, which poll for any free turn | 137,990 (5.9); 2,862 (1.1) | The throttle still begins. |
+| G, 64 | 6,443 (2.9); 0 (0.8); 0 (0.4) | |
 | G, 32 | 0 (0.4); 115,575 (6.2) | |
 | G, 16 | 288,910 (7.1) | |
 
-So `rille run` gives the nodes of several teams one file, with 64 *turns*. Each sync is as real as before. A robot has its disk to itself, and takes no turns.
+Polling was unfair, and its locks on one file took 3% of all cores. Runs of 120 s, with G and 64 turns for every sync of the log:
 
-A turn is a lock on one byte, which the kernel frees when a node is killed. Waiters poll, since a node that is paused at the head of a queue would stop all teams. A pipe of tokens would lose one at each unlucky kill, and a lock for each team would let a paused node stop its teammates.
-Polling is not fair, so on a disk that is really full some syncs wait far longer than others.
+| | 150 teams: late (cores withheld); writes' p99 | 200 teams |
+| --- | --- | --- |
+| Polling for any turn | 95,904 (4.6); 1,410 ms. 135,470 (5.8); 834 ms | 950,656 (2.4); 1,950 ms |
+| **A queue for one fixed turn, chosen** | 6,781 (4.9); 336 ms | 58,209 (3.2); 532 ms |
+
+So `rille run` makes 64 files for the nodes of several teams, and each node holds the lock of one while it syncs. Each sync is as real as before. A robot has its disk to itself, and takes no turns.
+
+The kernel frees the lock of a node that is killed, where a pipe of tokens would lose one. A node that was paused in its turn would stop 18 of other teams, so the runner holds that lock while it pauses one.
+[The benchmark](hundred-fifty-teams.md#the-benchmark-with-turns-at-the-disk) has the result.
 
 ## Fewer syncs
 

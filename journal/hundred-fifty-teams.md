@@ -1,7 +1,7 @@
 # 150 teams in time
 
 This follows [node-cost](node-cost.md). The goals were no late record with 150 teams, 0.6 of a node's processor time, 0.5 of the runner's, 13 GB a day to flash,
-and under 10 wake-ups a second for an idle node. **None is shown to be met.**
+and under 10 wake-ups a second for an idle node. **None is shown to be met,** though [150 teams are now nearly in time](#the-benchmark-with-turns-at-the-disk).
 
 ## What is in the product
 
@@ -53,11 +53,24 @@ With the third, one warning in `alarms` (90 s, seed 140003) came after 502 ms. I
 
 The ride, in which received claims wait for the next pose's commit, was not built. Its prototype cost claims 143 ms, and the limit is 100.
 
+A fifth form has [its own entry](gathering.md).
+
+## The benchmark with turns at the disk
+
+Three runs each of 120 s of `kestrel-short` with 150 teams, alternately on 32 cores, in release builds. Each cell has 6b5e05c5, and then the code with [turns at the disk](disk-turns.md) and [the plain transport](plain-transport.md), which is also before pipes and parity.
+
+| seed | late | urgent p50 and p99, ms | `picture_share` | connected claims' p50, ms | a node, % of a core | the runner, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 170100 | 127,577; **0** | 226, 773; 62, 218 | 0.603; 0.647 | 1,500; 274 | 2.08; 1.80 | 677; 516 | 59; 14 |
+| 170300 | 21,534; **32** | 185, 516; 68, 237 | 0.610; 0.640 | 1,140; 325 | 2.13; 1.86 | 706; 546 | 14; 84 |
+| 170500 | 16,908; **15** | 192, 496; 65, 225 | 0.607; 0.640 | 1,220; 307 | 2.12; 1.82 | 687; 544 | 10; 50 |
+
+Of the 47 late records, 36 fell in seconds in which the host withheld 1.5 to 4 cores, and 11 in one where it withheld none. They were not traced singly. A node's peak memory rose from 22 to 25 MB.
+
+**The goals are still not met.** A node takes 0.86 of its time and the runner 0.78, while more is delivered. On a slower machine, 150 teams had 4 and 10,678 late, and 200 had 5% late: see [where the time goes](where-the-time-goes.md#after-the-turns).
+
 ## Next
 
-`patches/gathering-and-guided-build.patch` has the fourth form and the packaging script. It was not compiled after its last rebase.
-
-1. Trace that warning. A listener could watch whenever it has lost two frames of one neighbour within the deadline, silent or not.
-2. Gather only where few frames are lost, which leaves out `lossy`. Then time it with 150 teams.
-3. `scripts/package` with the guided build is written, with training on a fast radio, on unicast and on the simulator too. It has never run to its end, so it is left out. It needs the `llvm-profdata` of the compiler's LLVM.
-4. The second local transport, and a profile at 20 to 100 Mbit/s.
+1. 150 and 200 teams in [the guided build](guided-build.md).
+2. The goodput that [gathering](gathering.md#what-is-left) loses.
+3. Reused segments, an idle node's wake-ups, and a profile at 20 to 100 Mbit/s. None was begun.

@@ -22,7 +22,7 @@ Each is in `patches/`, with its figures and faults in the journal's entry. None 
 | `pipes` | [pipes](pipes.md) | An independent test found late records where fast links move, and less goodput with latency. |
 | `parity` | [parity](parity.md) | It is late when nodes rejoin, and gains little without a longer round. |
 | `long-rounds` | [long-rounds](long-rounds.md) | It was later in 12 of 40 drawn teams. |
-| `gathering-and-guided-build` | [hundred-fifty-teams](hundred-fifty-teams.md) | Gathering costs lossy radios some of the picture. The guided build has never run to its end. |
+| `gathering` | [gathering](gathering.md) | It costs Kestrel 0.001 of its picture. |
 
 ## What the checks lack
 

@@ -2,9 +2,10 @@
 
 The question for a quiet host of 32 cores: with 150 teams, do nodes compute, wait for a core or wait for the disk, and which of those makes records late? Where does it break with 200?
 
-**They wait for the disk.** The nodes ask for about 16,800 syncs a second, and the host's one disk gives 12,400. [Earlier work](hundred-fifty-teams.md) had gone after the processors.
+**They waited for the disk,** though [earlier work](hundred-fifty-teams.md) had gone after the processors. Since the nodes [take turns at it](disk-turns.md), they wait for cores, and 150 teams are nearly in time.
+[The second table](#after-the-turns) has that.
 
-## The table
+## The first table
 
 `bench/host/measure.py` ran 120 s of `kestrel-short` in a release build, on a virtual machine with 32 AMD EPYC cores and ext4 without a journal. Its own host withheld some of the cores.
 The code is that of 6b5e05c5, with the timing of writes added. The last column keeps the nodes' files in memory, which is no valid run: it only shows what the disk costs.
@@ -26,7 +27,7 @@ The code is that of 6b5e05c5, with the timing of writes added. The last column k
 | Share of that time in which some task waits for a core; for the disk | 0.50; 0.70 | 0.57; 0.87 | 0.60; 0.88 | 0.46; 0 |
 | The disk's requests a second while all play; MB | 32,000; 146 | 21,500; 111 | 12,600; 85 | |
 
-The run with 200 teams also had 2,170 `service` violations, which were not traced.
+The nodes ask for about 16,800 syncs a second. The run with 200 teams also had 2,170 `service` violations: see [below](#violations-of-overloaded-runs).
 
 ## The limits
 
@@ -77,15 +78,58 @@ The report lists up to 25 late records for each team. Each one in the watched te
 | 17.3 | 988 | 428 | Commits on the disk 600. For a core: the writer 177, the reader 118, the radio 91. |
 | 74.8 | 620 | 254 | Commits on the disk 660. For a core: the writer 149, the reader 89, the radio 86. |
 
-The burst in seconds 16 to 23 is the same thing at its peak: most teams are in range, and the last are still starting. Those threads stood in the kernel's write-back throttle (`wbt_wait`), which I first took for the cause.
-But the thousand threads got no more from the disk without it, or without the I/O scheduler, and only a quarter more with `O_DIRECT`.
+The burst in seconds 16 to 23 is the same thing at its peak: most teams are in range, and the last are still starting. Those threads stood in the kernel's write-back throttle (`wbt_wait`).
+The thousand threads alone got no more from the disk without it, or without the I/O scheduler, and only a quarter more with `O_DIRECT`. So I wrongly dismissed it: beside busy processors it is [the cause](disk-turns.md).
 
 In memory, all 200 late records fell in five seconds in which 10 to 13 cores were withheld. Each of the 39 that were traced had waited longest for a core.
 
-## What follows
+## After the turns
 
-Fewer syncs come first. A team makes 112 a second: 47 for poses, 13 lazy ones, and 52 others. Processor time comes second, since it is the slack against a host that withholds cores.
+The same on another such machine, whose processors were slower: a node took 2.2% of a core, and 1.8% on the benchmark's. The code has the turns, [the plain transport](plain-transport.md), and a radio that does not wake for frames which nobody hears.
+The limits are those of the first machine. Its disk's limit was too low, since the nodes now get 14,000 syncs a second.
 
-The next question for that host: which helps the disk most, of less processor time, fewer commits for claims, no lazy syncs, a commit thread that gets a core sooner, and no write-back throttle?
+| | 150 teams, seed 173100 | 150, seed 173700 | 200, seed 173400 |
+| --- | --- | --- | --- |
+| **Late deliveries** | **10,678** of 1.90 million | **4** | **113,942** of 2.46 million |
+| `picture_share` | 0.638 | 0.638 | 0.508 |
+| The whole run, s; its limit | 144.1; 136 | 145.0; 136 | 152.5; 141 |
+| Processor time, s; its limit | 3,198; 770 | 3,260; 770 | 3,525; 1,030 |
+| Of that the nodes', s | 2,688 | 2,706 | 2,919 |
+| Start: half, 90% and all of the teams serve at, s | 8.7, 16.1, 17.1 | 9.9, 16.1, 17.7 | 12.9, 21.2, 24.0 |
+| Shift: over at | 129.7, 137.1, 138.1 | 130.9, 137.1, 138.8 | 133.9, 142.2, 145.0 |
+| Stop and check: done at | 129.7, 137.1, 138.1 | 130.9, 137.1, 138.8 | 134.0, 142.2, 145.0 |
+| Urgent writes: p50, p99, ms | 6, 334 | 9, 126 | 90, 601 |
+| Urgent deliveries | 81, 413 | 79, 253 | 197, 709 |
+| Connected claims | 390, 2,150 | 410, 1,240 | 1,180, 3,820 |
+| Cores up to the 90%: user, kernel, idle, withheld | 15.9, 7.9, 8.1, 0.3 | 15.9, 8.3, 7.2, 0.8 | 16.5, 8.8, 6.1, 0.7 |
+| Share of that time in which some task waits for a core; for the disk | 0.55; 0.32 | 0.61; 0.33 | 0.70; 0.29 |
+| The disk's requests a second while all play | 42,800 | 42,500 | 39,300 |
+| A main thread, % of its life: computes, waits for a core | 1.8, 8.3 | 1.8, 9.7 | 1.4, 28.8 |
+| A commit thread: computes, waits for a core, for the disk | 0.35, 2.6, 11.7 | 0.37, 3.1, 11.2 | 0.31, 8.5, 4.9 |
+| Applications: computes, waits for a core | 1.8, 10.9 | 2.0, 13.3 | 1.5, 32.1 |
+| Sending frames; local sockets, % of all cores | 2.7; 2.4 | 2.8; 2.4 | 2.8; 2.2 |
+| Traced late records whose longest wait was for a core; the disk; under 100 ms | 570; 61; 47 | None in the watched teams | 1,663; 12; 0 |
 
-The third question: with turns at the disk and gathering, what does the table show? And what are the `P5` and `service` violations of overloaded runs?
+A wait for a turn counts as idle there, so the trace understates the disk. In the late records that I read, the write itself had taken nearly the whole delay.
+Nearly all of the first run's came in seconds 12 to 21. Then the last teams start, most are in range, and the host withheld up to 1.6 cores.
+
+**It breaks between 150 and 200 teams, for want of cores.** With 200 the nodes fall behind and deliver less.
+
+## Violations of overloaded runs
+
+With 200 to 270 teams, or with 4 cores withheld, runs of the forms with unfair turns or none also had these:
+
+- **`service`.** In each that was listed, a wait for replication had expired though a neighbour was in range. Writes then took over 2 s, which is a pose's life.
+- **`P5`,** 14 in four runs of about a million deliveries or more. The two that I read were 17 and 210 ms past the expiry, and one was a node's own record. The checker reads its clock a few microseconds before the client's `write` does, and after the client's check of the expiry.
+  Nothing waits in either gap, but the runner's threads were up to seconds behind. So I take them for a thread that lost its core there. That is not shown, and it is a [known issue](../docs/known-issues.md).
+
+## What stands in the way
+
+The run takes four times its limit, and the aim is two.
+
+| part | % of all cores | what is known |
+| --- | --- | --- |
+| The core, its collections and the allocator | 36 | No function has 1%. It runs from cold caches, 84 times a second. [A guided build](guided-build.md) takes 0.77 of a node, and was not run with 150 teams. [Gathering frames](gathering.md) takes about 0.85, and costs Kestrel 0.001 of its picture. |
+| Commits | 11 | P1 needs 54 of a team's 100 syncs a second. [Claims and lazy syncs](disk-turns.md#fewer-syncs) are most of the rest. |
+| The runner | 12 | The limit is 6. |
+| Tokio, the daemon, and the main threads' system calls | 17 | |
