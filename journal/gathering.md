@@ -33,7 +33,7 @@ On the simulator, against the same program without it. The first row is from bef
 In the form before, `tube-short`, `patchy-short` and `faint` were the same to the digit. `lossy` and `alarms` had the same p99, and pictures of −0.002 and 0.000 on 8 seeds. No run had a further late record.
 An independent test drew 45 teams, and found none either where there had been none. A team of 12 on 700 kbps that is late anyway went from 122 to 168 late on five seeds, and at a lower load from 113 to 90 on eight.
 
-With 150 teams on real processes, a main thread took 1.20% of a core for 1.41%, and woke 59 times a second for 86. Those are single runs of 45 s, with the throttle off.
+With 150 teams on real processes, a main thread took 1.20% of a core for 1.41%, and woke 59 times a second for 86. Those are single runs of 45 s on different seeds, with the throttle off.
 
 ## What is left
 
