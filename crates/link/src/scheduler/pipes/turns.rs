@@ -10,7 +10,7 @@ use rille_wire::{Cost, DirectKind, SEAL_BYTES};
 use super::news::BUSY_TIME;
 use super::pipe::Pipe;
 use super::search::SCOUT_TIME;
-use super::{LEAST_VISIT, Pipes};
+use super::{FAST_SHARE, LEAST_VISIT, Pipes};
 use crate::Links;
 use crate::scheduler::Medium;
 
@@ -100,9 +100,12 @@ impl Pipes {
                 } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
                     // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
+                    let seems_fast = pipe
+                        .spacing()
+                        .is_some_and(|spacing| spacing < self.broadcasts.least().mul_f64(FAST_SHARE));
                     let frames = match () {
                         () if pipe.is_open => PROBE_FRAMES.min(window - flying),
-                        () if pipe.samples > 0 && flying + proof <= self.most_window(medium) => proof,
+                        () if seems_fast && flying + proof <= self.most_window(medium) => proof,
                         () => 2,
                     };
                     turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
