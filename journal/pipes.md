@@ -19,30 +19,60 @@ each link, with which hidden senders made a tenth of the deliveries late, and ov
 | the small window (four times as large) | `orchard` | 60 → 62 | 0 → 37 |
 
 ## Results
-Picture / delivered. "Before" is seed 1. The three new seeds are 140001 to 140003, played before the cures below.
+Picture / delivered. "Before" is seed 1, and the new seeds are 173001 to 173003. None had a late record. On a build shortly before, one of `routed-mesh` had two.
 
-| scenario | before | pipes, mean | delivered on each seed | late | goal |
+| scenario | before | pipes, mean | delivered on each seed | goal | bound |
 | --- | --- | --- | --- | --- | --- |
-| `quarry` | 22 / 3 | 40 / 63 | 61, 65, 64 | 0 | 39 / 75 |
-| `quarry-wifi` | 23 / 4 | 38 / 60 | 60, 59, 60 | 0 | 37 / 68 |
-| `orchard` | 59 / 26 | 71 / 69 | 72, 69, 64 | 0 | 72 / 70 |
-| `ridge` | 52 / 7 | 91 / 89 | 89, 90, 87 | 0 | 88 / 90 |
-| `routed-mesh` | 53 / 13, 11 late | 69 / 61 | 62, 62, 60 | **24, 1, 3** | 68 / 60 |
-| `access-point` | 56 / 17 | 69 / 60 | 60, 59, 60 | 0 | 71 / 65 |
-| `dock` | 27 / 55 | 29 / 58 | 59, 58, 58 | 0 | delivered 65 |
+| `quarry` | 22 / 3 | 40 / 67 | 67, 67, 67 | 39 / **75** | 47 / 91 |
+| `quarry-wifi` | 23 / 4 | 38 / 60 | 61, 60, 61 | 37 / **68** | 46 / 87 |
+| `orchard` | 59 / 26 | 72 / 70 | 71, 70, 70 | 72 / 70 | 83 / 96 |
+| `ridge` | 52 / 7 | 86 / 82 | 83, 77, 86 | **88 / 90** | 100 / 100 |
+| `routed-mesh` | 53 / 13, 11 late | 70 / 61 | 62, 61, 61 | 68 / 60 | 84 / 93 |
+| `access-point` | 56 / 17 | 70 / 61 | 62, 59, 61 | **71 / 65** | 84 / 92 |
+| `dock`, on that earlier build | 27 / 55 | 29 / 58 | 57, 57, 58 | delivered **65** | 83 |
 
-With the cures, seed 140001 gave `quarry` 37.3 / 63.7 with 0 late, `orchard` 72.5 / 71.9 with 0 late, `routed-mesh` 69.3 / 60.1 with 0 late, `access-point` 67.7 / 56.6 with 0 late.
+Goals in bold are missed. `ridge` delivered 94 on seed 1, and its air is full on all of them.
 
-These too are from before the cures:
+Without fast links, on the earlier build, delivered was as follows. `kestrel-short` sent no scout in the run that was traced, and `tube-short` gave them up to 0.4% of the air.
 
-| | before | pipes |
+| | trains | pipes |
 | --- | --- | --- |
-| `--focus docks`, seeds 1 to 24: delivered, worst node, late | 32, 22, 143 | 34, 27, 142 |
-| `--focus networks`, the same. Trains panicked on one seed, which counts as 0. | 12, 8, 131 | 24, 16, 73 |
-| `kestrel-short`, `tube-short`, `patchy-short` on seed 140001: delivered | 61.1, 40.2, 81.4 | 60.3, 40.3, 81.4 |
-| `star-wifi` | 5.6 | 5.7 |
+| `kestrel-short`, `tube-short`, `patchy-short`: mean of the three seeds | 62.1, 41.1, 80.6 | 61.8, 40.6, 80.7 |
+| `kestrel-wifi`, `tube-wifi`, `patchy-wifi`, `star-wifi`, `chain-wifi`: the first | 61.4, 38.8, 75.3, 5.6, 6.9 | 60.1, 38.5, 75.6, 5.6, 6.9 |
 
-Those swarm seeds were also used to find faults. Five of the 48 delivered over three points less than with trains, and one of `networks` had 16 late in place of 8.
+Real processes in namespaces, with `"auto"`, on 32 cores under a load of 30 to 60. Figures are Mbit/s at the mean receiver, and each run is given. No pose of Rille's was late.
+
+| network | TCP | Rille | goal |
+| --- | --- | --- | --- |
+| Routed mesh | 1.44, 1.52 | 2.84, 3.08, 2.30, 2.23, and in an independent test 2.99, 2.42, **1.02, 0.29** | TCP's |
+| Access point | 1.19, 1.20 | 2.31, 2.37 | twice that |
+| LAN | 23.1, 23.3 | **24.4, 40.8, 44.7**, 66.4. Trains, in turn with two of those: 39.8, 44.2 | twice that |
+| Cellular hub, which has no pipes | 1.13, 1.13 | **0.92, 0.93**; 1.12 with `shared = false` | TCP's |
+
+## Where the air goes
+Percent of the first radio's time, on seed 173001 and the earlier build, from `--trace rille_sim::air=trace`. Frames count with their overhead.
+The bound gives all of the air to the first column and its losses, on the best links.
+
+| scenario | pipes' bulk | lost | answers, scouts, probes | broadcasts of bulk | poses and reports | idle | delivered ÷ bound | urgent: typical, slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `quarry` | 59 | 4 | 4 | 5 | 10 | 19 | 0.70 | 61, 212 ms |
+| `quarry-wifi` | 55 | 4 | 4 | 3 | 9 | 26 | 0.69 | 62, 214 ms |
+| `orchard` | 72 | 4 | 9 | 2 | 12 | 1 | 0.75 | 64, 203 ms |
+| `ridge` | 76 | 4 | 8 | 1 | 10 | 1 | 0.85 | 47, 133 ms |
+| `routed-mesh` | 67 | 2 | 9 | 3 | 18 | 1 | 0.68 | 72, 237 ms |
+| `access-point` | 72 | 4 | 7 | 3 | 15 | 1 | 0.68 | 65, 215 ms |
+| `dock` | 52 | 5 | 6 | 1 | 21 | 16 | 0.69 | 60, 238 ms |
+
+All are within 1.5 times the bound. Of a pipe's frame at 36 Mbit/s, 65% is records, 4% headers and 31% the radio's overhead, which the bound counts too.
+
+- **Idle between guarded slots.** Seven home slots keep 20% of a round, and frames use 8. The radio's back-off takes about 7 more. The other 7 are the ends of bodies, and bodies that their winner does not fill.
+  Without that last part `quarry-wifi` would just reach 68.
+- **Idle at the dock** is nearly all back-off, before each frame and each answer.
+- **Poses and reports** go at the base rate, where a frame of 120 bytes takes as long as four full ones in a pipe. Each node sends ten a second.
+  At the dock 53 more a second are tries, against 20 without bulk.
+- **Answers** follow from the window. With twelve frames for all senders, a burst has two or three.
+- **The last ones** are the nodes with the dearest links, and in `quarry` the trucks that come near the office least.
+  After a change of links, `quarry-wifi` takes about a second to give the air to the next pipe.
 
 ## What two independent tests found
 The scenarios are in `crates/sim/tests/pipes`. Each range is of 4 to 20 seeds.
@@ -71,7 +101,11 @@ Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air
 | A link is slow by that cost | Fallen links passed for a flood, and then no link was slow: `moving-links` had 1.5 Mbit/s. |
 | A broadcast's rate is the highest that a listener tells | An access point gets it by fast unicast. With `"auto"` its queue grew to 400 ms. The second highest counts. |
 | All scout the first node first | The hub's pose waited 520 ms behind twenty answers. Each now begins behind its own place, and a listener admits few at once. |
-| 21 frames for all senders | Of 32 runs with three falls of all links, 7 had late records. With 15, 5 had, and with a pause after a fall too, 2. Goodput was the same. |
+| 21 frames for all senders | Of 32 runs with three falls of all links, 7 had late records. With 15, 5 had, and with a pause after a fall too, 2. With 12, none of the 16 with collisions had. Goodput was the same, and with 9 `access-point` lost 2 points. |
+| Scouts leave whatever the queue is | One that collided three times kept its node's pose in the radio for 400 ms. |
+| No limit on broadcasts between guarded slots | A hub's broadcasts filled its slots, and it never opened a pipe: 2.9 Mbit/s in place of 14.7. Only mission-critical records pass the limit now. |
+| No early tries while pipes alone are busy | `dock` was the same. |
+| On a full channel, count the poses of nodes out of hearing, and let one sender at a time have pipes | The line of twelve had 26 late in 20 seeds, against 23. |
 
 ## What differs from the prototype
 | prototype | now | why |
@@ -80,7 +114,7 @@ Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air
 | A lone frame four times a second gave the round trip. | Each direction's least lag, over all frames. | On a busy channel both legs of one trip are seldom free. |
 | All broadcast bulk kept 3% beside any pipe. | Listeners say whether they are fed. Broadcasts leave those out, and keep up to half of the air for the rest. | A node without a fast link would starve, and findings would wait behind maps. |
 | A bid of its own for fast links. | An ordinary bid, whose worth follows the cost. | It deletes a special case of the election. |
-| Six frames for each node. | Also 15 for all senders around. | When all links of eight senders fell at once, 7 of 6,573 deliveries were late with 24, and none with 18. |
+| Six frames for each node. | Also 12 for all senders around. | When all links of eight senders fell at once, 7 of 6,573 deliveries were late with 24, and none with 18. |
 | One distance for all recipients. | One for each of four, in broadcasts, and through other radios. | |
 
 ## What failed
@@ -97,9 +131,10 @@ Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air
 | One reminder before a pipe is given up | Where 30% of frames are held up, pipes ended within a second. There are now three. |
 
 ## What is left
-- **Guarded slots** keep 19% of the air for home slots, half of which stay empty. That is most of what `quarry` and `quarry-wifi` lack. `quarry`'s radio is serial, but with `"auto"` the nodes do not find that out,
-  probably because `serial` takes airtimes from the gauge. Pipes could also borrow the home slots of absent nodes, at a risk to first meetings.
-- **Answers** take 4 to 9% of the air. Where pipes run both ways, they could ride in bulk.
-- **Half of the air** for a node without a fast link should give it about half of what broadcasts alone would. Trains left it 4%. No split gives it all of that, and the fast links anything.
+- **The cost of a flood** is measured only once broadcasts have filled the channel for a second. In the slower runs on real processes, many decisions still took a flood for 1 or 2 ms, where it takes 10.
+  A pipe's round trip shows that a mesh has several hops, and could say so at once.
+- **The home slots of absent nodes** would give `quarry-wifi` 8% of the air, and so about 68. They were not taken, since a truck that returns would lose its first frames to a hidden pipe.
+- **Answers could ride in bulk** only where pipes run both ways, as in `orchard` and `routed-mesh`, which have their goals. It was not built.
+- **Fewer home frames** where poses are rare would give `ridge` and `access-point` up to a tenth. `dock` needs both no more tries than without bulk and half of its answers to reach 65.
+- **An access point's first 20 s** deliver about a sixth less, until the hub has found all its pipes.
 - **A lone sender** learns a broadcast's cost from the answers to scouts. If the radio later becomes far faster, a pipe that never rests keeps the old figure.
-- **The start of `"auto"` on a mesh** floods for some seconds before the cost of a flood is known. On seed 1, the late poses of `routed-mesh` came then.

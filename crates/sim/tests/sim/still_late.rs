@@ -108,7 +108,12 @@ fn a_sudden_fall_of_the_rate_is_still_late() {
 
 #[test]
 fn a_fall_of_all_fast_links_is_still_late() {
-    expect_break_within(1..=16, Promise::P6, "", "all-fast-links-fall");
+    expect_break_within(1..=30, Promise::P6, "", "all-fast-links-fall");
+}
+
+#[test]
+fn pipes_on_a_full_line_are_still_late() {
+    expect_break_within(1..=16, Promise::P6, "", "pipes-on-a-full-line");
 }
 
 #[test]
