@@ -43,6 +43,10 @@ def parse() -> argparse.Namespace:
     )
     run.add_argument("--upkeep", action="store_true", help="add roll calls, a change of the key and a clone")
     run.add_argument(
+        "--changes", action="store_true", help="add deleted prefixes and backups of running nodes"
+    )
+    run.add_argument("--revisions", action="store_true", help="add revisions of the team's types")
+    run.add_argument(
         "--upgrade-from", type=Path, metavar="BINARY", help="start on this release, and upgrade node by node"
     )
     run.add_argument(
@@ -56,6 +60,7 @@ def parse() -> argparse.Namespace:
     record.add_argument(
         "--start", type=Path, metavar="BINARY", help="inspect the disk and start the node too"
     )
+    record.add_argument("--prefixes", action="store_true", help="delete prefixes too")
     record.add_argument("--disk", choices=DISK_ACTIONS, default="keep", help="what --start does to the disk")
     record.add_argument(
         "--hosts",
@@ -116,6 +121,8 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.bytes_a_second,
             arguments.mixed,
             arguments.upkeep,
+            arguments.changes,
+            arguments.revisions,
             arguments.upgrade_from and arguments.upgrade_from.absolute(),
             arguments.rounds and list(dict.fromkeys(arguments.rounds)),
         )
@@ -165,9 +172,8 @@ async def record(arguments: argparse.Namespace) -> None:
             machine = Machine(arguments.start.absolute(), arguments.dir, recorder)
             await machine.start(arguments.disk)
             parts.append(asyncio.create_task(machine.watch()))
-        await asyncio.gather(
-            load.play(Application(arguments.dir, recorder, arguments.bytes_a_second)), *parts
-        )
+        application = Application(arguments.dir, recorder, arguments.bytes_a_second, arguments.prefixes)
+        await asyncio.gather(load.play(application), *parts)
     except Exception:
         recorder.note("crash", why=f"the application failed: {traceback.format_exc()}")
         raise

@@ -45,6 +45,8 @@ class Settings:
     bytes_a_second: int
     is_mixed: bool
     has_upkeep: bool
+    has_changes: bool
+    has_revisions: bool
     earlier_binary: Path | None
     rounds: list[str] | None
     """The event of each round, in place of all of them."""
@@ -62,6 +64,7 @@ class _Rover:
         self.busy = asyncio.Lock()
         self._command = [sys.executable, "-m", "audit", "record", str(self.directory)]
         self._command += [str(records / f"{self.name}.jsonl"), f"--bytes-a-second={settings.bytes_a_second}"]
+        self._command += ["--prefixes"] * settings.has_changes
         self.application: subprocess.Popen[bytes] | None = None
 
     def start_application(self) -> None:
@@ -138,9 +141,13 @@ class Conductor:
                     )
             for event in self._settings.rounds or [*rounds, "two disks", "remade", *upkeep]:
                 await self._settle()
+                if self._settings.has_changes:
+                    some = self._random.sample(self._living, 3)
+                    await asyncio.gather(*(asyncio.to_thread(each.machine.back_up_running) for each in some))
                 self._are_clocks_right = False
                 faults = [self._play_event(event), *map(self._play_fault, itertools.islice(lesser, 2))]
                 faults += [self._trouble_guests()] if self._guests else []
+                faults += [self._revise()] if self._settings.has_revisions else []
                 async with asyncio.timeout(PATIENCE), asyncio.TaskGroup() as group:
                     for fault in faults:
                         group.create_task(self._soon(fault))
@@ -366,6 +373,12 @@ class Conductor:
                 if await people.retire(host.directory, host.recorder, doomed.name, force=force):
                     break
             await doomed.machine.start()
+
+    async def _revise(self) -> None:
+        """Two operators at once, each with an edit of their own."""
+        hosts = self._random.sample(self._living, 2)
+        binary = self._settings.binary
+        await asyncio.gather(*(people.revise(binary, host.directory, host.recorder) for host in hosts))
 
     async def _change_key(self) -> None:
         """Node by node, but for the retired. The nodes must then give up the old key by themselves."""

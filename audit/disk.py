@@ -25,10 +25,11 @@ class Disk:
     def segments(self) -> list[Path]:
         return list(self.log.glob("*.log"))
 
-    def back_up(self) -> None:
+    def back_up(self, copy: Path | None = None) -> None:
+        """Keeps its log for a restore, or that of a copy of its directory."""
         shutil.rmtree(self._backup, ignore_errors=True)
         self._backup.mkdir()
-        for file in self.log.iterdir():
+        for file in (copy / "log" if copy else self.log).iterdir():
             _copy_durably(file, self._backup / file.name)
 
     def wipe(self) -> None:
@@ -37,7 +38,8 @@ class Disk:
     def remake(self) -> None:
         """Leaves the directory as `rille init` makes it for a blank disk."""
         self.wipe()
-        (self.log.parent / "newcomers.toml").unlink(missing_ok=True)
+        for name in ("newcomers.toml", "revision.toml"):
+            (self.log.parent / name).unlink(missing_ok=True)
 
     def set_aside(self) -> None:
         """The log itself becomes the backup, and the node is left without one."""

@@ -160,14 +160,20 @@ class History:
 
     @cached_property
     def reopenings(self) -> list[tuple[str, float, float]]:
-        """A node, and a time in which it may open its log again: for a newcomer, or after a failed commit."""
+        """A node, and when it may open its log again: for a newcomer, a revision or a failed commit."""
         spans = [
             (each["node"], each["since"], each["t"])
             for each in self.all["outage"]
             if each["fault"] == "full disk"
         ]
-        for newcomer, call in self.additions.items():
-            knowing = [status for status in self.all["status"] if newcomer in status["owed"]]
+        statuses = self.all["status"]
+        news = [
+            (call, [it for it in statuses if name in it["owed"]]) for name, call in self.additions.items()
+        ]
+        news += [
+            (call, [it for it in statuses if it["revision"] > call["follows"]]) for call in self.all["revise"]
+        ]
+        for call, knowing in news:
             remade = [(each["node"], each["t"]) for each in self.all["disk"] if each["action"] == "remade"]
             present = [*self.members(call["t"]), team.OBSERVER]
             for node, since in [*((node, call["t"]) for node in present), *remade]:
@@ -183,8 +189,19 @@ class History:
         calls = defaultdict(list)
         for call in self.all["delete"]:
             if call.get("answer", {}).get("error", "OutcomeUnknown") == "OutcomeUnknown":
-                calls[call["key"]].append(call)
+                for key in self.keys_under(call):
+                    calls[key].append(call)
         return calls
+
+    def keys_under(self, deletion: Event) -> list[str]:
+        """The keys that a call or an event deletes. A prefix stands for each note that the record names."""
+        if not deletion.get("is_prefix"):
+            return [deletion["key"]]
+        return [key for key in self._notes if key.startswith(deletion["key"])]
+
+    @cached_property
+    def _notes(self) -> set[str]:
+        return {write.key for write in self.writes.values() if write.kind == team.NOTE}
 
     def may_be_deleted(self, kind: str, key: str, version: int, t: float) -> bool:
         """A deletion's version is unknown without a receipt, and can rise on a node that is behind."""

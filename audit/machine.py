@@ -6,6 +6,7 @@ import contextlib
 import json
 import signal
 import subprocess
+import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -94,7 +95,18 @@ class Machine:
                 disk.restore_in_place()
             case "announced-restore":
                 disk.restore_in_place()
-                self._examine("restored")
+                self._examine("restored", self.directory)
+
+    def back_up_running(self) -> None:
+        """Notes what `rille backup` has copied, and keeps that for the next restore."""
+        with tempfile.TemporaryDirectory(dir=self.directory.parents[1]) as folder:
+            copy, since = Path(folder) / "copy", now()
+            self._examine("backup", copy, f"--node={self.directory}")
+            if copy.exists():
+                ended = now()
+                self._recorder.note("snapshot", since=since, t=ended, **self._export(copy))
+                self._recorder.note("back-up", t=since)
+                Disk(self.directory).back_up(copy)
 
     def signal(self, number: signal.Signals) -> None:
         if self._process:
@@ -135,18 +147,21 @@ class Machine:
             # A wiped node was stopped before it had made its log. Any write that it saved counts as lost.
             self._recorder.note("inspection", held=[])
             return
-        self._examine("check")
-        lines = [json.loads(line) for line in self._examine("export").splitlines()]
+        self._recorder.note("inspection", **self._export(self.directory))
+
+    def _export(self, directory: Path) -> Event:
+        self._examine("check", directory)
+        lines = [json.loads(line) for line in self._examine("export", directory).splitlines()]
         held = [_name_of_export(line) for line in lines if "text" in line or "base64" in line]
         gaps = [
             [line["type"], line["origin"], int(line["boot"], 16), line.get("seq", 0)]
             for line in lines
             if line.get("gap")
         ]
-        self._recorder.note("inspection", held=held, gaps=gaps)
+        return {"held": held, "gaps": gaps}
 
-    def _examine(self, command: str) -> bytes:
-        result = subprocess.run([self.binary, command, self.directory], capture_output=True)
+    def _examine(self, command: str, *words: str | Path) -> bytes:
+        result = subprocess.run([self.binary, command, *words], capture_output=True)
         if result.returncode != 0:
             why = f"rille {command} says: {(result.stderr or result.stdout).decode()}"
             self._recorder.note("damaged" if result.returncode == _DAMAGED else "crash", why=why)

@@ -1,10 +1,14 @@
-"""What people do to a running team: retire a node, add one, and start a client with foreign state."""
+"""What people do to a running team: retire a node, add one, revise it, and present foreign state."""
 
 import asyncio
 import contextlib
+import json
 import math
 import random
+import re
 import subprocess
+import tempfile
+import tomllib
 from pathlib import Path
 
 import rille
@@ -17,6 +21,8 @@ from .record import Recorder
 
 _CLONE_SECONDS = 10
 """Time enough for a restored node to recover, and to be granted a task."""
+_UNKNOWN = 4
+"""The exit status of a command whose outcome is unknown."""
 _TAG_BYTES = 3
 """A saved token or set of floors is a tag, and then the message of the `.proto`."""
 
@@ -71,6 +77,42 @@ async def add(binary: Path, directory: Path, recorder: Recorder, newcomer: str) 
             process.kill()
     failure = {"error": "Failed", "text": complaint.decode()} if process.returncode else {}
     recorder.note("answer", call=call, **failure)
+
+
+async def revise(binary: Path, directory: Path, recorder: Recorder) -> None:
+    """Adds a type that nobody writes, and changes whether one of the busy types is compressed."""
+
+    async def run(*words: str) -> subprocess.CompletedProcess[str]:
+        command = [str(binary), "team", *words, f"--node={directory}", "--patience=30s"]
+        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+    if (shown := await run("show")).returncode:
+        recorder.note("crash", why=f"rille team show says: {shown.stderr}")
+        return
+    file = tomllib.loads(shown.stdout)
+    busy = random.choice([kind for kind in file["type"] if kind["name"] in team.KINDS])
+    table = re.compile(rf'name = "{re.escape(busy["name"])}"\n(?:.+\n)*')
+    setting = f"compress = {str(not busy.get('compress', True)).lower()}\n"
+    text = table.sub(lambda found: setting + re.sub(r"compress = .*\n", "", found[0]), shown.stdout)
+    kind = f"{team.ADDED}{random.getrandbits(32):x}"
+    with tempfile.NamedTemporaryFile("w", suffix=".toml") as edit:
+        print(
+            text,
+            "[[type]]",
+            f'name = "{kind}"',
+            'policy = "all"',
+            'urgency = "key"',
+            sep="\n",
+            file=edit,
+            flush=True,
+        )
+        call = recorder.call("revise", follows=file["revision"], kind=kind)
+        done = await run("apply", edit.name, "--json", "--timeout=20s")
+    if done.returncode:
+        error = "OutcomeUnknown" if done.returncode == _UNKNOWN else "Invalid"
+        recorder.note("answer", call=call, error=error, text=done.stderr)
+    else:
+        recorder.note("answer", call=call, revision=json.loads(done.stdout)["revision"])
 
 
 async def present_forgeries(directory: Path, recorder: Recorder) -> None:

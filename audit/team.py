@@ -25,6 +25,8 @@ NOTE = "latest.note.mission-critical"
 ADDRESSED = ["all.addressed.key", "latest.addressed.key"]
 RECIPIENTS = ["rover-0", "rover-1"]
 KINDS = [*PLAIN, FLOOD, NOTE, *ADDRESSED]
+ADDED = "added-"
+"""Begins the name of each type that a revision adds."""
 
 OBSERVER, RELAYS = "laptop", ["relay-0", "relay-1"]
 GUESTS = [OBSERVER, *RELAYS]

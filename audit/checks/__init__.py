@@ -1,7 +1,20 @@
 """One module for each group of promises. `promises.md` says what each check covers."""
 
 from ..history import Finding, History
-from . import breaks, claims, deletions, disks, endings, features, latest, order, reads, service, timing
+from . import (
+    breaks,
+    claims,
+    deletions,
+    disks,
+    endings,
+    features,
+    latest,
+    order,
+    reads,
+    revisions,
+    service,
+    timing,
+)
 
 
 def check(history: History, *, deadline: bool) -> list[Finding]:
@@ -18,6 +31,7 @@ def check(history: History, *, deadline: bool) -> list[Finding]:
         claims.check,
         endings.check,
         features.check,
+        revisions.check,
     ]
     if deadline:
         checks.append(timing.check_deadline)

@@ -31,6 +31,8 @@ def check(history: History) -> Iterator[Finding]:
         inspection["held"] = set(inspection["held"])
         _index(history, inspection)
         yield from _saved(history, inspection, [write for write in writes if write.origin == node])
+    for backup in history.all["snapshot"]:
+        yield from _backed_up(history, backup)
     for write in writes:
         if write.replicated is not None:
             peers = [node for node in history.members(write.replicated) if node != write.origin]
@@ -85,6 +87,29 @@ def _saved(history: History, inspection: Event, own: list[Write]) -> Iterator[Fi
         history.counts["unanswered writes looked for after a crash"] += 1
         if len(outcomes) > 1:
             yield Finding("batch", f"the disk of {node} at {t:.3f} has only part of batch {call}")
+
+
+def _backed_up(history: History, backup: Event) -> Iterator[Finding]:
+    """A running node's backup has what it had saved before the call, of teammates' bulk records too."""
+    history.counts["backups of running nodes"] += 1
+    node, asked = backup["node"], backup["since"]
+    booted = max(
+        (each["t"] for each in history.all["boot"] if each["node"] == node and each["t"] < asked), default=0.0
+    )
+    backup["living since"] = max(booted, backup["t"] - _SURELY_ALIVE)
+    backup["held"] = set(backup["held"])
+    _index(history, backup)
+    for write in history.writes.values():
+        if write.origin == node:
+            had = write.saved or math.inf
+        else:
+            had = math.inf if team.is_urgent(write.kind) else write.first_handed_to.get(node, math.inf)
+        if had < asked and not (
+            _may_be_gone(history, backup, write) or history.lost_disk(node, write.called, backup["t"])
+        ):
+            history.counts["records looked for in a backup"] += 1
+            if not _accounts_for(history, backup, write):
+                yield Finding("backup", f"the backup of {node} at {asked:.3f} lacks {write}")
 
 
 def _replicated(

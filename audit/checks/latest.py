@@ -246,7 +246,7 @@ def _has_seen_lost_deletion(history: History, node: str, write: Write) -> bool:
         (event, deletion["id"])
         for event, deletion in sightings
         if write.kind == team.NOTE
-        and event["key"] == write.key
+        and write.key in history.keys_under(event)
         and deletion.get("version", 0) > write.version
     ]
 

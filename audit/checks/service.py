@@ -151,6 +151,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "retire" if not call.get("force", True):
             # A dead node's records may have arrived in part.
             return {"Invalid"} if call["is_heard"] else {None, "Invalid"}
+        case "revise":
+            return {None, "Invalid", _UNKNOWN}
         case "close":
             return {None, _UNKNOWN}
         case "task" if call["request"] != "claim" or "within" in call:

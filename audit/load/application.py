@@ -20,7 +20,9 @@ _FORGETFUL_SHARE = 0.4
 
 
 class Application:
-    def __init__(self, directory: Path, recorder: Recorder, bytes_a_second: int) -> None:
+    def __init__(
+        self, directory: Path, recorder: Recorder, bytes_a_second: int, deletes_prefixes: bool
+    ) -> None:
         self.directory = directory
         self.team = team.Team.of(directory)
         self.nodes = self.team.founders
@@ -28,6 +30,7 @@ class Application:
         self.own_key = f"own/{self.team.me}"
         self.recorder = recorder
         self.bytes_a_second = bytes_a_second
+        self.deletes_prefixes = deletes_prefixes
         self.random = random.Random()
         self.client = self.connect()
         self._state_file = recorder.path.with_suffix(".state")

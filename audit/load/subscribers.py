@@ -92,9 +92,8 @@ class _Subscriber:
             assert event is not None, "a subscription that follows has no end"
             self._count += 1
             if isinstance(event, rille.Deletion):
-                self._recorder.note(
-                    "deletion", subscriber=self._name, id=event.place, key=event.key, version=event.version
-                )
+                what = {"key": event.key, "is_prefix": event.is_prefix, "version": event.version}
+                self._recorder.note("deletion", subscriber=self._name, id=event.place, **what)
             elif isinstance(event, rille.Gap):
                 self._recorder.note("gap", subscriber=self._name, id=event.place)
             else:

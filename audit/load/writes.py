@@ -14,6 +14,7 @@ from .application import HOT_KEYS, TILES, Application
 _WRITES_A_SECOND = {team.POSE: 10, "all.time-sensitive": 2, "none.time-sensitive": 2, team.TILE: 1.5}
 """Every other type is written once a second."""
 _EMPTY_SHARE = 0.03
+_PREFIX_SHARE = 0.3
 _TILE_SIDE = 128
 _FLOOD_PERIOD, _FLOOD_SECONDS = 40, 6
 _SECONDS_A_LARGE_BATCH = 12
@@ -103,9 +104,14 @@ class _Writer:
         while application.is_loading():
             async with self._turns[team.NOTE]:
                 key = application.key(team.NOTE)
-                call = recorder.call("delete", key=key)
+                may_be_prefix = application.deletes_prefixes and application.is_upgraded()
+                is_prefix = may_be_prefix and self._random.random() < _PREFIX_SHARE
+                if is_prefix:
+                    key = self._random.choices([key, key[:-1], "note/", ""], [12, 6, 1, 1])[0]
+                delete = application.client.delete_prefix if is_prefix else application.client.delete
+                call = recorder.call("delete", key=key, is_prefix=is_prefix)
                 try:
-                    receipt = await application.client.delete(team.NOTE, key)
+                    receipt = await delete(team.NOTE, key)
                     recorder.note("answer", call=call, id=receipt.id, version=receipt.version)
                 except rille.Error as error:
                     recorder.fail(call, error)
