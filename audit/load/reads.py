@@ -92,7 +92,7 @@ async def _status(application: Application) -> None:
             "status",
             up=[peer.node for peer in status.peers if peer.link == peer.LINK_UP],
             boot=status.boot,
-            revision=getattr(status, "revision", 0),
+            revision=status.revision,
             added=[kind.name for kind in status.types if kind.name.startswith(team.ADDED)],
             voting=status.voting,
             anonymous=status.is_anonymous,
