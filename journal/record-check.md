@@ -211,3 +211,19 @@ Nine teams of the rig ran, from seeds 151000 and 152003, eight of them with powe
 | 53435f2f, fewer checkpoints | A subscription to poses, alerts and key records on 4 MiB: through six kills, and stalled | As before. The first had every record once. The second had a gap, and held no write up. |
 | 8d9d4a4c, bulk at rest | Writes after a rest, over a line, at meetings and after wipes, on two radios | No stall that is new. `lone-record-crawls-on-slow-lossy-unicast` shows on 0.7.0 too. |
 | a1164f4f, the start of "auto" | Quiet teams of 2, 3 and 6, simulated | [A pair was late](bugs/radio/pair-is-late-at-a-start-on-auto.md). |
+
+## 0.8.0, with prefixes, backups and revisions
+
+A model that had written none of the product listed what is new since 83d2a22b, and added `--changes` and `--revisions` to the audit. The host's load was 25 to 85 on 32 cores, so **no deadline was judged on processes**.
+
+| new promise | judged by |
+| --- | --- |
+| A deleted prefix removes the lower values under it on every node, for good, and no others. | The audit and the swarm |
+| `rille backup` has all that was saved before the call, and its restore is noticed. | The audit. Its nodes were under load, and none was killed during a backup. |
+| One of two edits is chosen, and every node ends on it. | The audit and the swarm |
+| The local transport loses and repeats nothing. | Every call of the audit, in Python only |
+| Pipes, late marks and closed tasks keep the other promises. | The audit's earlier rules, and the swarm |
+| `keep`, observers in `to`, and `"auto"` | Only the swarm. The audit declares its rate. |
+| A change of `to`, `read_only`, records of an added type, and the files in a backup | **Not by the audit** |
+
+Each new rule objects to a story that is spoiled for it. The rules for backups and prefixes, and for a revision that goes back, also objected to spoiled records of real runs.
