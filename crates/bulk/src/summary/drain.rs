@@ -25,6 +25,8 @@ use crate::Bulk;
 const MEMORY: f64 = 20.0;
 /// The seconds of progress before which a rate is too rough to use.
 const LEAST_MEASURED: f64 = 3.0;
+/// A neighbour's reported backlog counts beside its runs' known lengths only if it lasts for so many seconds. Reports lag.
+const LEAST_MISSED: f64 = 10.0;
 /// The share of a link's rate that bulk is taken to get until then, before losses. One clean hop carries about this much.
 const NOMINAL_SHARE: f64 = 0.75;
 /// A teammate that has stalled is taken to get this share of that, which keeps the estimate finite.
@@ -204,6 +206,12 @@ impl Bulk {
             .count();
         let measured =
             self.progress.get(&(node, route.radio)).filter(|progress| progress.seconds >= LEAST_MEASURED);
+        // What a neighbour's backlog may consist of: the known runs of others, and what it has been sent of this node's.
+        let others =
+            transfers.iter().filter(|((origin, receiver), _)| *origin != store.me && *receiver == node);
+        let own = store.bulk_runs().filter(|(_, run)| run.name.origin == store.me);
+        let explained = others.map(|(_, transfer)| transfer.lacking).sum::<f64>()
+            + own.map(|(_, run)| run.sent.saturating_sub(run.ack(node).to) as f64).sum::<f64>();
         // The bytes that a transfer has yet to carry, and how many it carries in a second.
         let outlook = |key @ (origin, _): (NodeId, NodeId)| {
             let lacking = transfers[&key].lacking;
@@ -211,12 +219,10 @@ impl Bulk {
                 return (lacking, if lacking > 0.0 { nominal / senders as f64 } else { 0.0 });
             };
             let Transfer { received, shrunk, .. } = past.get(&key).copied().unwrap_or_default();
-            // Only its neighbours hear how long an origin's runs are.
-            let reported = if origin == store.me || links.neighbours.contains(origin) {
-                0.0
-            } else {
-                waiting(origin) as f64
-            };
+            // Only its neighbours hear how long an origin's runs are, and they may miss that until it writes again.
+            let reported = if origin == store.me { 0.0 } else { waiting(origin) as f64 };
+            let is_missed = reported > (explained * 2.0).max(received / seconds * LEAST_MISSED);
+            let reported = if is_missed || !links.neighbours.contains(origin) { reported } else { 0.0 };
             match () {
                 () if key == main => (lacking, (received / seconds).max(nominal * LEAST_SHARE)),
                 () if reported > lacking => (reported, received / seconds),
