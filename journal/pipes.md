@@ -138,3 +138,4 @@ Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air
 - **Fewer home frames** where poses are rare would give `ridge` and `access-point` up to a tenth. `dock` needs both no more tries than without bulk and half of its answers to reach 65.
 - **An access point's first 20 s** deliver about a sixth less, until the hub has found all its pipes.
 - **A lone sender** learns a broadcast's cost from the answers to scouts. If the radio later becomes far faster, a pipe that never rests keeps the old figure.
+- **A pipe without bulk** counts as busy for up to 30 s after its last use, and bids for three frames. That may be part of the idle bodies in `quarry-wifi`.

@@ -40,7 +40,9 @@ const SEARCH_FRAMES: u64 = 3;
 
 impl Pipe {
     fn is_busy(&self, now: Time) -> bool {
-        self.used_at > Time::ZERO && now < self.used_at + BUSY_TIME.max(self.next_at - self.used_at)
+        !self.is_outdone
+            && self.used_at > Time::ZERO
+            && now < self.used_at + BUSY_TIME.max(self.next_at - self.used_at)
     }
 
     pub(super) fn has_backlog(&self) -> bool {
