@@ -125,7 +125,8 @@ impl Pipes {
         // The pacer goes by the gauge, which runs high and knows nothing of a flood's copies.
         let charged = medium.airtime(links.rate(links.neighbours), medium.intervals.frame_bytes);
         let copies = self.broadcasts.cost().div_duration_f64(charged).max(1.0);
-        if is_flooded {
+        // Two teammates out of range may be sending to each other. A group that took that for a flood would yield ever more to them.
+        if is_flooded && (links.members - links.heard).len() < 2 {
             medium.pacer.limit_load(copies.recip());
         }
         let is_fed = self.feeds.advance(now);

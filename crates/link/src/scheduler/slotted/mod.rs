@@ -179,7 +179,8 @@ impl Slotted {
             self.slots.serial.hear(from, heard.preamble.hears, arrived, air, wait);
             // A crowd that meets has enough pairs to pass for a serial radio, and nothing corrects that once all hear all.
             let doubt = links.crowd().map_or(Duration::ZERO, |_| MEETING_TIME);
-            let hears = |one, other| links.session(one).hears.contains(other);
+            let hears =
+                |one, other| links.peer(one).session.as_ref().is_none_or(|it| it.hears.contains(other));
             self.slots.serial.count(now - doubt, |one, other| !hears(one, other) && !hears(other, one));
         }
         self.calm.note_frame(now, air, heard.bulk_bytes() as f64 / bytes as f64);
