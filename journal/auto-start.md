@@ -86,3 +86,5 @@ On real processes and modelled networks, in runs of 20 s on a busy host, a secon
 | TCP | 23.3 | 1.20 | 1.13 | 1.52 |
 
 The mesh's two slow runs are not traced. Its four hops may pass for the nominal rate.
+
+The limit on small frames at first kept a dock at 128 kbit/s, which CI found: a teammate that goes by a slow finding makes no large frames. It now ends with a node's first finding.

@@ -194,7 +194,7 @@ impl Medium {
             arrived: heard.arrived,
             bytes: heard.bytes + PACKET_HEADER_BYTES,
             is_large: heard.bytes > self.intervals.frame_bytes_at(heard.rate) * 2 / 3,
-            small_limit: base_rate,
+            small_limit: self.small_limit,
             is_interleaved: !broadcast && !is_dedicated,
             transit: wait + top_rate.packet_time(heard.bytes),
             overhead: (!is_dedicated).then(|| self.airtime(Rate::MOST, 0)),

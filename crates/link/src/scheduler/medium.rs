@@ -48,6 +48,8 @@ pub struct Medium {
     pub(super) flight: Latency,
     /// For each sender. Broadcasts all have one rate, which this node's own place has.
     pub(super) gauges: Vec<Gauge>,
+    /// The highest rate that a small frame can show. After a slow finding there is none, since a teammate that goes by that makes no large ones.
+    pub(super) small_limit: Rate,
     /// The node whose bulk was last heard.
     pub(super) bulk_sender: NodeId,
     worth: Worth,
@@ -99,6 +101,7 @@ impl Medium {
             ),
             flight: Latency::default(),
             gauges: vec![Gauge::new(intervals.first_rate); size],
+            small_limit: links.intervals.base_rate,
             bulk_sender: me,
             worth: Worth::new(intervals.broadcast, &tuning),
             own_share: OwnShare::default(),
@@ -123,6 +126,7 @@ impl Medium {
     /// Goes by another rate, and forgets what was measured against the last.
     pub(super) fn retime(&mut self, now: Time, intervals: &Intervals) {
         self.intervals = intervals.clone();
+        self.small_limit = Rate::MOST;
         self.pacer.restart(now, intervals.full_frame);
         self.slowdown =
             Slowdown::new(intervals.base_rate.packet_time(intervals.frame_bytes), intervals.broadcast);
