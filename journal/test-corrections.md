@@ -917,3 +917,8 @@ Each has a test in `crates/check/tests` that fails on the old rule. The three se
 ## The scripted radio of `calls`
 Its frames take no time, so with [pipes](pipes.md) it had unicast of unlimited speed. Nine tests that need a backlog to last, or count bytes against the declared rate, failed.
 Where it broadcasts, it now drops direct frames. The tests are unchanged.
+
+## A backup that was not of an earlier boot
+
+`upgrade-after-power-cut-stops-claims --backup` failed in 8 of 42 runs. It killed 0.5.0's second boot once that answered status, which is before its first commit has ended. Such a boot has promised nothing and leaves the first boot's witness, so the backup lacked nothing, and the grant was right.
+It now waits until that witness is gone, and demands the same. A model that had not written it found this **as strict**.

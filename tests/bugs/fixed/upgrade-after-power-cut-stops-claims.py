@@ -12,7 +12,7 @@ import os
 import sys
 import time
 
-from ops_lab import CONTROL, RILLE, meet, program, run, team, verdict
+from ops_lab import CONTROL, RILLE, meet, program, run, team, until, verdict
 
 OLD = program("RILLE_05")
 nodes = team(3, binary=RILLE if CONTROL else OLD)
@@ -25,7 +25,11 @@ time.sleep(0.1)
 for node in nodes:
     if "--backup" in sys.argv:
         run("cp", "-a", node.dir / "log", backup := node.dir.with_suffix(".backup"))
-        node.start(OLD).kill()
+        witness = next(node.dir.glob("log/witness-*"))
+        node.start(OLD)
+        # 0.5.0 answers status before its first commit, which removes that. Until then the backup is of its last boot.
+        assert until(lambda witness=witness: not witness.exists(), 30)
+        node.kill()
         run("rsync", "-a", "--delete", "--inplace", f"{backup}/", node.dir / "log")
     if "--restored" in sys.argv:
         run(OLD, "restored", node.dir)
