@@ -35,7 +35,7 @@ async def retire(
         call = recorder.call("retire", dead=dead, force=force, is_heard=is_heard)
         try:
             await client.retire(dead, force=force)
-        except rille.Invalid as error:
+        except (rille.Invalid, rille.OutcomeUnknown) as error:
             recorder.fail(call, error)
             return False
         recorder.note("answer", call=call)

@@ -150,7 +150,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "CatchingUp"}
         case "retire" if not call.get("force", True):
             # A dead node's records may have arrived in part.
-            return {"Invalid"} if call["is_heard"] else {None, "Invalid"}
+            is_cut = history.may_have_reopened(call["node"], call["t"], answered(call))
+            return {"Invalid"} if call["is_heard"] else {None, "Invalid", *[_UNKNOWN] * is_cut}
         case "revise":
             return {None, "Invalid", _UNKNOWN}
         case "close":
