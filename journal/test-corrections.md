@@ -922,3 +922,7 @@ Where it broadcasts, it now drops direct frames. The tests are unchanged.
 
 `upgrade-after-power-cut-stops-claims --backup` failed in 8 of 42 runs. It killed 0.5.0's second boot once that answered status, which is before its first commit has ended. Such a boot has promised nothing and leaves the first boot's witness, so the backup lacked nothing, and the grant was right.
 It now waits until that witness is gone, and demands the same. A model that had not written it found this **as strict**.
+## A third record after a lost disk
+
+`known-14-record-of-earlier-boot-comes-late` failed five runs of eight once a record lost its marks [only on proof](breaks.md). It wrote its third record before the origin had heard of its lost disk, and both marks are then the true answer.
+It now waits until the origin has the lost record. Its verdict is the same, but it no longer judges a record that is written in that moment.

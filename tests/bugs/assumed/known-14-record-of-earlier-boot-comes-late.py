@@ -50,6 +50,10 @@ a.client().write("finding", "second", b"x")
 read_until("second")
 team.join()
 read_until("first")
+# Until a has heard of its lost disk, nobody can tell which of the two is the later (api.md).
+for event in a.client().subscribe("finding"):
+    if getattr(event, "key", None) == "first":
+        break
 a.client().write("finding", "third", b"x")
 read_until("third")
 lines = map(json.loads, printer.communicate(timeout=60)[0].splitlines())

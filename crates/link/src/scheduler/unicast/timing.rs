@@ -202,6 +202,7 @@ impl AskingPeer<'_> {
             let overlap = if matches!(reason, Reason::Overflow | Reason::LastCall) { 1.0 } else { OVERLAP };
             // The radio's queue is only predicted, and these must not be late for a mistake in that.
             let is_sure = reason == Reason::Record
+                || reason == Reason::Overflow && !self.demand.is_bursting
                 || reason == Reason::Repeat && (self.demand.is_asked || self.is_doubtful());
             let latest = if is_sure && !is_confirmed { at + seconds(PATIENCE) } else { Time::NEVER };
             let has_way = self.demand.is_bursting && reason <= Reason::LastCall;
