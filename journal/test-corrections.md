@@ -926,3 +926,4 @@ It now waits until that witness is gone, and demands the same. A model that had 
 
 `known-14-record-of-earlier-boot-comes-late` failed five runs of eight once a record lost its marks [only on proof](breaks.md). It wrote its third record before the origin had heard of its lost disk, and both marks are then the true answer.
 It now waits until the origin has the lost record. Its verdict is the same, but it no longer judges a record that is written in that moment.
+A model that had not written it calls that **eased, and rightly**: the old test asked for more than the manual promises.
