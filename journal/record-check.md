@@ -227,3 +227,30 @@ A model that had written none of the product listed what is new since 83d2a22b, 
 | A change of `to`, `read_only`, records of an added type, and the files in a backup | **Not by the audit** |
 
 Each new rule objects to a story that is spoiled for it. The rules for backups and prefixes, and for a revision that goes back, also objected to spoiled records of real runs.
+
+**No audit and no seed showed a loss or a wrong answer.** Each audit had `--changes`, and all but the first had `--revisions`.
+
+| seed | build | further options | saved writes | deleted prefixes | backups | revisions confirmed | stops of nodes | disk faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 180001 | ae4188fd | | 34,081 | 102 | 24 | 0 | 32 | 8 |
+| 180002 | A draft of 8dbc2953 | | 49,746 | 171 | 24 | 8 | 30 | 8 |
+| 180003 | The same | `--mixed` | 81,915 | 304 | 24 | 3 | 48 | 8 |
+| 180004 | c31577d4 | From 0.7.0, three rounds | 19,732 | 41 | 9 | 3 | 25 | 3 |
+| 180006 | 35c39a9a | `--upkeep`, cut off | 14,558 | 45 | 6 | 2 | 11 | 2 |
+| 180007 | b7c811b8 | `--upkeep`, only the round `death` | 10,230 | 38 | 3 | 1 | 11 | 1 |
+
+The first three restored seven backups of running nodes. No disk dropped unsynced data, and no run changed the key or had a clone. No run had the flood of objections that once followed an application's pause.
+
+- In 180001 [a retired node kept a wiped one out of step](bugs/values/retired-node-keeps-teammate-out-of-step.md). The audit only counts that, and no later run had it.
+- In 180003, with full disks, 8 of 16 calls to apply had no answer within 20 s. Claims then took 11 to 45 s at the median, and up to 191 s. That is not traced.
+- The audit itself crashed in 180006, when a revision made a `retire` rightly end in `OutcomeUnknown`. It now allows that. That record was judged only for what more time cannot mend.
+
+| build | swarm seeds | foci | only late | other objections |
+| --- | --- | --- | --- | --- |
+| ae4188fd | 1,204, from 180000 | 20 | 11 | `networks` 180015 and 180031: the known stall of claims on a mesh that routes. The build from before these features fails both too. |
+| d965b917 | 480, from 181000 | 12 | 1 | `everything` 181010: the known excess of work in one step. That earlier build fails it too. |
+| c31577d4 | 1,284, from 182000 | 21 | 15 | None |
+| 35c39a9a | 1,120, from 183000 | 14 | 5 | `full` and `prefixes` 183070: one `OverRate` on 20 Mbps without broadcast. That kind is known, but ae4188fd passes this seed of `full`. |
+| b7c811b8 | 360, from 184000 | 15 | 0 | None |
+
+That is 4,448 seeds, far short of the goal of 30,000, and of 5,000 on the final code. The last two builds played none of `everything`, `networks`, `large`, `keys`, `living` or `detours`.
