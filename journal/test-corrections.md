@@ -927,3 +927,8 @@ It now waits until that witness is gone, and demands the same. A model that had 
 `known-14-record-of-earlier-boot-comes-late` failed five runs of eight once a record lost its marks [only on proof](breaks.md). It wrote its third record before the origin had heard of its lost disk, and both marks are then the true answer.
 It now waits until the origin has the lost record. Its verdict is the same, but it no longer judges a record that is written in that moment.
 A model that had not written it calls that **eased, and rightly**: the old test asked for more than the manual promises.
+
+## The default rate
+
+Tests that stated no `rate_bps` ran at a declared 1 Mbit/s. They now state it, so that [the new default](auto-start.md#as-the-default) leaves their workloads as they were. A second model checked those.
+Both of us missed `near-neighbour-gets-the-broadcast-rate`. On `"auto"` it passed seven runs and failed one in CI, with 0.4 s of queue. It now states the rate too, which nobody else has read, and that failure has a row in the known issues.

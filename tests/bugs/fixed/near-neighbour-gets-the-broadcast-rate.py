@@ -19,6 +19,7 @@ type = [
   { name = "map", policy = "all", urgency = "key" },
   { name = "warning", policy = "all", urgency = "time-sensitive", expiry = "10s" },
 ]
+radio = { rate_bps = 1_000_000 }
 transport = { kind = "multicast", interface = "wlan0" }
 """
 SIZE = 8_000_000
