@@ -132,7 +132,7 @@ A million local keys took 147 MB and 0.8 s to open. A million shared ones took 1
 
 ## Late records and faults
 
-These [faults are open](../docs/known-issues.md#late-records-and-claims). `rille sim crates/sim/tests/late/NAME.toml --seed N` plays each, here with seeds 1 to 3.
+These [faults are open](../docs/known-issues.md). `rille sim crates/sim/tests/late/NAME.toml --seed N` plays each, here with seeds 1 to 3.
 
 | scenario | late |
 | --- | --- |
