@@ -212,7 +212,7 @@ Every `fill` of the core was read for state that one outlet can use up for anoth
 
 It judged only what was delivered. Any `expired` of a time-sensitive record was accepted, "catching up" was never reported
 to it, any budget excused any refusal for room, and nothing asked that a wait ends. It now asks for
-[reasons](../crates/check/README.md#needless-answers). It would still miss two of the faults: a retired node never runs again in the
+[reasons](../crates/check/rules.md#needless-answers). It would still miss two of the faults: a retired node never runs again in the
 simulator, and nothing there reads a disk's time-sensitive records. It finds the first in 1 of seeds 1 to 200, because only
 one such write in a hundred waits. Raising that share would change the timing of every regression seed.
 
@@ -336,7 +336,7 @@ These are single runs with `--deadline`, on builds of the dev profile. Only P6 w
 
 At `a203469`, eight nodes on one machine at a load average of 30 to 40 (seed 26) had no late pose or warning, of 24,689 in floods
 and 42,302 outside them. 68 of the flood's own 6,810 deliveries were late, by up to 529 ms. The runs in the table are from before
-bursts [waited for admission](../docs/internals/channel.md#the-air-for-time-sensitive-records).
+bursts [waited for admission](../crates/urgent/protocol.md#the-air-for-time-sensitive-records).
 
 | | nine hosts | nine hosts, a longer run | one machine, seed 26 |
 | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ The two answers meet, since one names a grant by its number and the other raises
 
 ## Saved endings
 
-A shared design had a page for each task, with the grant that a majority had confirmed and the endings asked for. Its model check gave the three rules that [the manual](../docs/internals/claims.md#calls) has.
+A shared design had a page for each task, with the grant that a majority had confirmed and the endings asked for. Its model check gave the three rules that [the manual](../crates/claims/protocol.md#calls) has.
 Two more of its rules are for withdrawals, which [came later](withdrawals-and-choices.md).
 
 I left the noted grant out. The register already has the chosen value, so the ending is a function of that and of the task's jobs, and `held()` is the registers less the endings.

@@ -9,7 +9,7 @@ disk and hear the same frames. They do not run in the same place, though, and a 
 ## The choice
 
 A node notes a fingerprint of its hardware and its directory in the claims' state, and the team passes it on. A boot that differs from its node's latest neither
-votes nor answers until the operator's word. [The manual](../docs/internals/claims.md#copies) has the sources.
+votes nor answers until the operator's word. [The manual](../crates/claims/protocol.md#copies) has the sources.
 
 These were weighed by reading and by the scripts of the fixed bugs. No real board was at hand, so the hardware's sources are tested on made-up `/sys` trees.
 

@@ -212,4 +212,4 @@ these times.
 | 50 million records, 10 GB | 3, in one run | 53–54 ms | 54–55 ms | 11 MB |
 
 Keys of `latest` and `none` types are another matter: each has an entry in memory, and a million of them
-[take about a second to open](../docs/internals/disk-format.md#limits).
+[take about a second to open](../crates/log/format.md#limits).

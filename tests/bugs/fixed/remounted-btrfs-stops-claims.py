@@ -1,4 +1,4 @@
-"""A restart costs time, and needs no operator. "A new container on the same volume" is no difference (internals/claims.md).
+"""A restart costs time, and needs no operator. "A new container on the same volume" is no difference (claims/protocol.md).
 
 A node's directory is on a Btrfs of its own. The node stops cleanly and the volume is unmounted. Something else mounts a tmpfs,
 as each login and container does. The same volume is mounted at the same place, and the node starts. It takes itself for a copy.

@@ -1,4 +1,4 @@
-"""A copy that differs only in its network cards never has its original's fencing number (P7, internals/claims.md).
+"""A copy that differs only in its network cards never has its original's fencing number (P7, claims/protocol.md).
 
 Two robots have one counterfeit serial number on their boards and one on their SD cards. Their Wi-Fi cards differ, but their modems have
 one address. The first is granted a task and is out of range. The second boots from an image of its card, and claims the task.
