@@ -67,7 +67,7 @@ or two whose uptimes overlap, could date the record too. That case is listed as 
 
 ## The choice
 
-What stands is in [the assumptions](../docs/reference/promises.md#assumptions), or on the page of its subject. Its scripts are in `tests/bugs/assumed`, and must go on showing what the manual says.
+What stands is in [the assumptions](../docs/reference/assumptions.md), or on the page of its subject. Its scripts are in `tests/bugs/assumed`, and must go on showing what the manual says.
 
 ## Claimed by the author of the fix
 

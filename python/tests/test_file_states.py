@@ -1,4 +1,4 @@
-"""Plays seeded histories of one file name against the table of states in `docs/internals/files.md`."""
+"""Plays seeded histories of one file name against the table of states in `crates/daemon/files.md`."""
 
 import contextlib
 import random

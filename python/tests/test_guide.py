@@ -1,9 +1,13 @@
-"""The examples of docs/guide/choosing-types.md, taken from the page itself."""
+"""The examples of choosing-types.md and rover.md in docs/guide, taken from the pages themselves."""
 
+import contextlib
 import json
 import re
+import sqlite3
 import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -12,14 +16,14 @@ from conftest import BINARY, PAST_EXPIRY, REPOSITORY, Node, eventually
 import rille
 
 
-def blocks(language: str) -> list[str]:
-    page = (REPOSITORY / "docs/guide/choosing-types.md").read_text()
+def blocks(language: str, guide: str = "choosing-types") -> list[str]:
+    page = (REPOSITORY / f"docs/guide/{guide}.md").read_text()
     return re.findall(f"```{language}\n(.*?)```", page, re.DOTALL)
 
 
-def functions() -> dict[str, Any]:
+def functions(guide: str = "choosing-types") -> dict[str, Any]:
     names = {"json": json, "rille": rille, "time": time}
-    exec("\n".join(blocks("python")), names)
+    exec("\n".join(blocks("python", guide)), names)
     return names
 
 
@@ -53,3 +57,35 @@ def test_a_position_outlasts_the_pose_and_reaches_a_sleeper(stopped: list[Node])
     eventually(lambda: guide["whereabouts"](lander.client, "rover-1"))
     kind, position = guide["whereabouts"](lander.client, "rover-1")
     assert (kind, position["x"], position["y"]) == ("position", 3.0, 4.0)
+
+
+def test_two_rovers_of_the_guide_share_out_the_sites(team: list[Node]) -> None:
+    guide, (lander, first, second) = functions("rover"), [node.client for node in team]
+    sites = ["site-1", "site-2"]
+    assert first.claim("site-2")  # As if its program had crashed just after the claim.
+    for rover, tile in [(second, b"sand"), (first, b"basalt"), (second, b"nothing is left")]:
+        guide["work"](rover, sites, lambda _, tile=tile: tile)
+    with contextlib.closing(sqlite3.connect(":memory:")) as db:
+
+        def collected() -> list[tuple[str, str]]:
+            guide["collect"](lander, db)
+            return sorted(db.execute("SELECT site, origin FROM findings"))
+
+        eventually(lambda: len(collected()) >= 2)
+        assert collected() == [("site-1", "rover-2"), ("site-2", "rover-1")]
+    eventually(lambda: [tile.payload for tile in lander.scan("map.coarse")] == [b"sand", b"basalt"])
+    eventually(lambda: [task.state for task in lander.claims()] == ["completed"] * 2)
+
+
+def test_a_rover_of_the_guide_hears_poses_and_warnings(team: list[Node]) -> None:
+    guide, (lander, rover, _) = functions("rover"), [node.client for node in team]
+
+    def is_seen() -> bool:
+        guide["publish_pose"](rover, "rover-1", 3.0, 4.0)
+        return bool(guide["poses"](lander) == {"rover-1": [3.0, 4.0]})
+
+    eventually(is_seen)
+    with ThreadPoolExecutor() as threads:
+        heeding = threads.submit(guide["heed_warnings"], lander, sys.exit)
+        eventually(lambda: rover.write("warning", "collision", b"") and heeding.done())
+        assert str(heeding.exception()) == "rover-1"
