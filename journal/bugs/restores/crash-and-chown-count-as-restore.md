@@ -12,6 +12,6 @@
 No epoch began, and the node kept its task with the same fence.
 
 **Cause.** `cp -a` of a backup from the last second before the crash leaves the same bytes, inodes, births and kinds of times. [The lease](../../version-limits.md) bounds the versions that such a backup can lack, but not the values.
-So the node cannot know that it has all that it has shown, and refuses. [The manual](../../../docs/operating/recovery.md#commands-that-look-like-a-restore) says so.
+So the node cannot know that it has all that it has shown, and refuses. [The manual](../../../docs/operating/disk-faults.md#commands-that-look-like-a-restore) says so.
 
 **What would tell.** Each commit that saves or shows a `latest` value would have to end the lease, which makes a file anew and syncs the directory. That was not built.
