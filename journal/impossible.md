@@ -81,7 +81,7 @@ A model that wrote none of the fixes has since read all three against the promis
 
 | entry | could a design fix it? | does it break a promise? | where the manual has it |
 | --- | --- | --- | --- |
-| The gap at a passed place | Yes, by a mark for every boot, so "impossible" holds only for tokens of bounded size. | No. P3's "once" is about records, and none repeats. A gap is due after that restore, and only its place is odd. | [Disk faults](../docs/operating/disk-faults.md#what-an-application-can-notice) |
+| The gap at a passed place | Yes, by a mark for every boot, so "impossible" holds only for tokens of bounded size. | No. P3's "once" is about records, and none repeats. A gap is due after that restore, and only its place is odd. | [Disk faults](../crates/core/disk-faults.md#what-an-application-can-notice) |
 | Written alone between two power cuts | No. Teammates can measure only the sum of the two times. A wall clock that agrees with that sum can still have been wrong in the boot between. | No. P5 wins over P3, and the bound that is used is the age in the second history, so it is tight. | The assumptions |
 | Behind a hole | No. Delivering them breaks the order, and a gap drops living records. The holder cannot know that the missing ones are older than its own first. | No. P6 lets a record wait for earlier ones of its stream. | The assumptions |
 
