@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3: the messages of a subscriber that leaves go to its successor, and others get only those twice.
+"""The messages of a subscriber that leaves go to its successor, and others get only those twice.
 
 Two programs subscribe to a bulk `all` topic. One crashes, and its subscriber is loaded into the other program, as into a component
 container. Expected: the successor gets all from the message that the crashed one missed, and the healthy subscriber gets only that

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A record names its origin, and `rille team change --add` makes a directory that can be handed out (B3, C9; deployment.md: Add a rover).
+"""A record names its origin, and `rille team change --add` makes a directory that can be handed out (deployment.md: Add a rover).
 
 A rehearsal team adds m1 and m2 with `--into new`, whose directories are copied out and never run there. A second team then adds m2 and m1, in that order,
 with the same `--into`. Its m1 starts out of range, writes a record and meets the team. Nobody edits a file.

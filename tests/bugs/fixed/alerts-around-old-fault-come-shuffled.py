@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`all` records come in their origin's order, and those from before a disk fault "come first, as far as the node has them or its
-neighbours are sending them" (promises 3, 25; promises.md, After one disk fault).
+neighbours are sending them" (promises.md, After one disk fault).
 
 n0 writes 20 alerts that live for 15 minutes, and n1 confirms them. n0 loses its disk, and n1 refills it. n0 writes 20 more, and both
 nodes give all 40. Only then n2 comes into range of both, with an open subscription. It must get them in order.

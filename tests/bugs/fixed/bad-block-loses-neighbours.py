@@ -1,6 +1,6 @@
 """One 4 KiB block of a sealed segment cannot be read (EIO), as a worn card does. Needs a C compiler.
 
-The node is alone, and holds 1 KB findings. Expected (D6): the block costs about 8 KiB, so at most 16 records are lost
+The node is alone, and holds 1 KB findings. Expected: the block costs about 8 KiB, so at most 16 records are lost
 for good. With --once the block fails a single read, and is sound afterwards.
 
 --control overwrites the same block with zeros instead.

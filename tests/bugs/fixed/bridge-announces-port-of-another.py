@@ -1,4 +1,4 @@
-"""O1, O4: the bridge and the robot's programs may start in any order, and so at once.
+"""The bridge and the robot's programs may start in any order, and so at once.
 
 Fast DDS can then get the port for messages that goes with the bridge's port for discovery. Here a socket holds it.
 Expected: a subscriber gets the teammate's message. With --control the port is free.

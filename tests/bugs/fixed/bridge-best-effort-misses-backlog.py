@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4; ros2.md: with `subscribers`, a backlog is "published as soon as each has found the bridge".
+"""From ros2.md: with `subscribers`, a backlog is "published as soon as each has found the bridge".
 
 Five messages wait in the node, and then a best-effort subscriber starts. That is done five times. Expected: each gets some of its five.
 With --control the file gives no `subscribers`. Shown on Fast DDS.

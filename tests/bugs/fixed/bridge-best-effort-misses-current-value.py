@@ -1,4 +1,4 @@
-"""O3; ros2.md: "A publisher's first message waits for up to 15 s until volatile subscribers have found its writer",
+"""From ros2.md: "A publisher's first message waits for up to 15 s until volatile subscribers have found its writer",
 and the bridge's publishers suit "subscribers of either kind".
 
 A rover has written one map on each of 20 bulk `latest` topics. Each has one best-effort subscriber on the lander. Ten

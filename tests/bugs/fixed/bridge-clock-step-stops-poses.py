@@ -1,4 +1,4 @@
-"""O1, O2, T1: time-sensitive topics keep flowing through a step of the wall clock, and nothing expired is published.
+"""Time-sensitive topics keep flowing through a step of the wall clock, and nothing expired is published.
 
 A rover publishes best-effort warnings (expiry 2 s) twice a second. The wall clock of its bridge is set back by 10 s
 (libfaketime; the monotonic clock is left alone). Expected: the teammate's subscriber goes on getting them, none older

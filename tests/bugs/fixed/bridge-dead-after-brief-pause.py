@@ -1,4 +1,4 @@
-"""O1, O4, W1 ("pausing never costs a right answer"): topics go on after the bridge was paused for a moment.
+"""Pausing never costs a right answer: topics go on after the bridge was paused for a moment.
 
 The lander's bridge gets SIGSTOP, and SIGCONT 0.2 s later, as by Ctrl-Z and `bg`. A program there subscribes to the
 rover's notes and publishes its own. Expected: within 60 s both directions work again, for this program and for a new

@@ -1,4 +1,4 @@
-"""O4, W1: the topics go on when Fast DDS has removed the files through which the bridge receives.
+"""The topics go on when Fast DDS has removed the files through which the bridge receives.
 
 Publishers can do that at the end of a pause of the bridge, which `bridge-pause-still-expires-programs` plays. Here the files are
 removed by hand. A program then starts and publishes. Expected: the node gets every message. With --control the files stay.

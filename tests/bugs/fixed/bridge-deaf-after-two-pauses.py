@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O4, W1: after a pause of the bridge "the topics go on", or else it "joins the domain anew". Shown on Fast DDS.
+"""After a pause of the bridge "the topics go on", or else it "joins the domain anew". Shown on Fast DDS.
 
 The bridge is stopped for 28 s, runs for a second, and is stopped for 28 s again. From 5 s later, a healthy program and a teammate each publish 20
 messages, one a second. Expected: all of those arrive. With --control there is only the first pause. With --busy the program also publishes meanwhile.

@@ -1,4 +1,4 @@
-"""O4, D2: a subscriber that comes after `--patience` gets the messages that are left, or the log tells of a gap.
+"""A subscriber that comes after `--patience` gets the messages that are left, or the log tells of a gap.
 
 A rover sends ten findings, for which the lander has no subscriber within the patience. The lander's node loses its disk while the rover is
 paused, and the bridge runs on. A subscriber starts, the rover comes back, refills the node and sends one more. Expected: the subscriber has 0-10.

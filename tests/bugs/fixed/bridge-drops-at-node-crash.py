@@ -1,4 +1,4 @@
-"""O4, O1: a bulk `all` topic carries every message; the bridge outlasts its restarts.
+"""A bulk `all` topic carries every message; the bridge outlasts its restarts.
 
 A program publishes 100 reliable messages a second while the robot's node is killed and started again, six times.
 Expected: the node ends with every message, once and in order. With --control the node is left alone, and

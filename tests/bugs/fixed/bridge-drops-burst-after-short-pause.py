@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, W1: every message of a bulk `all` topic, from a reliable KEEP_ALL publisher that stays.
+"""Every message of a bulk `all` topic, from a reliable KEEP_ALL publisher that stays.
 
 Five times, the sending bridge is stopped for a second while the program publishes 3,000 small messages.
 Expected: the node gets them all. With --control each burst has 900, which is less than the bridge's DDS history. Shown on Fast DDS.

@@ -1,4 +1,4 @@
-"""O1, O2, B3: the bridge drops time-sensitive messages only over `max_rate` or `max_bytes`, or while the node is down.
+"""The bridge drops time-sensitive messages only over `max_rate` or `max_bytes`, or while the node is down.
 
 No fault. A reliable KEEP_ALL publisher sends 30 small warnings at once (the type allows 100 a second, 201 in a burst),
 and the bridge acknowledges them. Expected: a teammate's reliable subscriber gets all 30.

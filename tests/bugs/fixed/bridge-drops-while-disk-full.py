@@ -1,4 +1,4 @@
-"""O4, O3: up to 1,000 messages of a bulk `all` topic wait for the node, and a `latest` topic ends with its newest.
+"""Up to 1,000 messages of a bulk `all` topic wait for the node, and a `latest` topic ends with its newest.
 
 A rover's disk budget fills with map tiles while its teammate is away. Its program publishes 20 notes and a new
 map. The teammate returns, and the rover has room again. Expected: the teammate ends with all notes and the new map.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4: "Bulk messages wait in the bridge's memory while the node is down, slow or full".
+"""Promised: "Bulk messages wait in the bridge's memory while the node is down, slow or full".
 
 The node has no `disk_budget`, as after `rille init`, and is on a disk of 256 MiB. Another program's file, such as a bag, fills that
 for five seconds and is then deleted. Meanwhile ten messages of 3 MB are published on a bulk `all` topic, which the node took before.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O3, B4: a subscriber that is there all along must not end on a message that the topic has replaced.
+"""A subscriber that is there all along must not end on a message that the topic has replaced.
 
 Two programs publish on the transient-local /map: A "1", B "2", and two seconds later A "3". The teammate's node is off for the
 last two. Expected: its subscriber ends with "3". With --control the node stays on. With --restart it stays on, and its bridge is

@@ -1,4 +1,4 @@
-"""O1, O4: a teammate's record is longer than its message type allows, as when two robots' versions of a package differ.
+"""A teammate's record is longer than its message type allows, as when two robots' versions of a package differ.
 
 It comes between two sound ones, on a topic of each kind. Expected: the log names the topics, the bridge runs on, and the subscribers get
 the sound messages. With --control all three are sound.

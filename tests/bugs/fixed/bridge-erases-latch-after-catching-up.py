@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O3, D1, D2: a late subscriber gets the message of each publisher that is there; `rille restored` is always safe.
+"""A late subscriber gets the message of each publisher that is there; `rille restored` is always safe.
 
 Two programs publish on /tf_static, and both messages are replicated. The node is stopped for `rille restored` (or, with --wipe, gets a
 blank disk), and it and its bridge start out of range. After the teammate is back, the first program ends. Expected: a late subscriber

@@ -1,4 +1,4 @@
-"""O1, O3, O4: a tour of what the manual says of the bridge, on two robots. Each step prints its promise, and the first that fails ends it."""
+"""A tour of what the manual says of the bridge, on two robots. Each step prints its promise, and the first that fails ends it."""
 
 import subprocess
 import time

@@ -1,4 +1,4 @@
-"""B3, O2, T5: a program publishes 50 warnings a second, half the type's `max_rate`, and its node is frozen for 8 s.
+"""A program publishes 50 warnings a second, half the type's `max_rate`, and its node is frozen for 8 s.
 
 Expected: those of the freeze's last second, which have a second to live, arrive when it ends. With --control the
 program publishes only from that second on, so no expired warnings wait before them.

@@ -1,4 +1,4 @@
-"""O4, W1: a program's topics go on when it wakes after its lease ran out.
+"""A program's topics go on when it wakes after its lease ran out.
 
 A program publishes, subscribes, and is frozen for 5 s longer than its lease. The bridge's request to be told of its publishers anew is then dropped,
 or with --subscribers that for its subscribers. Expected: messages flow both ways again, and a healthy subscriber gets each of its own once.

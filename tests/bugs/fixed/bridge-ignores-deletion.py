@@ -1,4 +1,4 @@
-"""L5, O3: a deleted value is gone, for late subscribers of its topic too.
+"""A deleted value is gone, for late subscribers of its topic too.
 
 A subscriber gets a teammate's map, and the key is deleted. Expected: a later subscriber gets only the next map.
 """

@@ -1,4 +1,4 @@
-"""O1: the programs of a robot find each other through a Fast DDS discovery server, which ROS_DISCOVERY_SERVER names to the bridge too.
+"""The programs of a robot find each other through a Fast DDS discovery server, which ROS_DISCOVERY_SERVER names to the bridge too.
 
 Expected: messages are carried both ways. With --control the variable is unset.
 """

@@ -1,4 +1,4 @@
-"""O1, O4: a teammate's topic appears on every other robot, and the bridge outlasts restarts of its node.
+"""A teammate's topic appears on every other robot, and the bridge outlasts restarts of its node.
 
 A rover is added to the running team, which applications "see as a restart" (deployment.md), and publishes.
 Expected: a subscriber on the lander gets its messages. With --control the lander's bridge starts after the change.

@@ -1,4 +1,4 @@
-"""O3; ros2.md: a late subscriber of a `latest` topic gets the current message, beside another at most "those of the last few seconds".
+"""From ros2.md: a late subscriber of a `latest` topic gets the current message, beside another at most "those of the last few seconds".
 
 A best-effort viewer watches a map that is replaced eight times. 15 s after the last, a latched subscriber joins.
 Expected: it gets the last map alone. With --left the first subscriber is reliable, and ends after the last map, so the

@@ -1,4 +1,4 @@
-"""O3: a late subscriber of a bulk `latest` topic gets the current message.
+"""A late subscriber of a bulk `latest` topic gets the current message.
 
 A teammate publishes 100 maps while nobody subscribes. Fifteen seconds after the last, a transient-local
 subscriber starts. Expected: it gets the current map, and not those that were replaced long before (one is tolerated).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O4: a message that the node can never take must not cost the topic's other messages.
+"""A message that the node can never take must not cost the topic's other messages.
 
 The team has `disk_budget = "4 MiB"` and empty logs. One message of 1.5 MB, over a quarter of that, is followed by ten small
 ones. Expected: the small ones arrive. With --control the large one has 0.9 MB.

@@ -1,4 +1,4 @@
-"""O1, O3: five maps of 1.7 MB, one at a time, go from a ROS publisher to a reliable subscriber on a teammate.
+"""Five maps of 1.7 MB, one at a time, go from a ROS publisher to a reliable subscriber on a teammate.
 
 Expected: all arrive, and most take under a second from the teammate's node to the subscriber. With --control they have 30 kB.
 """

@@ -1,4 +1,4 @@
-"""O1: a teammate sends five messages of 400 kB, one at a time, to a subscriber with the sensor-data QoS.
+"""A teammate sends five messages of 400 kB, one at a time, to a subscriber with the sensor-data QoS.
 
 Expected: it gets at least four, as it does from a ROS publisher on its own robot. With --control they have 30 kB.
 """

@@ -1,4 +1,4 @@
-"""O3: with transient-local, the last message of each of up to 64 publishers is kept.
+"""With transient-local, the last message of each of up to 64 publishers is kept.
 
 While the node restarts, one program publishes once on /tf_static, and another publishes there 300 times.
 Expected: once the node is back it has the last message of both. With --control the other publishes 3 times.

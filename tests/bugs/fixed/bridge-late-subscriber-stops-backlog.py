@@ -1,4 +1,4 @@
-"""O4, B3: a bulk `all` topic's messages reach its subscribers, and one that comes later "gets what follows".
+"""A bulk `all` topic's messages reach its subscribers, and one that comes later "gets what follows".
 
 A `transient-local` topic waits for two subscribers. One program is frozen for longer than its lease while a message of 100 kB
 comes. It is thawed, and both get all. Later a third, healthy subscriber joins, which is transient-local, and five more messages come.

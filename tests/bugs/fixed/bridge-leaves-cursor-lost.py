@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""ros2.md, a lost disk of the node: "A running bridge puts [the cursors] back" (O4, B3).
+"""ros2.md, a lost disk of the node: "A running bridge puts [the cursors] back".
 
 A subscriber acknowledges five messages, and the bridge is restarted. Later the node gets a blank disk and is refilled, while the bridge runs on. Then the
 subscriber is restarted. Expected: it gets only the sixth message. `--afterwards`: the bridge is restarted 3 s after the refill instead. `--control` keeps the disk.

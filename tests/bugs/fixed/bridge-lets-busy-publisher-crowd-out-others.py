@@ -1,4 +1,4 @@
-"""O1: three programs publish on /tf, at 200, 20 and 1 Hz. Its time-sensitive type may take 100 messages a second.
+"""Three programs publish on /tf, at 200, 20 and 1 Hz. Its time-sensitive type may take 100 messages a second.
 
 Expected: a teammate gets most of the two slow ones' messages, as they ask for a fifth of that, and the rate is still used.
 With --topics each has a topic of its own, of the same type. With --slow-disk the node's fsync takes 60 ms.

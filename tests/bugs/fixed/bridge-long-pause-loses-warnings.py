@@ -1,4 +1,4 @@
-"""B3, O4: a long pause of the bridge loses nothing that a node or a transient-local publisher keeps.
+"""A long pause of the bridge loses nothing that a node or a transient-local publisher keeps.
 
 Both robots' bridges are stopped for 55 s. Meanwhile the rover writes warnings that live for 120 s, and a program of its publishes a
 history and a map. Expected: the lander's volatile subscribers get all once and in order, and the newest map. With --control the pause is 5 s.

@@ -1,4 +1,4 @@
-"""O4, W1: every message of a bulk `all` topic, from a reliable KEEP_ALL publisher that stays.
+"""Every message of a bulk `all` topic, from a reliable KEEP_ALL publisher that stays.
 
 A program on Fast DDS publishes 3,000 messages of 8,300 bytes within a few seconds. The first of them is lost on its way to the bridge, and so are
 its repairs until the burst is over. Expected: the node gets them all. With --control nothing is lost.

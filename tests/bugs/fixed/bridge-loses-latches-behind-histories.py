@@ -1,4 +1,4 @@
-"""O3; ros2.md: of a transient-local `latest` topic, the bridge keeps the last message of each publisher, "for up to 64 of them".
+"""From ros2.md: of a transient-local `latest` topic, the bridge keeps the last message of each publisher, "for up to 64 of them".
 
 Twenty publishers in four programs have a history of 100, and have each sent as many small messages. The bridge then starts.
 There is no fault. That is played on five topics. Expected: the node has each publisher's last message.

@@ -1,4 +1,4 @@
-"""O4, W1: once a publisher has found the bridge again after a pause beyond its lease, every message arrives.
+"""Once a publisher has found the bridge again after a pause beyond its lease, every message arrives.
 
 Two robots' bridges are stopped for 55 s, and so join ROS anew. One robot's program is kept from finding the former ROS node for 2 s, and
 the other's from finding the new one for 7 s. Each publishes at 10 Hz from the moment when it has a subscriber again. Before the pause, it has

@@ -1,4 +1,4 @@
-"""O4: sixty ROS programs in turn wait for a subscriber, publish one reliable message, and end 0.1 s later, as `ros2 topic pub --once` does.
+"""Sixty ROS programs in turn wait for a subscriber, publish one reliable message, and end 0.1 s later, as `ros2 topic pub --once` does.
 
 Expected: the node has all sixty. With --control twenty programs each stay for 4 s. This is a race.
 

@@ -1,4 +1,4 @@
-"""O4: while a bulk `all` topic has no subscriber, its messages wait in the node.
+"""While a bulk `all` topic has no subscriber, its messages wait in the node.
 
 A program with eight subscribers of /n1/notes, as a container of composed nodes may have, is killed. Once its DDS
 lease has run out the teammate sends a message, and then the program starts again. This is done several times.

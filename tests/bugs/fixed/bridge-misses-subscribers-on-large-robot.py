@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O3, O4: "the bridge and the robot's programs may start in any order".
+"""Promised: "the bridge and the robot's programs may start in any order".
 
 The lander's programs have 1,500 publishers and subscribers of other topics, as about a hundred ROS nodes have with their services.
 One subscribes to 30 topics of one of seven teammates. Then the bridge starts. Expected: each subscriber gets its message.

@@ -1,4 +1,4 @@
-"""O3: "a publisher's first message waits for up to 15 s", and a subscriber of another message type "does not count".
+"""Promised: "a publisher's first message waits for up to 15 s", and a subscriber of another message type "does not count".
 
 Three rovers each write one value of a bulk `latest` topic. On the lander one program subscribes to all three, and another does so as std_msgs/Char.
 Expected: the first has all three within 20 s. With --control the second program has the right type.

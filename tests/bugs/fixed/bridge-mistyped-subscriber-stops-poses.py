@@ -1,4 +1,4 @@
-"""O1: a program that subscribes with another message type is no subscriber, and harms no other.
+"""A program that subscribes with another message type is no subscriber, and harms no other.
 
 Two rovers send poses. Beside the lander's real subscribers, one program subscribes to /n1/odom as std_msgs/Char.
 Expected: the real ones go on getting both rovers' poses. With --control the second program has the right type.

@@ -1,4 +1,4 @@
-"""O1, O4: a robot's Wi-Fi gets another address while its bridge and a ROS subscriber run. The nodes stay in touch.
+"""A robot's Wi-Fi gets another address while its bridge and a ROS subscriber run. The nodes stay in touch.
 
 Expected: a teammate's messages go on reaching the subscriber, as those of a local publisher do, and the local ones reach the teammate.
 With --down the interface goes down instead, and with --other a cable beside it. --localhost sets ROS_AUTOMATIC_DISCOVERY_RANGE,

@@ -1,4 +1,4 @@
-"""O1, O4, F2: robots share a bridge file, though the lander lacks the message package of three of its topics.
+"""Robots share a bridge file, though the lander lacks the message package of three of its topics.
 
 Expected: the log names those, and the other topic works. A backlog of such a topic holds the cursor until `--patience` ends, and
 no longer. Once the lander has the message, as the file is here changed to say, a subscriber gets the backlog.

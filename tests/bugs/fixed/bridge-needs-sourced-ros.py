@@ -1,4 +1,4 @@
-"""O1: a service starts the bridge with nothing sourced, and names a release in /opt/ros by ROS_DISTRO or by --distro.
+"""A service starts the bridge with nothing sourced, and names a release in /opt/ros by ROS_DISTRO or by --distro.
 
 Expected: both carry messages, and stop on SIGTERM. A setup.bash that gives no ROS leads to a refusal, and not to a loop.
 """

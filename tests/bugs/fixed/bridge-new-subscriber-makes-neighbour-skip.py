@@ -1,4 +1,4 @@
-"""O4, B3: a reliable subscriber gets every message of a bulk `all` topic.
+"""A reliable subscriber gets every message of a bulk `all` topic.
 
 A program has had a reliable subscriber from the start. In each burst of messages it makes a second subscriber of the topic, as when
 a component is loaded into a container, and ends that after the burst. A fifth of the large datagrams on the host are lost, as when

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, W1: after a pause of the bridge the topics go on.
+"""After a pause of the bridge the topics go on.
 
 The sending bridge is stopped for 5 s longer than the ROS program's lease (15 s on Cyclone, 25 s on Fast DDS). A healthy
 reliable KEEP_ALL publisher goes on at 10 Hz. Expected: every message arrives. With --control the pause is 5 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O3, B4, W1: a bulk `latest` topic carries "the newest message".
+"""A bulk `latest` topic carries "the newest message".
 
 Two programs publish on /map, "old" and a quarter of a second later "new", while the bridge is stopped for half a second.
 Expected, in each of 20 rounds: the node ends with "new". With --control the bridge is not stopped.

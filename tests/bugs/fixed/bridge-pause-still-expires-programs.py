@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, W1: after a pause of the bridge "the topics go on", and a bulk `all` topic carries "every message, once and in order".
+"""After a pause of the bridge "the topics go on", and a bulk `all` topic carries "every message, once and in order".
 
 Eight programs, started a second apart, publish reliably with KEEP_ALL on a topic each, five times a second. The bridge is stopped
 four times for 6 s (--seconds N), well within their lease. Expected: the node has every message. With --control the bridge is not stopped.

@@ -1,4 +1,4 @@
-"""O4: a bulk `all` topic carries every message, and up to 1,000 wait for the node.
+"""A bulk `all` topic carries every message, and up to 1,000 wait for the node.
 
 While the robot's node restarts, a program publishes 50 reliable messages, waits until the bridge has acknowledged
 them all, and ends in an orderly way. Expected: the node has all 50 once it is back.

@@ -1,4 +1,4 @@
-"""O1: a ROS program asks who publishes the topic of a teammate, as `ros2 topic info -v` and `ros2 node info` do.
+"""A ROS program asks who publishes the topic of a teammate, as `ros2 topic info -v` and `ros2 node info` do.
 
 Expected: the node /rille_bridge, with the type's hash. With --control it asks about a publisher of its own.
 """

@@ -1,4 +1,4 @@
-"""B5, O2: the bridge publishes no expired message.
+"""The bridge publishes no expired message.
 
 A rover sends five warnings a second, with the default expiry of 2 s. The lander's bridge is frozen for 6 s,
 two seconds after its start. Expected: the subscriber gets no warning that is older than 2 s.

@@ -1,4 +1,4 @@
-"""B3, O1: the living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
+"""The living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
 
 A rover sends 15 warnings a second, which live for 60 s. On the lander an unrelated ROS program is frozen for longer than its lease.
 Expected: the lander's subscriber, in another process, gets them all. With --control nothing is frozen.

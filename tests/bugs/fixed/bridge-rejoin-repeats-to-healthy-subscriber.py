@@ -1,4 +1,4 @@
-"""B3: a subscriber gets each message of a bulk `all` topic in order, and one twice only where another would lose it.
+"""A subscriber gets each message of a bulk `all` topic in order, and one twice only where another would lose it.
 
 A backlog waits for two subscribers. One is frozen for longer than its DDS lease while ten messages come at once. Expected: each ends
 with every message. The other gets only the first of the ten twice, and none if they are transient-local.

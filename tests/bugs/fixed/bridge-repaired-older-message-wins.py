@@ -1,4 +1,4 @@
-"""O3, B4, W1: a bulk `latest` topic carries the newest message, in whatever order its publishers repair a loss.
+"""A bulk `latest` topic carries the newest message, in whatever order its publishers repair a loss.
 
 The bridge is stopped for so long that Fast DDS gives its port up, and two programs publish "old" and then "new". Each sends its message
 again at its own next heartbeat. They take turns in being first, so in some rounds "old" arrives last. Expected, in each of six rounds:

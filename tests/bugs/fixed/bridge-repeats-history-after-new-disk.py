@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3, D2: "every message, once and in order"; a cursor "repeats only what was not acknowledged".
+"""Promised: "every message, once and in order"; a cursor "repeats only what was not acknowledged".
 
 A subscriber acknowledges five messages. Its node gets a blank disk and is refilled, while the bridge runs on. Later the subscriber is
 restarted. Expected: it gets only the sixth message. With --control the node keeps its disk. With --restart the bridge stops with the node.

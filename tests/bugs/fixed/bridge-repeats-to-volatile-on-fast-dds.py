@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3: "every message, once and in order"; a volatile subscriber "that comes later gets what follows".
+"""Promised: "every message, once and in order"; a volatile subscriber "that comes later gets what follows".
 
 A bulk `all` topic has qos = "transient-local". Its volatile subscriber handles messages 0 to 4 and crashes. 5 to 9 arrive, and the
 subscriber is started again. Expected: it gets 5 to 10, once each. With --control the topic has qos = "reliable". Shown on Fast DDS.

@@ -1,4 +1,4 @@
-"""B3: a subscriber gets each message of a bulk `all` topic at least once, and twice only if it was not acknowledged.
+"""A subscriber gets each message of a bulk `all` topic at least once, and twice only if it was not acknowledged.
 
 A subscriber is frozen while the bridge publishes a message, and the bridge is killed before any acknowledgement comes.
 Expected: the subscriber has every message, and at most that one twice. With --control it is not frozen.

@@ -1,4 +1,4 @@
-"""B4, O3: a subscriber of a `latest` topic never goes back to an older message.
+"""A subscriber of a `latest` topic never goes back to an older message.
 
 No fault. Two programs publish on one transient-local topic: A "idle", B "go", A "stop". A then ends in an orderly way.
 Expected: the teammate's running subscriber, as one on the robot itself, ends on "stop". With --control A stays.

@@ -1,4 +1,4 @@
-"""O4, B3: bulk `all` messages stay in the node "until the reliable subscribers have acknowledged them".
+"""Bulk `all` messages stay in the node "until the reliable subscribers have acknowledged them".
 
 The file says `subscribers = 2`: a planner and a recorder, both reliable. The planner restarts in an orderly way, and
 four findings arrive meanwhile. Expected: they wait, as the topic lacks subscribers, and the planner gets them.

@@ -1,4 +1,4 @@
-"""O4, B3; ros2.md: with "only best-effort subscribers, after it had a reliable one", messages wait for a reliable one.
+"""From ros2.md: with "only best-effort subscribers, after it had a reliable one", messages wait for a reliable one.
 
 A reliable planner and a best-effort viewer subscribe. The planner is away, and four findings wait for it. The bridge
 restarts in an orderly way. Expected: they still wait, and the planner gets them. With --control the bridge runs on.

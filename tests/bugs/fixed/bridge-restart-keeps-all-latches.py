@@ -1,4 +1,4 @@
-"""O3; ros2.md: "a message is withdrawn when its publisher leaves, but the topic's very last one stays".
+"""From ros2.md: "a message is withdrawn when its publisher leaves, but the topic's very last one stays".
 
 Three latched publishers of one program send idle, go, stop. The rover's bridge restarts, and later the program ends.
 Expected: a late subscriber on the lander gets only "stop". With --control the bridge does not restart.

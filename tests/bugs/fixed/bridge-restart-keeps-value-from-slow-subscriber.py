@@ -1,4 +1,4 @@
-"""B3: two volatile subscribers that run throughout a restart of the bridge end on a bulk `latest` topic's newest message.
+"""Two volatile subscribers that run throughout a restart of the bridge end on a bulk `latest` topic's newest message.
 
 A rover's map changes while the lander's bridge is down. One subscriber is frozen for the new bridge's first 6 s.
 Expected: both get the new map. With --control none is frozen.

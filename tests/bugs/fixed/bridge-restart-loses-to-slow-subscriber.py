@@ -1,4 +1,4 @@
-"""B3, O1: two reliable, volatile subscribers that run throughout a restart of the bridge get every message.
+"""Two reliable, volatile subscribers that run throughout a restart of the bridge get every message.
 
 A rover sends ten warnings a second, which live for 60 s. The lander's bridge is stopped and started, and one subscriber is frozen for
 its first 8 s, so that the two find each other late. Expected: both subscribers get all, once and in order. With --control none is frozen.

@@ -1,4 +1,4 @@
-"""B4, O3: a `latest` topic never goes back to an older message.
+"""A `latest` topic never goes back to an older message.
 
 A transient-local publisher with ROS's default depth of 10 has published maps 0 to 9 of 2 MB, and a subscriber of the
 teammate's node has map 9. The publisher's bridge is stopped with SIGTERM and started again, up to six times. Nothing

@@ -1,4 +1,4 @@
-"""B3, O4: each message of a bulk `all` topic reaches a teammate's subscriber once, in order.
+"""Each message of a bulk `all` topic reaches a teammate's subscriber once, in order.
 
 A transient-local publisher sends 20 events, and a teammate's subscriber gets them. Five seconds later the publisher's
 bridge is stopped with SIGTERM and started again, and one more event is sent. Expected: the subscriber has 0 to 20,

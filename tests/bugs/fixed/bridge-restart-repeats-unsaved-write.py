@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3; ros2.md: after a restart "a transient-local publisher's history is not written again".
+"""From ros2.md: after a restart "a transient-local publisher's history is not written again".
 
 The node's flash takes 150 ms for an fsync. The sending bridge is killed while its write waits for that, and is started again
 at once, five times. Expected: each message is saved and delivered once. With --control it is started again a second later.

@@ -1,4 +1,4 @@
-"""B3, P3: the messages of a time-sensitive `all` topic reach a ROS subscriber once and in order.
+"""P3: the messages of a time-sensitive `all` topic reach a ROS subscriber once and in order.
 
 A rover sends five warnings that live for 30 s, and the lander's subscriber gets them. The lander's bridge and node are stopped
 with SIGTERM and started again, and the rover sends a sixth. Expected: the subscriber has 0-5. With --control only the node restarts.

@@ -1,4 +1,4 @@
-"""O3, B4; ros2.md: at a restart of the bridge "a transient-local publisher's history is not written again".
+"""From ros2.md: at a restart of the bridge "a transient-local publisher's history is not written again".
 
 One latched publisher has sent "go", and never sends again. Three others (depth 1) send while the rover's bridge restarts.
 Expected: the lander's subscriber, which ran all along, hears those three and not "go" again. Which publisher the new

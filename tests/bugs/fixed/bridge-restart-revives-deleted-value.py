@@ -1,4 +1,4 @@
-"""L5, O3; ros2.md: "`rille delete` withdraws it", and at a restart a publisher's "history is not written again".
+"""From ros2.md: "`rille delete` withdraws it", and at a restart a publisher's "history is not written again".
 
 A latched map is deleted on the lander, and both nodes have the deletion. The rover's bridge restarts; nobody publishes.
 Expected: the map stays deleted. With --move the bridge runs on, and another publisher of the topic leaves.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O3: a late subscriber of a transient-local `latest` topic gets the current message.
+"""A late subscriber of a transient-local `latest` topic gets the current message.
 
 /map is moved to a more urgent type in the bridge file, and the bridges are restarted. Its publisher runs on. Expected: a
 subscriber on the teammate gets the map. With --control the bridges also get an empty state directory. With --new-team the file

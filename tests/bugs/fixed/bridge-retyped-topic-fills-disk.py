@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""F2, O4: the bridge keeps the node from pruning only for --patience.
+"""The bridge keeps the node from pruning only for --patience.
 
 A topic is moved from the type map.fine to map.medium in the bridge file. A program then writes 20 MB of map.fine, which the teammate
 acknowledges, on a budget of 8 MiB. Expected: all is accepted, once the bridge's advice is followed.

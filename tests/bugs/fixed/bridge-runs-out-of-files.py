@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O4: eight robots bridge 40 bulk `all` topics, under the usual soft limit of 1,024 open files.
+"""Eight robots bridge 40 bulk `all` topics, under the usual soft limit of 1,024 open files.
 
 The lander subscribes to all 280 topics of its teammates, and each gets one message. Expected: all arrive.
 With --control the soft limit is raised to the hard one.

@@ -1,4 +1,4 @@
-"""O4: a transient-local publisher's history is saved once, also if the publisher comes back after its lease ran out.
+"""A transient-local publisher's history is saved once, also if the publisher comes back after its lease ran out.
 
 It has published 40 messages of 20 kB, and is frozen for 5 s longer than its lease. Expected: the node has each once. This showed on
 Cyclone DDS, which gives no sequence numbers. With --control it is not frozen.

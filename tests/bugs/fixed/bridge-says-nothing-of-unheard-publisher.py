@@ -1,4 +1,4 @@
-"""O1: the log names each publisher and subscriber that the bridge cannot match, once.
+"""The log names each publisher and subscriber that the bridge cannot match, once.
 
 One program has a sensor-data publisher on a topic with a bulk type and no `qos`, a publisher of another message type, a
 transient-local subscriber of a volatile topic, and a subscriber of another type. Expected: a line for each, with its topic,

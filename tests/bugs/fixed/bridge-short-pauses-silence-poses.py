@@ -1,4 +1,4 @@
-"""O1, O2; ros2.md: after a pause "the topics go on", and only the next half second counts as from before it.
+"""From ros2.md: after a pause "the topics go on", and only the next half second counts as from before it.
 
 The rover's bridge is paused for 0.25 s in every 0.6 s, as on a host that swaps, for 8 s. Poses (10 Hz) live for 2 s, so
 even with that allowance none is near its expiry. Expected: they go on. With --control it runs for 0.7 s between pauses.

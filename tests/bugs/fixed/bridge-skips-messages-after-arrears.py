@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4, B3: "A later subscriber gets those that are left" of a bulk `all` topic, and the node has pruned none.
+"""Promised: "A later subscriber gets those that are left" of a bulk `all` topic, and the node has pruned none.
 
 Four messages wait for longer than --patience (4 s here). A subscriber starts, and crashes before it has acknowledged them.
 Ten more arrive, and the patience ends again. Then the subscriber is started again. Expected: it gets all of them.

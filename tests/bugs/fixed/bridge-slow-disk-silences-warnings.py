@@ -1,4 +1,4 @@
-"""B6, T3, O1: a time-sensitive `all` topic within its type's `max_rate` (100 a second), on flash whose fsync takes 30 ms.
+"""A time-sensitive `all` topic within its type's `max_rate` (100 a second), on flash whose fsync takes 30 ms.
 
 A program publishes 50 warnings a second for 8 s. Expected: warnings go on arriving within 500 ms, if need be fewer.
 With --control the disk is not slowed.

@@ -1,4 +1,4 @@
-"""O2, B5: a time-sensitive message that outlives its expiry on the way is never published.
+"""A time-sensitive message that outlives its expiry on the way is never published.
 
 A rover publishes a collision warning (expiry 2 s) each second, for the first 4 s of an 8 s freeze of its node.
 Expected: no warning reaches the teammate's subscriber more than 2 s after it was published.

@@ -1,4 +1,4 @@
-"""O1, O2, B5: what waits in the sockets of a paused bridge grows old there, and topics flow again after any pause.
+"""What waits in the sockets of a paused bridge grows old there, and topics flow again after any pause.
 
 A rover publishes warnings (expiry 2 s) early in a pause of its bridge. Expected: none of those reaches the teammate, and
 later ones do, as do notes in both directions. With --long the pause outlasts the bridge's lease.

@@ -1,4 +1,4 @@
-"""O4, B3: a bulk `all` topic gives every message once. Only SIGKILL or a power cut of the bridge may repeat a batch.
+"""A bulk `all` topic gives every message once. Only SIGKILL or a power cut of the bridge may repeat a batch.
 
 The lander's subscriber is paused for a second, in which a message comes and the node is stopped. The subscriber then takes and acknowledges
 it. Two seconds later the bridge is stopped with SIGTERM, and both are started again. Expected: the message does not come twice.

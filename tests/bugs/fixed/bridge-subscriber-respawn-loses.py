@@ -1,4 +1,4 @@
-"""O4, B3: a bulk `all` topic's messages stay in the node until a reliable subscriber has acknowledged them.
+"""A bulk `all` topic's messages stay in the node until a reliable subscriber has acknowledged them.
 
 The only subscriber of /n1/notes crashes, and is started again 3 s later, as `respawn` in a launch file does. The
 teammate publishes throughout. Expected: every message reaches the first or the second run of the subscriber.

@@ -1,4 +1,4 @@
-"""O3, B4: a bulk `latest` topic carries the newest message.
+"""A bulk `latest` topic carries the newest message.
 
 Two programs publish on /mode. While the node restarts, one publishes "older", and a second later the other "newer".
 This is done both ways round. Expected: the node ends with "newer". With --control the node runs throughout.

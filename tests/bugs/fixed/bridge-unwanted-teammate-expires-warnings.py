@@ -1,4 +1,4 @@
-"""B3, O1: the living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
+"""The living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
 
 Two rovers each send five warnings a second, with the default expiry of 2 s. The lander's program subscribes to n1's alone.
 The lander's bridge is stopped with SIGTERM and started at once. Expected: the subscriber gets all that n1 wrote.

@@ -1,4 +1,4 @@
-"""O4: a reliable subscriber gets every message of a bulk `all` topic's backlog.
+"""A reliable subscriber gets every message of a bulk `all` topic's backlog.
 
 Twenty topics have `qos = "transient-local"`, and each has one reliable, volatile subscriber, which is ROS's default. A rover writes
 200 small messages on each, and the lander's bridge then starts. There is no fault. Expected: every subscriber gets all of them.

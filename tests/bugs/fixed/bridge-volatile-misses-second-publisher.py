@@ -1,4 +1,4 @@
-"""O1, O3: a subscriber that has long been connected gets the newest message of each publisher of a `latest` topic.
+"""A subscriber that has long been connected gets the newest message of each publisher of a `latest` topic.
 
 No fault. A reliable, volatile subscriber (the ROS default) runs on the robot and on a teammate. Three transient-local
 publishers, all found beforehand, each send one message and stay. Expected: both subscribers get all three.

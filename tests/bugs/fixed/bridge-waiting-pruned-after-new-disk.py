@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O4: messages are "kept until reliable subscribers acknowledge or --patience ends"; after a lost disk "a running bridge puts [the cursors] back".
+"""Messages are "kept until reliable subscribers acknowledge or --patience ends"; after a lost disk "a running bridge puts [the cursors] back".
 
 A subscriber acknowledges a message and ends. The node gets a blank disk, while the bridge runs on. A teammate then sends 100 messages of 40 kB, which the budget
 of 4 MiB cannot all keep. Expected: the next subscriber gets every one that was saved, since writes are refused first. `--control` keeps the disk.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O1, O4: a program that subscribes with another message type is no subscriber to DDS or ROS, and harms no other.
+"""A program that subscribes with another message type is no subscriber to DDS or ROS, and harms no other.
 
 Beside the real subscriber of /n1/notes, one program subscribes to it as std_msgs/Char. Expected: the real one gets the ten
 messages. With --control the second program has the right type. With --best-effort the mistaken one is best-effort and alone,

@@ -1,4 +1,4 @@
-"""B3, O1: the living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
+"""The living messages of a time-sensitive `all` topic reach a reliable ROS subscriber that runs throughout.
 
 Warnings live for 20 s. Each of three rovers' topics has a subscriber on the lander, in a program of its own.
 The lander's bridge is stopped for 10 s, at whose start each rover sends two warnings. Expected: all six arrive.

@@ -1,4 +1,4 @@
-"""O1, B3: living warnings that reach a node together are all published; the bridge "suits subscribers of either kind".
+"""Living warnings that reach a node together are all published; the bridge "suits subscribers of either kind".
 
 No fault. 30 warnings arrive from a teammate at once, as they also do after a short outage. The only subscriber is
 best-effort with KEEP_ALL, on loopback. Expected: it gets all 30.

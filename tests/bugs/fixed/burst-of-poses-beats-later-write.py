@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Of two writes whose writers had not seen each other's, the later by the wall clock wins (L3).
+"""Of two writes whose writers had not seen each other's, the later by the wall clock wins.
 
 Out of range and with right clocks, a writes 20,000 time-sensitive keys at once, and then an order. b writes the order's key as
 soon as that is saved. b's value must win. `--control` leaves the burst out.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Of two writes whose writers had not seen each other's, the later by the wall clock wins (L3).
+"""Of two writes whose writers had not seen each other's, the later by the wall clock wins.
 
 Out of range and with right clocks, a rewrites a key 6,000 times, in batches. Half a second after its last receipt, b writes
 the key. b's value must win. `--control` has a write it only once.

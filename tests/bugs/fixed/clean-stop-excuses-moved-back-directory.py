@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node notices a directory above its own that `mv` has put back (D1), so that its reads do not go back (B4).
+"""A node notices a directory above its own that `mv` has put back, so that its reads do not go back.
 
 That directory is set aside while its copy runs, and replicates "new". The original, which has "old", is moved back while
 the node runs, and the node is stopped with SIGTERM just after its next pose. Before its next start:

@@ -1,4 +1,4 @@
-"""X2: `sub --cursor` repeats records only if it is killed outright, or its node is away at the end or is slow after a further signal.
+"""`sub --cursor` repeats records only if it is killed outright, or its node is away at the end or is slow after a further signal.
 
 The command's reader is slow, so a line waits in the pipe. It gets one SIGTERM, and the reader goes on 4 s later. The node is slow to save the cursor
 (it is paused until after that). Expected: the next run starts after the last line that was printed. With --control neither pauses.

@@ -1,4 +1,4 @@
-"""X2: `sub --cursor` repeats records only if it is killed outright, or its node is away at the end.
+"""`sub --cursor` repeats records only if it is killed outright, or its node is away at the end.
 
 A script polls with `timeout 0.5 rille sub finding --cursor poll`, beside a healthy node. GNU timeout sends SIGTERM to its child
 and then to its process group, so the child gets it twice. Expected: no run prints what an earlier one has printed.

@@ -2,7 +2,7 @@
 """Values that a teammate has deleted fill the budget, and are then never freed. No fault is needed, and all links stay up.
 
 n0 writes tiles with new keys for 30 s. n1 uses each and deletes all but the last ten. Then n0 stops. 75 s later ten tiles should be left, and
-n1 should take a finding (F2, F3; coding.md: a deleted value keeps its room "until about a minute after its origin has heard of that").
+n1 should take a finding (coding.md: a deleted value keeps its room "until about a minute after its origin has heard of that").
 `--control` has n0 delete its own tiles. `--restart` then restarts every node, and waits 75 s more.
 """
 

@@ -4,7 +4,7 @@
 a writes a key, and c gets it. With only b in range, a writes some tiles and then the key again. d has a short contact with a, and is told to
 skip the value that c has. Then c and d are together, and c writes and deletes a scratch key five times a second.
 
-Expected (L3): d gets c's value, as it does within seconds with `--control`, in which c only writes the scratch keys.
+Expected: d gets c's value, as it does within seconds with `--control`, in which c only writes the scratch keys.
 """
 
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A replicated write survives the loss of any one disk. A node that becomes an observer hands over first (promises 18, 57; roles.md).
+"""A replicated write survives the loss of any one disk. A node that becomes an observer hands over first (roles.md).
 
 n0 writes 20 alerts that live for an hour, and n1 confirms them. n2 comes into range later, and gets them too.
 n1 becomes an observer, stays connected for 20 s, and is switched off. n0 and n2 are stopped, and n0 starts on an empty disk.

@@ -1,4 +1,4 @@
-"""X3, P2: an export has every record whose replication to that node was confirmed.
+"""P2: an export has every record whose replication to that node was confirmed.
 
 A rover writes one batch of 20 readings under one key, of a time-sensitive `all` type with `max_rate = 2000`, and waits for the replication
 of each. Expected: the lander's export has all 20. With --control `max_rate` is 1000.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`rille export` "also works on a copy" (export.md), and changes no record (X3).
+"""`rille export` "also works on a copy" (export.md), and changes no record.
 
 Three stopped nodes' directories are collected with `cp -a`. Each is exported to a file beside it, while all three logs have a reader.
 - With `--moved`, they are the originals, in a directory that was moved.

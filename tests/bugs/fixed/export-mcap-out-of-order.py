@@ -1,4 +1,4 @@
-"""X3: an export keeps each stream's order.
+"""An export keeps each stream's order.
 
 A rover writes 300 findings over a link that loses a fifth of its frames. The lander, which has them all, is stopped
 and exported as MCAP, and the file is read with the very lines of export.md. Expected: the keys 0 to 299 in order.

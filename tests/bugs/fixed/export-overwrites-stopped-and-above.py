@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With `export -o`, "a file of this node or another is refused" (export.md; X3). `--control` aims at team.toml and node.name."""
+"""With `export -o`, "a file of this node or another is refused" (export.md). `--control` aims at team.toml and node.name."""
 
 import subprocess
 

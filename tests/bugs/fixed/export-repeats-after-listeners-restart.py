@@ -1,4 +1,4 @@
-"""X3: an export has each record of an `all` stream once, in order.
+"""An export has each record of an `all` stream once, in order.
 
 A rover writes three warnings that live for 30 s, and waits for the replication of each. The lander is stopped with SIGTERM and started
 again, and the rover writes a fourth and waits. Expected: the lander's export has 0, 1, 2, 3. With --control the lander runs on.

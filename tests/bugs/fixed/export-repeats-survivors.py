@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An export has each record once, in its stream's order (X3).
+"""An export has each record once, in its stream's order.
 
 a writes three alerts that live for ten minutes, and waits for each to be replicated. It then restarts twice, and writes one more
 each time. b runs throughout. Expected: b's export has the five, in order. `--control`: no restarts.

@@ -2,7 +2,7 @@
 """After an origin restarts, a node two hops away often gets none of its new time-sensitive records while an old one lives.
 
 In a chain n0 - n1 - n2 on idle, perfect links, n0 writes warnings that live for 60 s, and restarts. It does so up to six times.
-Expected (R6, B3): each reaches n2 within seconds. `--control` leaves out the restarts. `--latest` uses a `latest` type.
+Expected: each reaches n2 within seconds. `--control` leaves out the restarts. `--latest` uses a `latest` type.
 """
 
 import sys

@@ -2,7 +2,7 @@
 """A node is restored from a backup, and starts two hops from n2. Just after it has met the relay, it hears nothing for 1.5 s.
 From then on the links are perfect. It writes findings, which n2 gets.
 
-Expected (R4): `wait_received` for n2 ends, for eight records in turn within 10 s.
+Expected: `wait_received` for n2 ends, for eight records in turn within 10 s.
 --control leaves the restore and the 1.5 s out.
 """
 

@@ -3,7 +3,7 @@
 
 Of three nodes with 4 MiB, n2 is off. n0 and n1 part. n1 deletes a tile, and n0 then rewrites it. n0 fills up with its own local records.
 n1 is full of scratch values for 3 s, and deletes them. They meet again on a perfect link, and n1 has room.
-Expected (L3, L5, R1): n1 reads the new tile within 60 s. `--control` leaves out the scratch values.
+Expected: n1 reads the new tile within 60 s. `--control` leaves out the scratch values.
 """
 
 import os

@@ -4,7 +4,7 @@
 n0 has had a disk replaced once, and the whole team has met since. n1 writes k. n0's disk is replaced again. Out of range, n0 writes 40 MB
 of another type, deletes k, and writes k anew ten times a second. All meet, and the wait for the deletion says True for every node.
 
-Expected (L5): n1's older value is gone everywhere. `--control` stops writing k before the meeting.
+Expected: n1's older value is gone everywhere. `--control` stops writing k before the meeting.
 """
 
 import os

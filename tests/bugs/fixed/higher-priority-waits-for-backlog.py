@@ -2,7 +2,7 @@
 """A small record for the lander does not leave its writer while that has a backlog of a lower priority.
 
 All nodes hear each other, on a 1 Mbps radio. n1 has 8 MB of `map.fine` to send, and writes one `report` of 500 bytes, a type with
-`to = ["n0"]` and a higher priority. Expected (R6; team-file.md on `priority`): it is replicated within 30 s.
+`to = ["n0"]` and a higher priority. Expected (team-file.md on `priority`): it is replicated within 30 s.
 With `--control` the two types have the same priority.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`all` records reach every application once links allow. With `hops`, the nodes within that range get them (promises 3, 47).
+"""`all` records reach every application once links allow. With `hops`, the nodes within that range get them.
 
 n0 reaches only n1. n1 to n4 all hear each other, so n2, n3 and n4 are two hops from n0. The type has `hops = 2`. No node ever stops.
 n0 writes 300 alerts of 40 bytes, ten a second, which live for ten minutes, while the links lose 10% of their frames.

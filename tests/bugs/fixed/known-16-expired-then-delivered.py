@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A record whose wait has said that it is lost is never delivered (R3).
+"""A record whose wait has said that it is lost is never delivered.
 
 a is backed up with a finding of which b has not heard, and loses its disk. The wait for the finding ends. The backup
 is then put back. If b gets the finding, the answer must have been "unknown". `--control` leaves the backup where it is.

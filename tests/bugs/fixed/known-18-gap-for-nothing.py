@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A gap stands only for records that are lost, and one node's damage does not make another catch up (S3, D4).
+"""A gap stands only for records that are lost, and one node's damage does not make another catch up.
 
 a writes a finding in each of two boots, and b has both. A bit flips in every copy of b's table entry that lists the second boot.
 a's subscriber must get no gap. `--control` flips nothing.

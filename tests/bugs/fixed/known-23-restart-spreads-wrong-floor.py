@@ -1,4 +1,4 @@
-"""Of two time-sensitive writes whose writers had not heard each other, the later wins (L3), whatever a client says of another key.
+"""Of two time-sensitive writes whose writers had not heard each other, the later wins, whatever a client says of another key.
 
 The nodes are apart. A client on a has a floor for one key that is a day ahead, and writes that key. a restarts. Another client writes
 "go" to a second key, and two seconds later b writes "stop".

@@ -1,4 +1,4 @@
-"""No record is delivered after its expiry (B5), even if its writer gives no `called_us`.
+"""No record is delivered after its expiry, even if its writer gives no `called_us`.
 
 A client made from the `.proto` writes a record that lives for 10 s while its node is down for 12 s, and has gRPC wait for the node.
 Expected: the node does not show it. `--control` gives the time of the call, as the manual asks.

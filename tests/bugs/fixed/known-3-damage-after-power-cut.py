@@ -2,7 +2,7 @@
 """A value is rewritten and replicated. A power cut takes that commit's unsynced proofs and stamp, all of the commit is
 then zeroed, and the node starts alone.
 
-Expected (D1, B4): the node notices the damage, so a read gives the saved value or says "catching up".
+Expected: the node notices the damage, so a read gives the saved value or says "catching up".
 
 --control zeroes the commit without the power cut.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python2
 """In a team of three, a token that names a boot which was lost with a disk blocks its stream for as long as one teammate is dead.
 
-Expected by the brief: `all` records reach every application once links allow. n0 reads a finding of its own that never left it, and
+Expected: `all` records reach every application once links allow. n0 reads a finding of its own that never left it, and
 loses its disk. Its subscriber goes on from the token, and must get n0's replicated findings. n2 is dead and not retired.
 `--control` leaves n2 running. Needs the Python client.
 """

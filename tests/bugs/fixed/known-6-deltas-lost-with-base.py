@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A flipped bit costs at most 4 KiB (D6).
+"""A flipped bit costs at most 4 KiB.
 
 Out of range, a writes a tile, 20 kB of noise, and the tile's next version, which is stored as a delta. A bit flips in the first
 version. b must still get the second. `--control` flips nothing.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node that is alone saves a time-sensitive record that lives for ten minutes. It restarts, and meets its teammate.
 
-Expected (B1, B3): the teammate gets the record.
+Expected: the teammate gets the record.
 
 --control leaves the restart out.
 """

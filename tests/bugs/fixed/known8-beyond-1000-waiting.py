@@ -1,4 +1,4 @@
-"""B3: every message of a reliable bulk `all` topic is carried.
+"""Every message of a reliable bulk `all` topic is carried.
 
 A reliable KEEP_ALL publisher sends 1,500 messages while its node restarts. Expected: the node ends with all of them.
 With --control it sends 900.

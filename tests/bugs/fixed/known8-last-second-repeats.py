@@ -1,4 +1,4 @@
-"""B3: each message of a bulk `all` topic reaches a subscriber once.
+"""Each message of a bulk `all` topic reaches a subscriber once.
 
 The subscriber's bridge gets SIGTERM just after a message has arrived, and is started again. Expected: no message comes
 twice. With --control the stop comes 3 s after the message.

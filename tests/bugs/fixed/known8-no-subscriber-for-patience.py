@@ -1,4 +1,4 @@
-"""B3: a bulk `all` topic's backlog reaches a subscriber that starts late.
+"""A bulk `all` topic's backlog reaches a subscriber that starts late.
 
 The bridge has --patience 3s in place of ten minutes, and the subscriber starts after 8 s. Expected: it gets all 20
 messages. With --control the patience is the default.

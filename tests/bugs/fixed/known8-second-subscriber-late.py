@@ -1,4 +1,4 @@
-"""B3: a bulk `all` topic's backlog reaches each subscriber that would get it from a plain ROS publisher.
+"""A bulk `all` topic's backlog reaches each subscriber that would get it from a plain ROS publisher.
 
 The file gives no `subscribers`, and the second subscriber starts 6 s after the first. Beside the bridge, a plain publisher with the same QoS
 sends the same 20 messages as late as the bridge does. Expected: each subscriber gets from the bridge what it gets from that one, which for

@@ -1,4 +1,4 @@
-"""B3: every message of a reliable bulk `all` topic is carried.
+"""Every message of a reliable bulk `all` topic is carried.
 
 The publisher is frozen for 5 s longer than its DDS lease, and then publishes 20 messages a second. Expected: the node
 ends with all of them. With --control the freeze lasts 2 s.

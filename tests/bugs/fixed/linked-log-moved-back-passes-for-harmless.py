@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node notices that `mv` has put back a directory above its log (D1), so that its reads do not go back (B4).
+"""A node notices that `mv` has put back a directory above its log, so that its reads do not go back.
 
 `log` is a symbolic link, which never changes, to `data/log`. `data` is set aside while its copy runs, and replicates "new".
 The original, which has "old", is moved back while the node is idle. Two seconds later the node is killed and started.

@@ -3,7 +3,7 @@
 
 Four nodes at 1 Mbps with broadcast. n0 writes a snapshot of 25 kB, which `max_bytes` allows without a warning, and which lives for 60 s.
 Its links lose half of their frames for 12 s, and then end. From 10 s later it writes a snapshot every 3 s, with no neighbour at all.
-Expected (T4, D4): they are accepted, and arrive when the links return. `--control` ends the links without the fading.
+Expected: they are accepted, and arrive when the links return. `--control` ends the links without the fading.
 `--faint` has two perfect neighbours and one that loses half, with no outage.
 """
 

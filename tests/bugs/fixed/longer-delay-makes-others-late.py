@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Between two awake neighbours whose link is up, a time-sensitive record arrives within 500 ms (the brief, P6).
+"""Between two awake neighbours whose link is up, a time-sensitive record arrives within 500 ms (P6).
 
 Team Kestrel: eight nodes on 1 Mbps of multicast with 10% loss. Six write poses at 10 Hz and a warning a second, behind a backlog.
 Then the frames to and from `lander-b` alone take 600 ms longer. Its own records are not counted. Warnings between the other seven,

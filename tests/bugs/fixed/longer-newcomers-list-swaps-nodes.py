@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A refusal names the holder, a record names its origin, and `retire` retires the node that it is given (C2, C8, B3).
+"""A refusal names the holder, a record names its origin, and `retire` retires the node that it is given.
 
 m1 and m2 join a team of three. n0's newcomers.toml is then written as m2, m1 and a spare that has not been added, and n0 restarts on its
 intact disk. Expected: n0 refuses to start, or puts the list right, or names a problem. `--control` leaves the spare out.

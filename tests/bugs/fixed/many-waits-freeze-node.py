@@ -2,7 +2,7 @@
 """Opening many `wait_received` calls takes quadratic time, in which the node does nothing else. No fault is needed.
 
 n2 is away. n0 writes 8,000 small records, which n1 gets. A program on n0 then waits for n2 to receive each, while another writes a warning every 100 ms.
-Expected (B6): no warning takes over 500 ms, as with `--control`, which waits for n1.
+Expected: no warning takes over 500 ms, as with `--control`, which waits for n1.
 `--deleted` needs only 1,000 waits: the records are tiles that both teammates have, and n1 has deleted the first and the last. Its control deletes none.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`retire` retires the node that it is given, and no two nodes hold a task at once (C8, C1).
+"""`retire` retires the node that it is given, and no two nodes hold a task at once.
 
 m1 and m2 join a team of four. m1 holds a task, and m2 dies. n3 gets a new directory whose team file has a table for m2, without
 newcomers.toml. m1 is out of its range. `rille retire m2` there stays pending. n3 is then given newcomers.toml, as the manual says.

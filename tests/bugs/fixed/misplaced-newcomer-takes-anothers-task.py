@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""No two nodes hold a task at once, and a record names its origin (B7, C1, B3).
+"""No two nodes hold a task at once, and a record names its origin.
 
 m1 and m2 join a team of three. m1 claims a task and is switched off. m2 loses its log, and its newcomers.toml is written by hand
 with m2 alone (`--swap`: with m2 before m1). Once its status says that it has m1's place, it claims the task and writes a record.

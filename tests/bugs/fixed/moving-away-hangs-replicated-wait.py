@@ -2,7 +2,7 @@
 """`wait_replicated` ends soon though the type's recipient has just moved behind a relay.
 
 Four nodes have each written one empty record of 20 types. The link between n0 and n3 goes, and n0 writes a small record for n3 alone.
-Both still hear n1 and n2, and n3's subscriber gets the record. Expected (R3): the wait ends within 40 s of that.
+Both still hear n1 and n2, and n3's subscriber gets the record. Expected: the wait ends within 40 s of that.
 `--control` cuts the link 15 s before the write. GAP sets that time. PATIENCE and TYPES in the environment replace the 40 and the 20.
 """
 

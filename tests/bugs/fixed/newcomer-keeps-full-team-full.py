@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Full nodes that meet drain (promise 86).
+"""Full nodes that meet drain.
 
 Three founders stand in a line, n0 - n1 - n2, with a `disk_budget` of 4 MiB. n0 writes 3 MB, so the start of its stream is pruned.
 A member is added, and before it arrives n0 writes until it gets `DiskFull`, since all that is owed to the newcomer.

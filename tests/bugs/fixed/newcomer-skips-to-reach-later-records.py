@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A newcomer gets every record that has not been pruned everywhere (C9).
+"""A newcomer gets every record that has not been pruned everywhere.
 
 Three nodes with a disk budget. n0 saves a finding, and n1 and n2 prune it to make room for local tiles. n0 keeps it, for a named cursor.
 n0 saves a second finding, which n1 keeps. n3 is added, and started beside n1 and n2 while n0 is out of range.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Opening needs no room, and poses go on when other programs fill the disk (F4).
+"""Opening needs no room, and poses go on when other programs fill the disk.
 
 A node runs on a tmpfs of its own (in a private mount namespace), on which another program uses up the inodes. It still takes
 poses. It is stopped for its sleep, the other program takes the inode that this frees, and the node is started.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Opening needs no room, and poses go on when other programs fill the disk (F4).
+"""Opening needs no room, and poses go on when other programs fill the disk.
 
 A node has a second socket on another file system, as under its systemd unit. Its directory has no room for a socket, whatever the log
 gives back, as on Btrfs without metadata. Here it is a tmpfs without inodes, in a mount namespace of the script's own, and the log is

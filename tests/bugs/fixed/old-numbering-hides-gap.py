@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A subscriber that misses time-sensitive `all` records is told of a gap before the next one (promises 25, P5).
+"""A subscriber that misses time-sensitive `all` records is told of a gap before the next one (P5).
 
 n0 writes a warning, which a subscriber reads. n0 restarts and writes some that expire unread, and then one more.
 The resumed subscriber must get a gap before that one.

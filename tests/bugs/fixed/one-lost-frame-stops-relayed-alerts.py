@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`all` records reach every application once links allow, and relays pass time-sensitive records on (promises 3, 47).
+"""`all` records reach every application once links allow, and relays pass time-sensitive records on.
 
 n0 reaches only n1. n1, n2, n3 and n4 all hear each other, on a broadcast radio with the default rate and MTU. No node ever stops.
 n0 writes 200 alerts of 1,800 bytes (the default limit is 2,048), five a second, which live for ten minutes. Meanwhile the

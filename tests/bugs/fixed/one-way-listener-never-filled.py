@@ -2,7 +2,7 @@
 """With broadcast, a node that hears an origin which no longer hears it is never sent the time-sensitive records that it has missed.
 
 Three nodes meet. Then n0 stops hearing n2; n1 has perfect links both ways with both. n2 hears nothing for a second, in which n0 writes five warnings
-and a value that live for 60 s. n0 then writes a warning a second. Expected (R6, B3): n1 relays what n2 lacks, as it does with `--control`, where n2
+and a value that live for 60 s. n0 then writes a warning a second. Expected: n1 relays what n2 lacks, as it does with `--control`, where n2
 does not hear n0 either.
 """
 

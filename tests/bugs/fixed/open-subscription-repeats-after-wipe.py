@@ -1,4 +1,4 @@
-"""An open subscription gives each `latest` value and deletion once (S4), also when its node loses its disk.
+"""An open subscription gives each `latest` value and deletion once, also when its node loses its disk.
 
 A subscriber on a has had b's tile, which has survived a deletion. a's disk is replaced, and b writes
 another key. Expected: it gets only that. `--control` only restarts a.

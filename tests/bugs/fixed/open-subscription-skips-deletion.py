@@ -2,7 +2,7 @@
 """An open subscription hands over a deleted value again, and then skips its deletion, so that a mirror keeps the key for good.
 
 n1 mirrors tiles, and calls `forget_floors` for each key that is deleted, as limits.md advises. n1 is put back from a backup of before a deletion, and then
-meets n0. Expected (L6): the mirror ends as `scan` does, without the key. `--control` keeps the floors.
+meets n0. Expected: the mirror ends as `scan` does, without the key. `--control` keeps the floors.
 """
 
 import sys

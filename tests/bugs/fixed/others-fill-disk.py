@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Root fills the disk of a node that runs as another user, and goes on taking what comes free. The node is restarted twice.
 
-Expected (F4): poses are saved throughout, and each start works. The disk is an ext4 image with its usual 5% for root, in a
+Expected: poses are saved throughout, and each start works. The disk is an ext4 image with its usual 5% for root, in a
 mount namespace of the script's own. `--xfs` and `--btrfs` take those instead. With --control nothing fills it.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node notices a directory that `mv` has put back (D1), unless "another program than `rille`" writes a file in it (disk-format.md).
+"""A node notices a directory that `mv` has put back, unless "another program than `rille`" writes a file in it (disk-format.md).
 
 A directory is set aside while its copy runs, and replicates "new". The original, which has "old", is moved back. Then `rille` adds a file to it:
 - by default, `rille export DIR -o DIR/shift.mcap` does;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A time-sensitive `latest` key does not go back to a value that the node has seen replaced (B4).
+"""A time-sensitive `latest` key does not go back to a value that the node has seen replaced.
 
 a writes "go". b reads it and writes "stop", which a saves: b's `wait_received` says so, and a reads "stop". b leaves, and a's
 process restarts. Expected: a reads "stop", or no value, or "catching up"; anything but "go".

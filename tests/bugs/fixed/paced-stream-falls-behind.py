@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""No accepted load makes time-sensitive records late (B6, T3, T4): what cannot be carried is thinned or refused.
+"""No accepted load makes time-sensitive records late: what cannot be carried is thinned or refused.
 
 One `WriteStream` updates 200 tracks at 10 Hz, within `max_rate` and on an idle radio of 20 Mbps, for 30 s. Each batch has a warning, too.
 Expected: n1 gets the saved warnings before they expire. `--control`: 90 tracks.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A busy key delays no other key's answers (T2 for a writer that waits for each answer).
+"""A busy key delays no other key's answers, for a writer that waits for each answer.
 
 a writes poses, and a batch that has one map key 20,000 times. It is killed, and started again.
 Expected: from a second after the start, a pose write is answered within 500 ms. `--control`: no batch.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Power cuts never look like a restore (D6), and `rsync -a` into a directory above a running node is harmless (disk-format.md).
+"""Power cuts never look like a restore, and `rsync -a` into a directory above a running node is harmless (disk-format.md).
 
 On an ext4 disk of its own, software is deployed with `rsync -a` into the directory above a running node. The power is cut once the node has
 written that down, or after 15 s, which is before the kernel would.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node saves a few values, and is then idle.
 
-Expected (D1): it syncs the proof of its last commit, so that damage after a power cut cannot pass for a torn write.
+Expected: it syncs the proof of its last commit, so that damage after a power cut cannot pass for a torn write.
 `--control` asks only that the commits are synced.
 """
 

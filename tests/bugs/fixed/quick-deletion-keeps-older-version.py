@@ -2,7 +2,7 @@
 """While any teammate is away, a writer keeps the earlier version of each key that another node deletes soon after its last write.
 
 Of three nodes with budgets of 4 MiB, n2 is off. n0 writes a draft of a tile of 40 kB, and once n1 has that, the final version. n1 deletes each tile as soon as
-it has the final one. No key is used again. Expected (F2): 150 tiles are taken, as with `--control`, where n1 waits 3 s before it deletes.
+it has the final one. No key is used again. Expected: 150 tiles are taken, as with `--control`, where n1 waits 3 s before it deletes.
 """
 
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A record is not delivered after the expiry under which it was written (B5).
+"""A record is not delivered after the expiry under which it was written.
 
 a writes a warning that lives for five seconds, while b is off. The type's `expiry` is raised to ten minutes, and a is restarted.
 b starts ten seconds after the write. Expected: nobody is given the warning. `--control`: the file is not changed.

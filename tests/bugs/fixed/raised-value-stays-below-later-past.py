@@ -2,7 +2,7 @@
 """a writes a time-sensitive key twice. b gets the first value, and c both. a loses its disk, writes the key again, and meets b,
 which has the value raised above the first. a restarts cleanly and meets c. Neither b nor c restarts.
 
-Expected (R4, L2, L3): every node gives the new value.
+Expected: every node gives the new value.
 --control leaves the restart out. --long: the type lives for 25 s instead of 10 s, and c's value has expired by the meeting.
 a's new clock is a minute behind. With --epoch all clocks are right, but b has had a new disk earlier.
 """

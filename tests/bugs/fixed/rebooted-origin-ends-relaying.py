@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A teammate holds a living time-sensitive record of a stream. Its origin's host reboots, and writes another. A third node starts.
 
-Expected (B3): the third node gets both records.
+Expected: the third node gets both records.
 
 The reboot is another boot ID of the kernel, in a mount namespace of its own. --control leaves that out.
 """

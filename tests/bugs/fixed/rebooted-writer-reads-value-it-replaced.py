@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node does not read a time-sensitive value that its own replicated write has replaced (B4, L3).
+"""A node does not read a time-sensitive value that its own replicated write has replaced.
 
 a writes "go". b reads it and writes "stop", which is replicated. b then powers down and up; all links stay up.
 Expected: b reads "stop" as its teammates do, or no value, or "catching up"; anything but "go".

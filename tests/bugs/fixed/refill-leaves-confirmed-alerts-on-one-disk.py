@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A replicated write survives the loss of any one disk, and teammates refill a node with its own old records too (promises 18, 92).
+"""A replicated write survives the loss of any one disk, and teammates refill a node with its own old records too.
 
 n0 writes 20 alerts that live for an hour, and n1 confirms them. n2 comes into range later, and gets them too.
 n0 loses its disk, and is refilled: it gives all 20 again,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that wakes alone on an intact disk works at once, and power cuts never look like a restore (D4, D6).
+"""A node that wakes alone on an intact disk works at once, and power cuts never look like a restore.
 
 a is stopped cleanly. Its next start is refused, because the team file gives a type another policy. The operator puts the
 file back, as the message says, and starts it out of range. Expected: it reads its own replicated value.

@@ -2,7 +2,7 @@
 """The only relay that can serve a node leaves its time-sensitive records to two relays that do not hear that node.
 
 n0 reaches n1, n2 and n3, which all hear each other. n4 is beyond n0's range. It has a perfect link with n3, and still hears n1 and n2, which
-no longer hear it. n0 writes 20 warnings and 20 keys that live for 60 s. Expected (R6, B3): n4 gets them all, as it does with `--control`, where it hears only n3.
+no longer hear it. n0 writes 20 warnings and 20 keys that live for 60 s. Expected: n4 gets them all, as it does with `--control`, where it hears only n3.
 """
 
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`rille retire` retires the node that it was given, and no running neighbour (C8, X2).
+"""`rille retire` retires the node that it was given, and no running neighbour.
 
 m1 and m2 join a team of three, and m1 dies. n0 gets a blank disk, and its newcomers.toml is written by hand with m2 before m1. It is told to
 retire m1 while it is out of range, and then meets the team. Expected: m2 stays a voter. `--control` writes the list in the right order.

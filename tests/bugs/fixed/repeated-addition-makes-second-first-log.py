@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions; B7, C1).
+"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions).
 
 m1 joins a team of three, and first starts while n1 is out of range. n2 is granted a task. Then n0 and m1 lose their disks, and n0 meets n1
 while n2 is away. m1's directory is made again by repeating the addition on n0. n1 claims the task.

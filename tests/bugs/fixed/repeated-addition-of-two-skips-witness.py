@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions; B7, C1).
+"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions).
 
 One command adds m1 and m2 to a team of four. m1 first starts while n2 and m2 are out of range, and n3 is granted a task. Then n0, n1 and m1
 lose their disks, and n0 and n1 meet n2 and m2 while n3 is away. m1's directory is made again by "the same command" on n2, which claims the task.

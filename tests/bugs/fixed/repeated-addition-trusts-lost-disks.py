@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions; B7, C1).
+"""Disk faults that nodes notice "take nothing from a task's holder", however many they are (claims.md: Assumptions).
 
 m1 joins a team of five, and first starts while n2 and n3 are out of range. n4 is granted a task. Then n0, n1 and m1 lose their disks, and n0
 and n1 meet n2 and n3 while n4 is away. m1's directory is made again by repeating the addition on n2. n2 claims the task.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`all` records reach every application in the origin's order (the brief).
+"""`all` records reach every application in the origin's order (P3).
 
 The rover writes 1,000 findings, and both teammates confirm them. It gets a new disk, is refilled, and writes 1,000 more. Nobody is ever absent, and
 nothing is lost. A subscriber that starts later on the lander gets the two halves shuffled together.

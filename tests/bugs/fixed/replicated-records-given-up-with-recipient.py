@@ -2,7 +2,7 @@
 """n0 saves five samples for n1 out of range, restarts, and replicates them. For a while the type's `to` then
 names only n0, which prunes for room. At last `to` names n1 and n2. n1 holds the samples throughout.
 
-Expected (R3, R4, B3): the waits for the samples still succeed, and n2 gets them from n1.
+Expected: the waits for the samples still succeed, and n2 gets them from n1.
 --control leaves the restart out.
 """
 

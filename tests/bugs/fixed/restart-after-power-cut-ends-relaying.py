@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Teammates go on relaying a time-sensitive stream from before its origin's power cut (B3; architecture.md: Restarts).
+"""Teammates go on relaying a time-sensitive stream from before its origin's power cut (architecture.md: Restarts).
 
 The rover writes alert 0, reboots, and writes alert 1. Its node is then restarted once more, without a reboot. The relay has both alerts.
 A far node then meets the relay, and never the rover. Expected: it gets both. `--control` leaves out the restart.

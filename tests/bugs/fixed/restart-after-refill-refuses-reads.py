@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node that wakes alone on an intact disk answers reads at once, and a token resumes exactly across a restart (promises 16, 26).
+"""A node that wakes alone on an intact disk answers reads at once, and a token resumes exactly across a restart.
 
 A program on n0 follows `finding`. n0 writes one finding that n1 gets, and one out of range, and loses its disk. n1 refills it,
 and the team is level and stays so for 10 s. A second program then reads all of `map`, and stores its token.

@@ -2,7 +2,7 @@
 """A node with a new disk saves a warning that lives for ten minutes, and meets b, which has it stamped again. Then its process
 restarts cleanly, and it meets c while b is away. All clocks are right, and c has had a new disk earlier.
 
-Expected (B3, R3; api.md "Expiry" and "When a wait expires"): a still delivers the warning, c gets it, and the wait for c says so.
+Expected (api.md "Expiry" and "When a wait expires"): a still delivers the warning, c gets it, and the wait for c says so.
 `--control`: c has had no new disk, so nothing is stamped again. `--clock`: the same, but a's clock is a minute behind.
 """
 # Variants: --clock

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A burst holds up no other key. Poses go on from 1 s after power returns (T2).
+"""A burst holds up no other key. Poses go on from 1 s after power returns.
 
 A program writes 20,000 time-sensitive keys in batches, and n0 is killed and restarted. Expected: a pose, of another type, is answered within a second.
 `--control`: no restart.

@@ -3,7 +3,7 @@
 b reads "go", writes "stop", and has that replicated. The node starts, writes a pose, and comes back in range. All clocks are right,
 and c has had a new disk earlier.
 
-Expected (B4, L2, L3): "stop" wins on every node, since its writer had seen "go".
+Expected: "stop" wins on every node, since its writer had seen "go".
 `--control`: a writes no pose before the first meeting. `--clock`: c has had no new disk, but a's clock is a minute behind until it stops.
 """
 

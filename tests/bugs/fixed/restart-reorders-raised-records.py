@@ -3,7 +3,7 @@
 carries them to b, which has one. a meets d, which has one too and has the versions raised. Then a restarts cleanly again,
 and meets b. All clocks are right, and c has had a new disk earlier.
 
-Expected (B3, R2): what b delivers of the warnings is in their order.
+Expected: what b delivers of the warnings is in their order.
 `--control`: a does not restart the second time. `--clock`: c has had no new disk, but a's clock is a minute behind.
 """
 

@@ -2,7 +2,7 @@
 """n0 writes "go" to a time-sensitive key that lives for ten minutes. Its teammates get it, and later restart. n0 gets a blank
 disk and a clock that is a minute behind, writes "stop", and meets them.
 
-Expected (L2, L3, R4): once `wait_received` has said True, the teammates read "stop". --control leaves their restart out.
+Expected: once `wait_received` has said True, the teammates read "stop". --control leaves their restart out.
 With --ahead n0's clock is right, and n2's is a minute ahead throughout.
 """
 

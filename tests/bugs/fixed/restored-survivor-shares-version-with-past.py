@@ -2,7 +2,7 @@
 """A node whose clock has gone back by an hour is backed up, and writes a warning that b gets. The backup is put back with
 `rille restored`. The node saves a new warning that lives for ten minutes, restarts cleanly, and meets b.
 
-Expected (B3, R2, R4): b delivers the new warning, and `wait_received` for b is true only then.
+Expected: b delivers the new warning, and `wait_received` for b is true only then.
 `--control`: a does not restart before it meets b.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`rille retire` refuses "a neighbour that is running" without --force (commands.md; X2).
+"""`rille retire` refuses "a neighbour that is running" without --force (commands.md).
 
 Four nodes are in range of each other. n0 restarts, and at once is told to retire n3, which is running: a wrong name in
 `systemctl restart rille && rille retire ... --patience 10s`. Expected: it is refused. Up to three tries are made.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`rille retire` refuses a neighbour that is running, unless with `--force` (X2; commands.md).
+"""`rille retire` refuses a neighbour that is running, unless with `--force` (commands.md).
 
 Four nodes are in range of each other. n0 is suspended for 8 s: its process is frozen and its radio is off. On waking it is at once told to retire n3,
 which has been running beside it all along. Expected: it is refused. Up to three tries are made. `--control` waits three seconds after waking.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`rille retire` refuses a neighbour that is running, and "first listens for that node for six seconds" (X2; commands.md).
+"""`rille retire` refuses a neighbour that is running, and "first listens for that node for six seconds" (commands.md).
 
 Four nodes are in range of each other. n0's node is down, and `rille retire n3 --yes --patience 30s` waits for it. It starts 7 s later. n3 has been running
 all along. Expected: the command is refused. `--control` gives the command only 1 s before n0 is back. With `--freeze` n0 is paused instead, with its radio off, and the command has no

@@ -1,4 +1,4 @@
-"""A node notices a log that `rsync` has put back (D1), and its reads do not go back (B4).
+"""A node notices a log that `rsync` has put back, and its reads do not go back.
 
 A backup of a's log is taken in its last boot, and put back with `rsync -rc --inplace` after it was killed. Expected: a, alone,
 is catching up, or has the replicated value. `--control` leaves out `-c`.

@@ -2,7 +2,7 @@
 """A running node's directory is backed up with rsync. The node stops cleanly, and the backup is copied back by checksum.
 
 The node has been restarted once before, so the backup has an old `stopped`. With --delete it has not, and rsync gets
-`--delete`. Expected (D1, B4; disk-format.md: Noticing a restore): the restore is noticed, and no older value is read.
+`--delete`. Expected (disk-format.md: Noticing a restore): the restore is noticed, and no older value is read.
 
 --control copies only `log/` back.
 """

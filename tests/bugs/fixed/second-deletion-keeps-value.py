@@ -2,7 +2,7 @@
 """While any teammate is away, a deleter keeps each value that it deletes from a key which has been deleted before.
 
 Of three nodes with budgets of 4 MiB, n2 is off. n0 writes tiles to 20 keys in turn, waits until n1 has them, and deletes the one ten
-before it. So 160 kB are live at any time. Expected (L5, F2): all 400 writes are taken, as they are with `--control`, which never reuses a key.
+before it. So 160 kB are live at any time. Expected: all 400 writes are taken, as they are with `--control`, which never reuses a key.
 """
 
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node saves a few values, and is then idle.
 
-Expected (D1): it syncs the time of its stamp, so that after a power cut a restore by `rsync --checksum` is still noticed.
+Expected: it syncs the time of its stamp, so that after a power cut a restore by `rsync --checksum` is still noticed.
 `--control` asks only that the time is set.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node notices that `mv` has put back its own directory (D1), so that its reads do not go back (B4).
+"""A node notices that `mv` has put back its own directory, so that its reads do not go back.
 
 After a crash the directory is set aside, and its copy runs and replicates "new". The original, which has "old" and the crash's
 `rille.sock`, is moved back, and the node is restarted with SIGTERM. Nothing else touches the directory.

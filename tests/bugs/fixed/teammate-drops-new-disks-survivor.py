@@ -2,7 +2,7 @@
 """A node on a new disk saves a warning that lives for ten minutes, restarts cleanly, and saves a second one. c, which has no
 record of a's old disk, carries both to b, which has one. Then all three meet. All clocks are right, and c has had a new disk earlier.
 
-Expected (B3, R2, R4): b delivers both warnings, and `wait_received` for b is true only of those.
+Expected: b delivers both warnings, and `wait_received` for b is true only of those.
 `--control`: a does not restart. `--clock`: c has had no new disk, but a's clock is a minute behind.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Connected nodes get versions of a key that is being rewritten (R6, B8), also if two of them are slow.
+"""Connected nodes get versions of a key that is being rewritten, also if two of them are slow.
 
 a rewrites one map of 100 kB every 1.5 s. b hears it well. c and d lose half of all frames. After the first 30 s,
 each of c and d must get some version in 45 s. `--control`: only c is slow. `--apart`: c and d do not hear each other.

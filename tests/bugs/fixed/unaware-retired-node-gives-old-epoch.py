@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node's later write beats its earlier ones, if the three conditions hold (L2; promises.md: Which value wins).
+"""A node's later write beats its earlier ones, if the three conditions hold (promises.md: Which value wins).
 
 n3 of four is taken for dead, and retired. n0 and later n2 get new disks, and the whole team meets for 7 s after each. n1 writes a key. Then n1 gets a new
 disk, and the first node that it meets is n3, which has woken after all and has not heard that it is retired. n1 writes the key again, sleeps, and meets the team.

@@ -2,7 +2,7 @@
 """Root fills the disk of a node that runs as another user, and has history to prune and compact. Then the same in two steps,
 of which the first leaves 280 kB for a seal.
 
-Expected (F4): poses are saved throughout, and after a restart. Each disk is an ext4 image with its usual 5% for root, in a
+Expected: poses are saved throughout, and after a restart. Each disk is an ext4 image with its usual 5% for root, in a
 mount namespace of the script's own. With --control nothing fills them.
 """
 

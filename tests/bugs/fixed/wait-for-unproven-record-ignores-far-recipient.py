@@ -2,7 +2,7 @@
 """n0 saves five samples for n1 out of range. For a while the type's `to` names only n0, which prunes for room.
 Then `to` names n1 again, which is connected to n0 through n2 for good.
 
-Expected (R3, R5, R6): `wait_replicated` for a sample ends, as `wait_received` does.
+Expected: `wait_replicated` for a sample ends, as `wait_received` does.
 --held: n1 has got the samples from a carrier first, so the waits should succeed. Otherwise they should expire.
 --control puts n1 in n0's own range.
 """

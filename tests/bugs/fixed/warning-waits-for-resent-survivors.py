@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A neighbour has a time-sensitive record within 500 ms, from a second after its writer is back (B6, T2).
+"""A neighbour has a time-sensitive record within 500 ms, from a second after its writer is back.
 
 a writes 1,200 alerts that live for ten minutes, and b gets them all. a writes one more in a short dropout, and is killed and started again.
 Two seconds after they have met, a writes an alert every half second. b lacks one small record. Expected: each new one is on time.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three founders grow to seven. A newcomer holds a task. The founders get blank logs, and wake out of the others' range.
 
-Every node notices its fault, and four of seven disks are left, so one of each majority. Expected (B7; claims.md:
+Every node notices its fault, and four of seven disks are left, so one of each majority. Expected (claims.md:
 Assumptions): the task is not granted again.
 
 --two: two founders grow to five, and both lose their logs.

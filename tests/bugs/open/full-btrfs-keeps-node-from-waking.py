@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Opening needs no room, and poses go on when other programs fill the disk (F4).
+"""Opening needs no room, and poses go on when other programs fill the disk.
 
 A node runs on a Btrfs image with mixed block groups (`mkfs.btrfs -M`, which its manual advises for small devices), in a mount namespace
 of the script's own. Another program fills it with one file, and the node sleeps. Expected: it starts, and takes a pose.
