@@ -141,5 +141,6 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [carriers](carriers.md) | When does a carrier's word count, and what does its room yield to? |
 | [retention](retention.md) | When does history go, and who waits for an observer? |
 | [breaks](breaks.md) | What is a subscriber told when a disk fault breaks the order of a stream? |
+| [manual](manual.md) | What belongs in the manual, and does its architecture page lead to the code? |
 | [impossible](impossible.md) | Which known issues can no design remove, and which break no promise? |
 | [test-corrections](test-corrections.md) | Which tests were changed, why, and who checked that? |
