@@ -932,3 +932,10 @@ A model that had not written it calls that **eased, and rightly**: the old test 
 
 Tests that stated no `rate_bps` ran at a declared 1 Mbit/s. They now state it, so that [the new default](auto-start.md#as-the-default) leaves their workloads as they were. A second model checked those.
 Both of us missed `near-neighbour-gets-the-broadcast-rate`. On `"auto"` it passed seven runs and failed one in CI, with 0.4 s of queue. It now states the rate too, which nobody else has read, and that failure has a row in the known issues.
+
+## Parts of records, counted on the radio
+
+`absent-observers-leave-voter-full` waited until a voter's `disk_used` had grown by 1.7 MB, and then killed the observer. Once in CI that never came. It showed in both runs on a busy host, and the node was right in each.
+In one, a record became whole before the kill. In the other, the voter dropped two parts and took the third record whole. Both times it then pruned, so `disk_used` fell.
+The radio now lets 1.85 MB of each observer through, to one voter, so no record can become whole. The verdict demands a key write as well as a mission-critical one.
+A model that had not written it found this **as strict**, and saw it show the bug on 0.6.0.
