@@ -46,6 +46,8 @@ def parse() -> argparse.Namespace:
         "--changes", action="store_true", help="add deleted prefixes and backups of running nodes"
     )
     run.add_argument("--revisions", action="store_true", help="add revisions of the team's types")
+    run.add_argument("--auto", action="store_true", help="declare no rate, as a team does by default")
+    run.add_argument("--fast", type=int, metavar="RATE", help="bits a second of frames for a single node")
     run.add_argument(
         "--upgrade-from", type=Path, metavar="BINARY", help="start on this release, and upgrade node by node"
     )
@@ -116,6 +118,8 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.laps,
             arguments.seed,
             arguments.rate,
+            not arguments.auto,
+            arguments.fast,
             not arguments.unicast,
             arguments.budget * _MIB,
             arguments.bytes_a_second,
@@ -166,7 +170,7 @@ async def record(arguments: argparse.Namespace) -> None:
     gc.freeze()
     try:
         if peers and members.broadcast:
-            radio = (list(peers.values()), _MESH_PORT, members.rate)
+            radio = (list(peers.values()), _MESH_PORT, int(members.rate))
             multiprocessing.get_context("fork").Process(target=mesh.serve, args=radio, daemon=True).start()
         if arguments.start:
             machine = Machine(arguments.start.absolute(), arguments.dir, recorder)

@@ -33,9 +33,9 @@ def are_met_until(history: History) -> float:
     return math.inf
 
 
-def may_lose(history: History, later: Write, earlier: Write) -> bool:
+def may_lose(history: History, later: Write, earlier: Write, by: float = math.inf) -> bool:
     """Whether an origin's value may beat its later one: across a disk fault, outside the conditions."""
-    return are_met_until(history) < math.inf and history.lost_disk(later.origin, earlier.called)
+    return history.lost_disk(later.origin, earlier.called, by) and are_met_until(history) < math.inf
 
 
 def _times_whole(history: History) -> list[tuple[float, float]]:

@@ -40,6 +40,8 @@ class Settings:
     laps: int
     seed: int
     rate: int
+    is_rate_declared: bool
+    fast_rate: int | None
     broadcast: bool
     budget: int
     bytes_a_second: int
@@ -97,14 +99,15 @@ class Conductor:
         self._random = random.Random(settings.seed)
         guests = team.GUESTS * settings.is_mixed
         self._names = guests + [team.name(index) for index in range(settings.nodes + settings.laps + 1)]
-        rates = [settings.rate, *[team.SECOND_RATE] * settings.is_mixed]
-        self._radios = [radio.Radio(len(self._names), rate) for rate in rates]
+        rates = [(settings.rate, settings.fast_rate), *[(team.SECOND_RATE, None)] * settings.is_mixed]
+        self._radios = [radio.Radio(len(self._names), *each) for each in rates]
         self._links = asyncio.Lock()
         members, directory = [""] * settings.nodes, settings.directory / "team"
         port, *further = (each.port for each in self._radios)
         transport = team.emulated(port, settings.broadcast)
         binary = settings.earlier_binary or settings.binary
-        team.create(binary, directory, members, transport, settings.rate, settings.budget, *further)
+        rate = settings.rate if settings.is_rate_declared else None
+        team.create(binary, directory, members, transport, rate, settings.budget, *further)
         self._founders = len(guests) + settings.nodes
         self._rovers = [_Rover(settings, *each) for each in enumerate(self._names[: self._founders])]
         for rover in self._rovers:

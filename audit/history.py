@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import pairwise
+from itertools import islice, pairwise
 
 from . import team
 from .record import Event
@@ -185,13 +185,53 @@ class History:
         return any(each == node and start < until and since < end for each, start, end in self.reopenings)
 
     @cached_property
-    def _deletes(self) -> defaultdict[str, list[Event]]:
+    def _deletes(self) -> defaultdict[str, list[tuple[float, float]]]:
+        """When each key's deletions were called, and the highest version that each can have."""
         calls = defaultdict(list)
         for call in self.all["delete"]:
-            if call.get("answer", {}).get("error", "OutcomeUnknown") == "OutcomeUnknown":
+            if (answer := call.get("answer", {})).get("error", "OutcomeUnknown") == "OutcomeUnknown":
+                is_sure = "version" in answer and not self._may_rise(call)
+                version = answer["version"] if is_sure else self._bound_version(call)
                 for key in self.keys_under(call):
-                    calls[key].append(call)
+                    calls[key].append((call["t"], version))
         return calls
+
+    def _may_rise(self, deletion: Event) -> bool:
+        """A node that is behind makes a deletion again, with a higher version, once it has caught up."""
+        node, since, until = deletion["node"], deletion["t"] - REFILL_SECONDS, deletion["t"] + REFILL_SECONDS
+        behind = [each for each in self.all["status"] if team.NOTE in each["catching_up"]]
+        signs = self.all["disk"] + self.all["forgery"] + behind
+        return any(each["node"] == node and since <= each["t"] <= until for each in signs)
+
+    def _bound_version(self, deletion: Event) -> float:
+        """Whatever its version, a deletion is below what its node writes under it after catching up.
+
+        Without that bound, one deleted prefix would excuse the loss of every later note.
+        """
+        keys, node = set(self.keys_under(deletion)), deletion["node"]
+        level = (
+            status["t"]
+            for status in self.all["status"]
+            if status["node"] == node
+            and status["t"] > deletion["t"]
+            and team.NOTE not in status["catching_up"]
+        )
+        # The first of them may have been asked for before the deletion.
+        since = next(islice(level, 1, None), math.inf)
+        later = (write for write in self._note_writes[node] if write.key in keys and write.called > since)
+        write = next(later, None)
+        if write is None or self.lost_disk(node, deletion["t"], answered(write.call)):
+            return math.inf
+        return write.version - 1
+
+    @cached_property
+    def _note_writes(self) -> defaultdict[str, list[Write]]:
+        """Each node's saved notes, in order."""
+        writes = defaultdict(list)
+        for write in self.writes.values():
+            if write.kind == team.NOTE and write.saved:
+                writes[write.origin].append(write)
+        return writes
 
     def keys_under(self, deletion: Event) -> list[str]:
         """The keys that a call or an event deletes. A prefix stands for each note that the record names."""
@@ -204,14 +244,8 @@ class History:
         return {write.key for write in self.writes.values() if write.kind == team.NOTE}
 
     def may_be_deleted(self, kind: str, key: str, version: int, t: float) -> bool:
-        """A deletion's version is unknown without a receipt, and can rise on a node that is behind."""
         return kind == team.NOTE and any(
-            call["t"] < t + self.clock_error
-            and (
-                call.get("answer", {}).get("version", math.inf) >= version
-                or self.may_be_behind(call["node"], call["t"] + REFILL_SECONDS)
-            )
-            for call in self._deletes[key]
+            called < t + self.clock_error and highest >= version for called, highest in self._deletes[key]
         )
 
     def is_retired(self, node: str, t: float) -> bool:

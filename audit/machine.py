@@ -103,8 +103,9 @@ class Machine:
             copy, since = Path(folder) / "copy", now()
             self._examine("backup", copy, f"--node={self.directory}")
             if copy.exists():
-                ended = now()
-                self._recorder.note("snapshot", since=since, t=ended, **self._export(copy))
+                ended, key = now(), (self.directory / "team.key").read_bytes().strip()
+                has_key = any(key in file.read_bytes() for file in copy.rglob("*") if file.is_file())
+                self._recorder.note("snapshot", since=since, t=ended, has_key=has_key, **self._export(copy))
                 self._recorder.note("back-up", t=since)
                 Disk(self.directory).back_up(copy)
 

@@ -27,9 +27,10 @@ def airtime(frame: bytes, rate: int) -> float:
 class Radio:
     """Runs in a process of its own, so that the audit's other work does not delay frames."""
 
-    def __init__(self, nodes: int, rate: int) -> None:
+    def __init__(self, nodes: int, rate: int, fast_rate: int | None) -> None:
         self._nodes = nodes
         self._rate = rate
+        self._direct_rate = fast_rate or rate
         self._links = multiprocessing.RawArray("b", nodes * nodes)
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
@@ -54,7 +55,8 @@ class Radio:
                 self._addresses[sender] = address
                 if len(datagram) > HEADER_BYTES and queued[sender] < _QUEUE_FRAMES:
                     queued[sender] += 1
-                    free_at = max(free_at, time.monotonic()) + airtime(datagram[HEADER_BYTES:], self._rate)
+                    rate = self._rate if datagram[2] == _EVERYONE else self._direct_rate
+                    free_at = max(free_at, time.monotonic()) + airtime(datagram[HEADER_BYTES:], rate)
                     heapq.heappush(on_air, (free_at, next(order), datagram))
             while on_air and on_air[0][0] <= time.monotonic():
                 datagram = heapq.heappop(on_air)[2]

@@ -78,7 +78,7 @@ class Team:
     """Without the guests."""
     is_mixed: bool
     budget: int
-    rate: int
+    rate: int | str
     broadcast: bool
 
     @staticmethod
@@ -104,7 +104,7 @@ def create(
     directory: Path,
     members: list[str],
     transport: str,
-    rate: int,
+    rate: int | None,
     budget: int,
     second_port: int = 0,
 ) -> None:
@@ -113,7 +113,7 @@ def create(
     With the port of a second radio, the team is mixed.
     """
     lines = ['name = "audit"', f"disk_faults = {DISK_FAULTS}", f"disk_budget = {budget}"]
-    lines += ["[radio]", f"rate_bps = {rate}", transport]
+    lines += ["[radio]", f"rate_bps = {rate or repr('auto')}", transport]
     if second_port:
         lines += ["[radios.uhf]", 'kind = "emulated"', f'shim = "127.0.0.1:{second_port}"', "mtu = 250"]
         lines += [f"rate_bps = {SECOND_RATE}", f"types = {[COMMAND, 'all.mission-critical', NOTE]}"]

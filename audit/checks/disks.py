@@ -60,7 +60,9 @@ def _may_be_gone(history: History, inspection: Event, write: Write) -> bool:
 def _accounts_for(history: History, inspection: Event, write: Write) -> bool:
     if team.policy(write.kind) == "latest":
         newest = inspection["newest"].get((write.kind, write.origin, write.key))
-        return newest is not None and (newest.called >= write.called or may_lose(history, write, newest))
+        return newest is not None and (
+            newest.called >= write.called or may_lose(history, write, newest, inspection["t"])
+        )
     return write.name in inspection["held"] or history.may_have_pruned(
         inspection["node"], write, inspection["t"]
     )
@@ -99,6 +101,8 @@ def _backed_up(history: History, backup: Event) -> Iterator[Finding]:
     backup["living since"] = max(booted, backup["t"] - _SURELY_ALIVE)
     backup["held"] = set(backup["held"])
     _index(history, backup)
+    if backup.get("has_key"):
+        yield Finding("backup", f"the backup of {node} at {asked:.3f} has the team's key")
     for write in history.writes.values():
         if write.origin == node:
             had = write.saved or math.inf
@@ -108,8 +112,15 @@ def _backed_up(history: History, backup: Event) -> Iterator[Finding]:
             _may_be_gone(history, backup, write) or history.lost_disk(node, write.called, backup["t"])
         ):
             history.counts["records looked for in a backup"] += 1
-            if not _accounts_for(history, backup, write):
+            is_unexplained = team.policy(write.kind) == "all" and not _has_or_names(backup, write)
+            if is_unexplained or not _accounts_for(history, backup, write):
                 yield Finding("backup", f"the backup of {node} at {asked:.3f} lacks {write}")
+
+
+def _has_or_names(backup: Event, write: Write) -> bool:
+    """Its node may have pruned a record, but the export then has a gap in that stream."""
+    streams = ((kind, origin) for kind, origin, *_ in backup.get("gaps", []))
+    return write.name in backup["held"] or (write.kind, write.origin) in streams
 
 
 def _replicated(

@@ -16,6 +16,9 @@ def check(history: History) -> Iterator[Finding]:
 
 def _answers(history: History) -> Iterator[Finding]:
     calls = history.all["revise"]
+    newest = max((status["revision"] for status in history.all["status"]), default=0)
+    if not newest:
+        yield Finding("revision", f"none of {len(calls)} edits was taken up", pending=True)
     for call in calls:
         answer = call.get("answer", {})
         what = f"the edit of revision {call['follows']} on {call['node']} at {call['t']:.3f}"
@@ -27,11 +30,13 @@ def _answers(history: History) -> Iterator[Finding]:
             if any("revision" in each.get("answer", {}) for each in rivals):
                 yield Finding("revision", f"{what} was chosen, and so was another")
         elif answer.get("error") == "Invalid" and not (
-            any(each["t"] < answered(call) for each in rivals)
-            or history.is_retired(call["node"], answered(call))
+            history.is_retired(call["node"], answered(call))
             or history.lost_disk(call["node"], call["t"], answered(call))
         ):
-            yield Finding("revision", f"{what} had no rival, and was refused: {answer.get('text')}")
+            if not any(each["t"] < answered(call) for each in rivals):
+                yield Finding("revision", f"{what} had no rival, and was refused: {answer.get('text')}")
+            elif newest <= call["follows"]:
+                yield Finding("revision", f"{what} was refused, and no rival was taken up", pending=True)
 
 
 def _nodes(history: History) -> Iterator[Finding]:

@@ -4,7 +4,7 @@ import pytest
 
 from ..record import Event
 from ..team import NOTE
-from .story import ALL, NODES, Story
+from .story import ALL, LATEST, NODES, Story
 
 
 def delete(story: Story, node: str, prefix: str, version: int = 600) -> Event:
@@ -43,6 +43,35 @@ def test_a_deletion_lies_between_its_nodes_values(story: Story, version: int) ->
     assert story.broken() == (set() if version == 600 else {"deletion"})
 
 
+@pytest.mark.parametrize("version", [650, 800])
+def test_a_prefix_that_may_have_risen_excuses_no_later_loss(story: Story, version: int) -> None:
+    story.wipe("b")
+    delete(story, "b", "")
+    story.connect(2)
+    story.write("b", NOTE, version=700)
+    story.write("a", NOTE, version=version)
+    story.inspect("a")
+    assert story.broken() == (set() if version < 700 else {"P1"})
+
+
+@pytest.mark.parametrize("case", ["sound", "no gap", "has the key"])
+def test_a_backup_names_what_was_pruned_and_has_no_key(story: Story, case: str) -> None:
+    record = story.write("a", ALL)
+    story.deliver("a", record, to="cursor")
+    story.acknowledge("a")
+    gaps = [record["id"]] * (case != "no gap")
+    story.note("a", "snapshot", since=story.now, held=[], gaps=gaps, has_key=case == "has the key")
+    assert story.broken() == (set() if case == "sound" else {"backup"})
+
+
+def test_later_faults_do_not_excuse_an_old_value_in_a_backup(story: Story) -> None:
+    old, _ = story.write("a", LATEST), story.write("a", LATEST)
+    story.note("a", "snapshot", since=story.now + 0.001, held=[old["name"]])
+    story.wipe("a")
+    story.wipe("a")
+    assert story.broken() == {"backup"}
+
+
 @pytest.mark.parametrize("missing", ["own", "teammate's", "later"])
 def test_a_backup_has_what_was_saved_before_the_call(story: Story, missing: str) -> None:
     records = {"own": story.write("a", ALL), "teammate's": story.write("b", ALL)}
@@ -66,6 +95,25 @@ def test_only_one_edit_of_a_revision_is_chosen(story: Story, rival: Event, is_so
 def test_an_edit_without_a_rival_is_not_refused(story: Story) -> None:
     story.call("a", "revise", {"error": "Invalid"}, follows=0, kind="x")
     assert story.broken() == {"revision"}
+
+
+@pytest.mark.parametrize(
+    ("errors", "revision", "is_sound"),
+    [
+        (["Invalid", "OutcomeUnknown"], 2, True),
+        (["Invalid", "Invalid"], 1, False),
+        (["OutcomeUnknown", "OutcomeUnknown"], 0, False),
+    ],
+)
+def test_rivals_do_not_all_fail(story: Story, errors: list[str], revision: int, is_sound: bool) -> None:
+    story.call("c", "revise", {"error": "OutcomeUnknown"}, follows=0, kind="x")
+    for node, kind in zip("ab", "yz", strict=True):
+        story.note(node, "revise", call=kind, follows=1, kind=kind)
+    for node, kind, error in zip("ab", "yz", errors, strict=True):
+        story.note(node, "answer", call=kind, error=error)
+    for node in NODES:
+        story.status(node, revision=revision, added=list("xz"[:revision]))
+    assert ("revision" in story.broken(ended=True)) != is_sound
 
 
 @pytest.mark.parametrize("case", ["sound", "another edit", "goes back", "left behind"])
