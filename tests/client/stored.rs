@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use rille_core::{Config, Keys, Read, Record};
+use rille_core::{Config, Keys, Read, Record, Start, Subscribe, Token};
 use rille_daemon::Identity;
 use rille_log::{Disk, Log, SimDisk};
 use rille_types::{BootId, NodeDir, Time};
@@ -106,8 +106,19 @@ fn an_upgrade_from_0_4_0_asks_whether_the_node_was_a_recipient_of_what_its_curso
     }
 }
 
-/// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it. Returns every value.
-fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Vec<Record>> {
+/// What a node has stored.
+#[derive(Debug, PartialEq)]
+struct Stored {
+    values: Vec<Record>,
+    /// The streams of its `all` and `none` types. `None` is a gap.
+    history: Vec<Option<Record>>,
+    /// What its cursor has yet to pass.
+    unread: Vec<Option<Record>>,
+    tasks: Vec<String>,
+}
+
+/// Starts a boot on a simulated disk, and makes its first commits as far as the disk lets it.
+fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Option<Stored> {
     let Identity { team, me, .. } = identity;
     let config = Config {
         team: team.clone(),
@@ -127,7 +138,18 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
     }
     let (kind, keys) =
         (team.type_id("map.coarse").unwrap(), Keys::Prefix { prefix: String::new(), from: None });
-    Some(node.read(later, &Read { kind, keys, each_origin: true, floors: Vec::new() }).unwrap().records)
+    let values =
+        node.read(later, &Read { kind, keys, each_origin: true, floors: Vec::new() }).unwrap().records;
+    let mut replay = |name, start| {
+        let request = Subscribe { kinds: vec![team.type_id(name).unwrap()], start, floors: Vec::new() };
+        let (subscription, _) = node.subscribe(later, request).unwrap();
+        Vec::from_iter(std::iter::from_fn(|| node.next_event(later, subscription)).map(|event| event.record))
+    };
+    let history =
+        ["finding", "map.fine", "diagnostics"].map(|name| replay(name, Start::Token(Token::default())));
+    let unread = replay("finding", Start::Cursor("planner".into()));
+    let tasks = node.tasks().iter().map(|task| format!("{task:?}")).collect();
+    Some(Stored { values, history: history.concat(), unread, tasks })
 }
 
 /// The lander of a fixture, and its log on a simulated disk.
@@ -155,12 +177,18 @@ fn the_first_start_gives_a_directory_the_format_that_older_versions_refuse() {
 }
 
 #[test]
-fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
+fn a_power_cut_at_any_step_of_an_upgrade_loses_nothing() {
     for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
         let (identity, old) = unpack(&version);
         let boot = |identity, disk: &SimDisk, number| boot(identity, disk, number, notices_copies(&version));
-        let values = boot(&identity, &old.snapshot(), 1).unwrap();
-        assert!(values.len() >= 6);
+        let stored = boot(&identity, &old.snapshot(), 1).unwrap();
+        let shown = fs::read_to_string(version.join("contents.txt")).unwrap();
+        let lines: Vec<_> = shown.split("# ").skip(1).map(|answer| answer.matches("\n{").count()).collect();
+        assert_eq!(
+            [stored.history.len(), stored.values.len(), stored.tasks.len(), stored.unread.len()],
+            [lines[0], lines[1], lines[3], lines[4]],
+            "{version:?}"
+        );
         let is_cut_short = |steps: &u64| {
             let cut = |seed| {
                 let disk = old.snapshot();
@@ -168,7 +196,7 @@ fn a_power_cut_at_any_step_of_an_upgrade_loses_no_value() {
                 boot(&identity, &disk, 1);
                 let was_cut = disk.halted();
                 disk.crash(seed);
-                assert_eq!(boot(&identity, &disk, 2).as_ref(), Some(&values), "{version:?}, step {steps}");
+                assert_eq!(boot(&identity, &disk, 2).as_ref(), Some(&stored), "{version:?}, step {steps}");
                 was_cut
             };
             (0..8).all(cut)
