@@ -28,8 +28,8 @@ use crate::report::Timeline;
 use crate::violation::Violations;
 use crate::world::Moment;
 use crate::{
-    LatestFigures, NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request, Setup,
-    TypeBytes,
+    ExpiryCheck, LatestFigures, NodeChange, Observation, Phase, Promise, Record, RecordId, Report, Request,
+    Setup, TypeBytes,
 };
 
 /// Watches one team's run.
@@ -47,6 +47,8 @@ pub struct Checker {
     values_unread: Vec<(Time, RecordId, Entry, NodeSet)>,
     /// When a wait said that one of some nodes has an `all` record, which none of their applications had yet.
     held_unread: Vec<(Time, RecordId, NodeSet)>,
+    /// Of the delivery or read that comes next.
+    expiry_check: Option<ExpiryCheck>,
     latest: Latest,
     prefixes: p4_prefixes::ShownPrefixes,
     holdings: Holdings,
@@ -80,6 +82,7 @@ impl Checker {
             archives: Archives::default(),
             values_unread: Vec::new(),
             held_unread: Vec::new(),
+            expiry_check: None,
             latest: Latest::default(),
             prefixes: Default::default(),
             holdings: Holdings::default(),
@@ -150,7 +153,9 @@ impl Checker {
                     self.breaks.delivered(&self.facts, &mut self.violations, at, (node, record.id), &entry);
                     self.delivered(at, node, &entry, record.version);
                 }
+                self.expiry_check = None;
             }
+            Observation::Checked(check) => self.expiry_check = Some(check),
             Observation::AfterBreak(node, id) => self.breaks.after_break.push((node, id)),
             Observation::Late(node, id) => self.breaks.late.push((node, id)),
             Observation::Lives(node, id, left) => self.logged.lives(node, id, left),
@@ -195,6 +200,7 @@ impl Checker {
                     &records,
                     conflict,
                 );
+                self.expiry_check = None;
             }
             Observation::Wanted { want, called, record } => self.wanted(at, want, called, &record),
             Observation::Holds { node, records, conflicts } => self.holds(at, node, records, &conflicts),
@@ -400,7 +406,13 @@ impl Checker {
             }
             Ok(found) => {
                 let entry = self.admit(at, found);
-                p5_expiry::handed_over(&self.facts, &mut self.violations, at, node, &entry);
+                p5_expiry::handed_over(
+                    &self.facts,
+                    &mut self.violations,
+                    (at, self.expiry_check),
+                    node,
+                    &entry,
+                );
                 hops::handed_over(&self.facts, &mut self.violations, at, node, &entry);
                 return Some(entry);
             }

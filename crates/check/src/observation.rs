@@ -87,6 +87,8 @@ pub enum Observation {
         /// The record.
         record: Record,
     },
+    /// What a real client did about the expiry of the [`Delivered`](Self::Delivered) or [`Read`](Self::Read) that comes next.
+    Checked(ExpiryCheck),
     /// The record that this node hands over next is marked as the first after a fault of its origin's disk.
     AfterBreak(NodeId, RecordId),
     /// It is marked as coming after later ones.
@@ -372,4 +374,14 @@ pub struct Process {
     pub running: Duration,
     /// The longest that one took from its start until it served.
     pub max_start: Duration,
+}
+
+/// A thread can lose its core after its client has checked a record's expiry, and before it notes the time. No client can
+/// prevent that, so P5 goes by these times.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpiryCheck {
+    /// The client's last wait was over by then, so it checked no earlier.
+    pub resumed: Time,
+    /// It would have let the record pass until then.
+    pub passes_until: Option<Time>,
 }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rille_check::Observation;
+use rille_check::{ExpiryCheck, Observation};
 use rille_client::{Change, Error, Event, Policy, Start, Subscription, Token};
 
 use super::Session;
@@ -26,13 +26,19 @@ impl Session<'_> {
 
     pub async fn take_events(&self, subscription: &mut Subscription) -> Result<()> {
         let Self { node, recorder, .. } = *self;
-        while let Some(event) = subscription.next().await.context("its subscription failed")? {
+        loop {
+            let (resumed, event) = recorder.clock.with_resumption(subscription.next()).await;
+            let Some(event) = event.context("its subscription failed")? else { return Ok(()) };
             recorder.observe(match event {
                 Event::Gap(place) => Observation::Gap { node, place: recorder.record_id(&place)? },
                 Event::Deletion(deletion) => bail!("it gave {deletion:?}, though nothing is deleted"),
                 Event::Record(record) => {
                     let is_latest = record.policy == Policy::Latest;
                     let (follows_break, is_late) = (record.follows_break, record.is_late);
+                    if let Some(expires) = record.expires {
+                        let passes_until = recorder.clock.when_client_reads(expires);
+                        recorder.observe(Observation::Checked(ExpiryCheck { resumed, passes_until }));
+                    }
                     let record = recorder.record(record)?;
                     if follows_break {
                         recorder.observe(Observation::AfterBreak(node, record.id));
@@ -47,7 +53,6 @@ impl Session<'_> {
                 }
             });
         }
-        Ok(())
     }
 
     /// Now and then, reads the `latest` key that was delivered last.
@@ -57,14 +62,15 @@ impl Session<'_> {
             tokio::time::sleep(READ_GAP).await;
             let Some((kind, key)) = self.to_read.take() else { continue };
             let called = recorder.clock.now();
-            let values =
-                match self.client.get_each_origin(&recorder.team.types[kind.index()].name, &key).await {
-                    Err(Error::CatchingUp(_)) => {
-                        recorder.observe(Observation::CatchingUp { node, kind, for_floors: true });
-                        continue;
-                    }
-                    answer => answer.context("it refused a read")?,
-                };
+            let read = self.client.get_each_origin(&recorder.team.types[kind.index()].name, &key);
+            let (resumed, answer) = recorder.clock.with_resumption(read).await;
+            let values = match answer {
+                Err(Error::CatchingUp(_)) => {
+                    recorder.observe(Observation::CatchingUp { node, kind, for_floors: true });
+                    continue;
+                }
+                answer => answer.context("it refused a read")?,
+            };
             let in_step = values.in_step;
             let records = values.records.into_iter().map(|record| recorder.record(record));
             let records = records.collect::<Result<_>>()?;
@@ -73,6 +79,7 @@ impl Session<'_> {
                 Change::Value(record) => Some(recorder.record(record)),
                 Change::Deletion(_) => None,
             });
+            recorder.observe(Observation::Checked(ExpiryCheck { resumed, passes_until: None }));
             recorder.observe(Observation::Read {
                 node,
                 called,

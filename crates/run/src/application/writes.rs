@@ -52,8 +52,9 @@ impl Session<'_> {
                 bytes += write.size + 100;
                 first || bytes <= BATCH_BYTES
             };
-            let (calls, records): (Vec<_>, Vec<_>) =
-                std::iter::from_fn(|| writes.next_if(&mut fits)).map(|write| self.call(write, phase)).unzip();
+            let (calls, records): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writes.next_if(&mut fits))
+                .map(|write| self.call(self.recorder.clock.now(), write, phase))
+                .unzip();
             let receipts = self.client.write_batch(records).await?;
             ensure!(receipts.len() == calls.len(), "it gave {} receipts for {}", receipts.len(), calls.len());
             calls.into_iter().zip(&receipts).try_for_each(|(call, receipt)| self.saved(call, receipt))?;
@@ -63,9 +64,14 @@ impl Session<'_> {
 
     async fn write_one(&self, write: PlannedWrite) -> Result<Option<(TypeId, Receipt)>> {
         let kind = write.kind;
-        let (call, record) = self.call(write, Phase::Run);
-        match self.client.write(&record.kind, &record.key, record.payload).await {
-            Ok(receipt) => return self.saved(call, &receipt).map(|()| Some((kind, receipt))),
+        // The checker and the node count the age from the same moment, however long this thread is held up after it.
+        let called = self.recorder.clock.now();
+        let (call, record) = self.call(called, write, Phase::Run);
+        match self.client.write_batch_made_at([record], self.recorder.clock.for_client(called)).await {
+            Ok(mut receipts) => {
+                let receipt = receipts.pop().context("it gave no receipt")?;
+                return self.saved(call, &receipt).map(|()| Some((kind, receipt)));
+            }
             Err(Error::OutcomeUnknown(_)) => self.recorder.observe(Observation::WriteCutOff { call }),
             Err(refusal) => {
                 match refusal {
@@ -84,13 +90,13 @@ impl Session<'_> {
         Ok(None)
     }
 
-    fn call(&self, write: PlannedWrite, phase: Phase) -> (u64, NewRecord) {
+    fn call(&self, at: Time, write: PlannedWrite, phase: Phase) -> (u64, NewRecord) {
         let Self { node, recorder, .. } = *self;
         let record =
             NewRecord::new(&recorder.team.types[write.kind.index()].name, &write.key, write.payload());
         let (call, PlannedWrite { kind, key, .. }) = (recorder.new_call(), write);
         let payload = Digest::of(&record.payload);
-        recorder.observe(Observation::WriteCalled { call, node, kind, key, payload, phase });
+        recorder.checker().observe(at, Observation::WriteCalled { call, node, kind, key, payload, phase });
         (call, record)
     }
 
