@@ -939,3 +939,6 @@ Both of us missed `near-neighbour-gets-the-broadcast-rate`. On `"auto"` it passe
 In one, a record became whole before the kill. In the other, the voter dropped two parts and took the third record whole. Both times it then pruned, so `disk_used` fell.
 The radio now lets 1.85 MB of each observer through, to one voter, so no record can become whole. The verdict demands a key write as well as a mission-critical one.
 A model that had not written it found this **as strict**, and saw it show the bug on 0.6.0.
+## P5 in the runner
+
+`rille run` judged a record's age when its application noted the delivery, so [a stalled thread broke P5](bugs/time-sensitive/runner-reports-expired-records.md). It now judges the age at the end of the client's last wait, and also the expiry that each delivered record carries.
