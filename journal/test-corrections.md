@@ -942,3 +942,5 @@ A model that had not written it found this **as strict**, and saw it show the bu
 ## P5 in the runner
 
 `rille run` judged a record's age when its application noted the delivery, so [a stalled thread broke P5](bugs/time-sensitive/runner-reports-expired-records.md). It now judges the age at the end of the client's last wait, and also the expiry that each delivered record carries.
+A model that had not written it planted three faults. A client that never checks is still caught. A node whose expiries are 30 ms too long is caught only now.
+A client that checks and then blocks its thread for 2.1 s is no longer caught, so it is **eased in that one case**, which cannot be told from a lost core.

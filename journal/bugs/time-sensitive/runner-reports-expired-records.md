@@ -14,7 +14,9 @@ The Rust, C and Python clients each check on the caller's thread, with no wait b
 
 **Fix.** The runner gives the client the time that the checker has. P5 goes by the moment when the client's call was last resumed, and P6 still by the delivery.
 
-That alone would overlook a client which blocks its thread after the check. So each record of a subscription must now also carry an expiry that is no later than the true one, however early it arrives.
-Before, only a record that really came so late was judged.
+Each record of a subscription must now also carry an expiry that is no later than the true one, however early it arrives. Before, only a record that really came so late was judged.
+With the same stalls, four runs of the old runner had 8, 1, 20 and 2 violations of P5, and four of the new one had none.
+
+**Cost.** A client that blocks its thread after its check now passes, since that looks the same as a lost core. And no run exercises the stamp of the plain `write`, which `a_value_ages_while_its_write_waits_for_a_frozen_node` tests.
 
 **Test.** `a_real_client_is_judged_from_the_end_of_its_last_wait` in the checker, and the two in `crates/run/src/clock.rs`.
