@@ -53,19 +53,7 @@ fn write(checker: &mut Checker, at: Time, call: u64, kind: TypeId, phase: Phase)
 
 fn setup() -> Setup {
     let radio = Radio { rate_bps: 1_000_000, mtu: 1500, broadcast: true };
-    let (name, policy, urgency) = ("event".to_owned(), Policy::All, Urgency::MissionCritical);
-    let event = TypeDef {
-        name,
-        policy,
-        urgency,
-        priority: 0,
-        to: None,
-        limits: None,
-        compress: false,
-        files: false,
-        retention: Default::default(),
-        read_only: false,
-    };
+    let event = TypeDef::plain("event", Policy::All, Urgency::MissionCritical);
     let limits = Some(UrgentLimits::new(Duration::from_secs(2), None, None, &radio));
     let (name, policy, urgency) = ("pose".to_owned(), Policy::Latest, Urgency::TimeSensitive);
     let types = vec![TypeDef { name, policy, urgency, limits, ..event.clone() }, event];

@@ -19,19 +19,7 @@ pub fn store_with_run() -> (Store, RunNo) {
 /// The same, with a run of a bulk `all` type.
 pub fn store_with_records() -> (Store, RunNo) {
     let (policy, urgency) = (rille_types::Policy::All, rille_types::Urgency::Key);
-    let name = "finding".into();
-    store_with(vec![rille_types::TypeDef {
-        name,
-        policy,
-        urgency,
-        priority: 0,
-        to: None,
-        limits: None,
-        compress: false,
-        files: false,
-        retention: Default::default(),
-        read_only: false,
-    }])
+    store_with(vec![rille_types::TypeDef::plain("finding", policy, urgency)])
 }
 
 fn store_with(types: Vec<rille_types::TypeDef>) -> (Store, RunNo) {

@@ -130,6 +130,22 @@ pub struct TypeDef {
 }
 
 impl TypeDef {
+    /// A writable type for all nodes, with priority 0 and no limits, compression, files or retention.
+    pub fn plain(name: impl Into<String>, policy: Policy, urgency: Urgency) -> Self {
+        Self {
+            name: name.into(),
+            policy,
+            urgency,
+            priority: 0,
+            to: None,
+            limits: None,
+            compress: false,
+            files: false,
+            retention: Default::default(),
+            read_only: false,
+        }
+    }
+
     /// Fails for a type that is read-only.
     pub fn check_writable(&self) -> Result<(), String> {
         match self.read_only {

@@ -32,18 +32,7 @@ impl Schema {
 
     pub fn new(team: Arc<Team>) -> Self {
         let mut types = team.types.clone();
-        types.push(TypeDef {
-            name: String::new(),
-            policy: Policy::All,
-            urgency: Urgency::MissionCritical,
-            priority: 0,
-            to: None,
-            limits: None,
-            compress: false,
-            files: false,
-            retention: Default::default(),
-            read_only: false,
-        });
+        types.push(TypeDef::plain("", Policy::All, Urgency::MissionCritical));
         let listed: Vec<_> = types.iter().map(|def| (&def.name, fingerprint(def))).collect();
         let of_radio =
             |TeamRadio { figures, .. }| digest(&(&listed, figures.rate_bps, figures.mtu, figures.broadcast));

@@ -23,18 +23,7 @@ pub fn setup() -> Setup {
     let def = |name: &str, policy, urgency| {
         let urgent = urgency == Urgency::TimeSensitive;
         let limits = urgent.then(|| UrgentLimits::new(Duration::from_secs(2), None, None, &radio));
-        TypeDef {
-            name: name.to_owned(),
-            policy,
-            urgency,
-            priority: 0,
-            to: None,
-            limits,
-            compress: false,
-            files: false,
-            retention: Default::default(),
-            read_only: false,
-        }
+        TypeDef { limits, ..TypeDef::plain(name, policy, urgency) }
     };
     let types = vec![
         def("finding", Policy::All, Urgency::MissionCritical),

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rille_core::{Floor, Keys, Notice, Read, Receipt, Refusal, Start, Subscribe, Token};
+use rille_core::{
+    Event, Floor, Keys, Notice, Read, Receipt, Refusal, Start, Subscribe, SubscriptionId, Token,
+};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Policy};
 
@@ -118,11 +120,16 @@ fn a_deletion_on_an_emptied_disk_beats_the_lost_past_and_loses_to_a_later_write(
 
 #[test]
 fn a_teammates_older_deletion_does_not_put_the_lost_past_above_a_held_write() {
+    assert_held_write_outlives(|team| delete(team, 1, "key"));
+}
+
+/// Node 1 removes "key" by `older_deletion`, and node 0 writes it later, before and after both lose their disks.
+pub fn assert_held_write_outlives(older_deletion: impl FnOnce(&mut Script) -> Receipt) {
     let mut team = Script::new(3, None);
     team.run(2);
     team.in_range[1] = false;
     team.wall_ms = 1000;
-    delete(&mut team, 1, "key");
+    older_deletion(&mut team);
     team.wall_ms = 2000;
     team.write(0, LATEST, "key", b"old");
     team.run(3);
@@ -367,21 +374,27 @@ fn a_version_goes_if_a_teammate_deletes_its_successor_at_once() {
     assert_eq!(team.export(0, LATEST).iter().flatten().count(), 0);
 }
 
+/// Node 1's subscriber has had "route" and then an older deletion of it, and is owed the value again.
+pub fn owed_after_deletion() -> (Script, SubscriptionId, Token, Vec<Event>) {
+    let mut team = Script::new(2, None);
+    team.run(6);
+    team.group(&[]);
+    team.nodes[0].delete(team.now, team.wall_ms, LATEST, "route", 0).unwrap();
+    team.wall_ms += 60_000;
+    team.write(1, LATEST, "route", b"first");
+    let (subscription, token) = team.subscribe(1, LATEST, Start::Token(Token::default()));
+    let mut events = team.drain(1, subscription);
+    team.group(&[0, 1]);
+    team.run(5);
+    events.extend(team.nodes[1].next_event(team.now, subscription));
+    assert!(events[1].deletion.is_some());
+    (team, subscription, token, events)
+}
+
 #[test]
 fn a_value_that_replaces_one_which_is_owed_after_a_deletion_comes_once() {
     for stays_open in [false, true] {
-        let mut team = Script::new(2, None);
-        team.run(6);
-        team.group(&[]);
-        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "route", 0).unwrap();
-        team.wall_ms += 60_000;
-        team.write(1, LATEST, "route", b"first");
-        let (subscription, mut token) = team.subscribe(1, LATEST, Start::Token(Token::default()));
-        let mut events = team.drain(1, subscription);
-        team.group(&[0, 1]);
-        team.run(5);
-        events.extend(team.nodes[1].next_event(team.now, subscription));
-        assert!(events[1].deletion.is_some());
+        let (mut team, subscription, mut token, mut events) = owed_after_deletion();
         team.write(1, LATEST, "route", b"second");
         if stays_open {
             events.extend(team.drain(1, subscription));

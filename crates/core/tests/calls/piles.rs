@@ -21,19 +21,8 @@ pub fn with_lasting_types() -> Script {
     let mut script = Script::new(2, None);
     let limits = UrgentLimits::new(Duration::from_secs(3600), None, Some(1e6), &script.team.radio);
     for (name, policy) in [("sighting", Policy::Latest), ("alarm", Policy::All)] {
-        let (name, urgency, limits) = (name.into(), Urgency::TimeSensitive, Some(limits));
-        script.team.types.push(TypeDef {
-            name,
-            policy,
-            urgency,
-            priority: 0,
-            to: None,
-            limits,
-            compress: false,
-            files: false,
-            retention: Default::default(),
-            read_only: false,
-        });
+        let kind = TypeDef::plain(name, policy, Urgency::TimeSensitive);
+        script.team.types.push(TypeDef { limits: Some(limits), ..kind });
     }
     (0..2).for_each(|node| script.restart(node));
     script.in_range.fill(false);

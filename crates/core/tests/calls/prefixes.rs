@@ -4,7 +4,7 @@ use rille_core::{Deferred, Floor, Keys, Notice, Read, Receipt, Refusal, Start, T
 use rille_log::SimDisk;
 use rille_types::{NodeId, NodeSet, Role, prefix_key};
 
-use crate::deletion::{assert_all_have, delete, values};
+use crate::deletion::{assert_all_have, assert_held_write_outlives, delete, values};
 use crate::team::*;
 use crate::waits::backlog;
 
@@ -137,22 +137,7 @@ fn a_held_deletion_beats_the_lost_past_and_spares_the_held_writes_that_follow_it
 
 #[test]
 fn a_teammates_older_deletion_does_not_remove_a_held_write() {
-    let mut team = Script::new(3, None);
-    team.run(2);
-    team.in_range[1] = false;
-    team.wall_ms = 1000;
-    delete_prefix(&mut team, 1, "k");
-    team.wall_ms = 2000;
-    team.write(0, LATEST, "key", b"old");
-    team.run(3);
-    // The emptied node takes the deletion from a teammate that is behind too, so its hold goes on.
-    let backup = team.disks[1].copy_files();
-    (team.in_range, team.wall_ms) = (vec![true, true, false], 1);
-    team.replace_disk(1, backup);
-    team.replace_disk(0, SimDisk::new(9));
-    team.write(0, LATEST, "key", b"new");
-    team.run(5);
-    assert_all_have(&mut team, &["key=new"]);
+    assert_held_write_outlives(|team| delete_prefix(team, 1, "k"));
 }
 
 #[test]

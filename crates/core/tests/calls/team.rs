@@ -50,18 +50,7 @@ pub struct Script {
 
 impl Script {
     pub fn new(size: usize, disk_budget: Option<u64>) -> Self {
-        let def = |(name, policy): (&str, _)| TypeDef {
-            name: name.into(),
-            policy,
-            urgency: Urgency::Key,
-            priority: 0,
-            to: None,
-            limits: None,
-            compress: false,
-            files: false,
-            retention: Default::default(),
-            read_only: false,
-        };
+        let def = |(name, policy): (&str, _)| TypeDef::plain(name, policy, Urgency::Key);
         let team = Team {
             name: "test".into(),
             nodes: (0..size).map(|node| format!("n{node}")).collect(),
@@ -109,16 +98,8 @@ impl Script {
     pub fn add_urgent_type(&mut self, policy: Policy, expiry: Duration) -> TypeId {
         let kind = TypeId(self.team.types.len() as u8);
         self.team.types.push(TypeDef {
-            name: format!("urgent-{}", kind.0),
-            policy,
-            urgency: Urgency::TimeSensitive,
-            priority: 0,
-            to: None,
             limits: Some(UrgentLimits::new(expiry, None, None, &self.team.radio)),
-            compress: false,
-            files: false,
-            retention: Default::default(),
-            read_only: false,
+            ..TypeDef::plain(format!("urgent-{}", kind.0), policy, Urgency::TimeSensitive)
         });
         (0..self.nodes.len()).for_each(|node| self.restart(node));
         kind

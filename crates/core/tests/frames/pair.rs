@@ -29,16 +29,9 @@ fn team(broadcast: bool) -> Team {
         .map(|policy| [Urgency::TimeSensitive, Urgency::Key].map(|urgency| (policy, urgency)));
     let limits = UrgentLimits::new(Duration::from_secs(2), None, None, &radio);
     let def = |&(policy, urgency)| TypeDef {
-        name: format!("{policy:?} {urgency:?}"),
-        policy,
-        urgency,
-        priority: 0,
-        to: None,
         limits: (urgency == Urgency::TimeSensitive).then_some(limits),
         compress: true,
-        files: false,
-        retention: Default::default(),
-        read_only: false,
+        ..TypeDef::plain(format!("{policy:?} {urgency:?}"), policy, urgency)
     };
     let (nodes, types) =
         (["a", "b", "c"].map(String::from).into(), kinds.as_flattened().iter().map(def).collect());

@@ -6,6 +6,7 @@ use rille_core::{Keys, Read, Refusal, Start, Token};
 use rille_log::Disk;
 use rille_types::TypeId;
 
+use crate::deletion::owed_after_deletion;
 use crate::team::*;
 
 fn is_put_off(team: &mut Script, kind: TypeId) -> bool {
@@ -159,18 +160,7 @@ fn a_token_gets_a_value_once_if_its_copy_overtook_it_just_before_a_crash() {
 fn a_value_comes_once_if_it_replaces_one_that_is_owed_after_a_deletion_and_cannot_be_read() {
     // Reads fail before the token resumes, and the owed value is replaced before or after that.
     for is_replaced_first in [false, true] {
-        let mut team = Script::new(2, None);
-        team.run(6);
-        team.group(&[]);
-        team.nodes[0].delete(team.now, team.wall_ms, LATEST, "route", 0).unwrap();
-        team.wall_ms += 60_000;
-        team.write(1, LATEST, "route", b"first");
-        let (subscription, mut token) = team.subscribe(1, LATEST, Start::Token(Token::default()));
-        let mut events = team.drain(1, subscription);
-        team.group(&[0, 1]);
-        team.run(5);
-        events.extend(team.nodes[1].next_event(team.now, subscription));
-        assert!(events[1].deletion.is_some());
+        let (mut team, _, mut token, mut events) = owed_after_deletion();
         events.drain(..).for_each(|event| token.advance(&event));
         if is_replaced_first {
             team.write(1, LATEST, "route", b"second");
