@@ -87,7 +87,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// The types called `names` with their lanes, or all types if there is no name.
 fn kinds(team: &Team, names: &[String]) -> Result<Vec<TypeId>> {
-    let known: Vec<_> = team.types_without_lanes().map(|def| def.name.as_str()).collect();
+    let known: Vec<_> = team.declared_types().map(|(_, def)| def.name.as_str()).collect();
     let mut kinds = Vec::new();
     for name in names {
         ensure!(

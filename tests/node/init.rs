@@ -117,6 +117,7 @@ fn a_node_says_what_is_wrong_with_its_directory() {
         assert!(words.iter().all(|word| said.contains(word)), "{said}");
     };
     says(".", &["not a node's directory", "rille init"]);
+    says("a/team.toml", &["is not a directory", "not its socket"]);
     team.edit("a", |text| format!("\n\ndisk_fault = 1\n{text}"));
     says("a", &["a/team.toml: line 3", "unknown field `disk_fault`", "fix: "]);
     fs::write(team.dir("b").key_file(), "secret").unwrap();

@@ -259,6 +259,11 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
 
 fn check_is_node(dir: &NodeDir) -> Result<()> {
     ensure!(
+        dir.path().is_dir() || !dir.path().exists(),
+        "{} is not a directory\n  fix: give the node's directory, and not its socket or one of its files",
+        dir.path().display(),
+    );
+    ensure!(
         dir.name_file().try_exists().with_context(|| format!("cannot read {}", dir.path().display()))?,
         "{} is not a node's directory: there is no {}\n  fix: give one of the directories that `rille init` makes, such as team/rover-1",
         dir.path().display(),

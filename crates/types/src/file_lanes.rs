@@ -5,7 +5,7 @@
 //! Offered files share one more, which is owed only to the nodes that ask.
 //! The declared type takes no chunk, since it may have plain records, which must not be pruned as early.
 
-use crate::{Team, TypeDef, TypeId};
+use crate::{FILE_NOTES, Team, TypeDef, TypeId};
 
 /// Each lane's largest file in bytes, and the end of its name. A step of 32 is a guess
 /// between the wait behind a file of the same lane and the number of types.
@@ -76,6 +76,12 @@ impl Team {
     pub fn types_without_lanes(&self) -> impl Iterator<Item = &TypeDef> {
         self.types.iter().take_while(|def| !self.is_lane(def))
     }
+
+    /// The types that the team file lists.
+    pub fn declared_types(&self) -> impl Iterator<Item = (TypeId, &TypeDef)> {
+        let is_declared = |def: &TypeDef| !(self.has_files() && def.name == FILE_NOTES);
+        self.type_ids().zip(self.types_without_lanes()).filter(move |(_, def)| is_declared(def))
+    }
 }
 
 #[cfg(test)]
@@ -105,7 +111,7 @@ mod tests {
             assert_eq!(team.types[lane.index()].to, team.types[0].to);
             assert_eq!(Vec::from_iter(team.radios().map(|radio| radio.carries(lane))), [true, false]);
         }
-        assert_eq!(team.types_without_lanes().count(), 3);
+        assert_eq!((team.types_without_lanes().count(), team.declared_types().count()), (3, 2));
     }
 
     #[test]

@@ -26,10 +26,14 @@ impl FromStr for Keep {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match &*text.trim().to_lowercase().replace('_', "-") {
+        match &*text.trim().to_lowercase().replace(['_', ' '], "-") {
             "while-room" => Ok(Self::WhileRoom),
             "delivered" => Ok(Self::Delivered),
             "always" => Ok(Self::Always),
+            // Other durations read that as minutes. Here it may well mean months, and history would go for good.
+            _ if text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "M") => {
+                Err(format!("the M of {text:?} could mean months or minutes: write \"months\" or \"min\""))
+            }
             _ => text.parse().map(|DurationText(age)| Self::For(age)).map_err(|_| {
                 format!(
                     "{text:?} is no value of `keep`: expected a duration such as \"7d\", or \"while-room\", \

@@ -31,6 +31,8 @@ fn a_keep_that_cannot_work_is_refused_with_its_cause() {
     let member = r#"role = "member""#;
     for (of_node, of_type, cause) in [
         (member, r#"policy = "all", urgency = "key", keep = "forever""#, "no value of `keep`"),
+        (member, r#"policy = "all", urgency = "key", keep = "3M""#, "months or minutes"),
+        (r#"keep = { science = "1y 6 M" }"#, ADDRESSED, "months or minutes"),
         (member, r#"policy = "latest", urgency = "key", keep = "7d""#, "no history"),
         (member, r#"policy = "all", urgency = "key", keep = "delivered""#, "has no `to`"),
         (
@@ -45,5 +47,14 @@ fn a_keep_that_cannot_work_is_refused_with_its_cause() {
     ] {
         let error = TeamFile::parse(&file(of_node, of_type)).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn a_keep_is_read_in_any_letter_case_and_as_it_is_printed() {
+    assert_eq!("While Room".parse(), Ok(Keep::WhileRoom));
+    for (text, seconds) in [("3m", 180), ("3 MIN", 180), ("7D", 7 * 86_400), ("3 Months", 3 * 2_630_016)] {
+        let keep = Keep::For(Duration::from_secs(seconds));
+        assert_eq!((text.parse(), keep.to_string().parse()), (Ok(keep), Ok(keep)), "{text}");
     }
 }

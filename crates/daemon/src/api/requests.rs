@@ -22,7 +22,7 @@ fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a String>) 
 }
 
 pub fn kind(team: &Team, name: &str) -> Result<TypeId> {
-    team.type_id(name).ok_or_else(|| unknown("type", name, team.types_without_lanes().map(|def| &def.name)))
+    team.type_id(name).ok_or_else(|| unknown("type", name, team.declared_types().map(|(_, def)| &def.name)))
 }
 
 pub fn node(team: &Team, name: &str) -> Result<NodeId> {

@@ -17,12 +17,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         team: team.name.clone(),
         node: identity.name().to_owned(),
         boot: status.boot.to_u64(),
-        types: team
-            .type_ids()
-            .zip(team.types_without_lanes())
-            .filter(|(_, def)| is_shown(&def.name))
-            .map(|(kind, _)| record_type(team, kind, &status))
-            .collect(),
+        types: team.declared_types().map(|(kind, _)| record_type(team, kind, &status)).collect(),
         rate_bps: team.radio.rate_bps,
         peers: status.peers.iter().map(|each| peer(team, status.roles, each)).collect(),
         catching_up: status.catching_up.iter().map(|kind| type_name(team, *kind)).collect(),
