@@ -13,7 +13,7 @@
 //! A node without a vote proposes and counts like a voter that has yet to recover, and says nothing for others. A relay
 //! follows only the roster.
 //!
-//! `docs/internals/claims.md` has the whole protocol, its assumptions and its formats.
+//! `crates/claims/protocol.md` has the whole protocol, its assumptions and its formats.
 
 mod api;
 mod barrier;

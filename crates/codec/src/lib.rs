@@ -12,7 +12,7 @@
 //! assert_eq!(rille_codec::decode(&chain, 4096).unwrap(), new);
 //! ```
 //!
-//! A coded payload starts with a tag that names its format, as `docs/internals/disk-format.md` lists them. Stored records rest on
+//! A coded payload starts with a tag that names its format, as `crates/codec/coding.md` lists them. Stored records rest on
 //! these formats, so none ever changes, and `tests/fixtures` pins each.
 
 mod cache;

@@ -17,7 +17,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 //!
-//! `docs/internals/disk-format.md` describes the files, and the faults that they survive.
+//! `crates/log/format.md` describes the files, and the faults that they survive.
 
 mod bad_blocks;
 mod check;

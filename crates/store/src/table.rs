@@ -1,4 +1,4 @@
-//! The keys and values that the core keeps in the log's table, as `docs/internals/disk-format.md` lists them.
+//! The keys and values that the core keeps in the log's table, as `crates/store/format.md` lists them.
 
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, Policy, Version};

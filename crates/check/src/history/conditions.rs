@@ -1,4 +1,4 @@
-//! Whether the team's disk faults so far leave the order of `latest` writes promised. `docs/reference/promises.md` has the
+//! Whether the team's disk faults so far leave the order of `latest` writes promised. `docs/reference/assumptions.md` has the
 //! conditions:
 //!
 //! - (a) the node knows of each fault;

@@ -1,4 +1,4 @@
-//! P1: a flipped bit costs at most one frame of the log (`docs/internals/disk-format.md`).
+//! P1: a flipped bit costs at most one frame of the log (`crates/log/format.md`).
 //!
 //! The checker cannot tell which, so it excuses the loss of each record by itself. Here it adds them up.
 

@@ -1,4 +1,4 @@
-//! What nodes tell each other of a file, as `docs/internals/files.md` lists it.
+//! What nodes tell each other of a file, as `crates/daemon/files.md` lists it.
 
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};

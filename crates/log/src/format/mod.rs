@@ -1,4 +1,4 @@
-//! The bytes and names of the files, as `docs/internals/disk-format.md` describes them.
+//! The bytes and names of the files, as `crates/log/format.md` describes them.
 
 mod entry;
 mod frame;

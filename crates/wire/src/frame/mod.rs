@@ -1,4 +1,4 @@
-//! The frame format, as `docs/internals/wire-format.md` describes it. The protocol sees only parsed values.
+//! The frame format, as `crates/wire/format.md` describes it. The protocol sees only parsed values.
 
 mod boots;
 mod bulletin;
