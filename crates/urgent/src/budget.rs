@@ -46,8 +46,9 @@ const MOST_DEBT: Duration = ms(1000);
 /// What the scheduler knows of the channel.
 #[derive(Clone, Copy)]
 pub struct Channel {
-    /// The time between a node's home slots.
+    /// The time between a node's home slots, and the same if it has not been made longer.
     pub round: Duration,
+    pub short_round: Duration,
     /// The time within which a frame will nearly always have reached its listeners, and the steady delay of the way back.
     pub latency: Duration,
     /// The steady delay of the way there and back.
@@ -147,6 +148,7 @@ impl Budget {
             guesses_from: Time::ZERO,
             channel: Channel {
                 round: intervals.fast_beacon,
+                short_round: intervals.fast_beacon,
                 latency: intervals.full_frame,
                 way: Duration::ZERO,
                 queue: Duration::ZERO,

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use rille_link::Links;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
-use rille_wire::intervals::ms;
+use rille_wire::intervals::{Intervals, ms};
 use rille_wire::rate::FRAME_OVERHEAD;
 
 use super::feed::{Feed, Held};
+use super::load::MOST_SHARE;
 use super::pick::{Pick, Purpose};
 use super::thinning::VERSION_GAP;
 use super::{DEADLINE, Urgent};
@@ -148,6 +149,14 @@ impl Urgent {
         links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2
     }
 
+    /// Whether a frame with such a part from each busy writer, in every short round, would leave half of the air.
+    fn has_air_for_all(&self, links: &Links, part: &Held) -> bool {
+        let Intervals { beacon_round, crowd, base_rate, .. } = links.intervals;
+        let frame = beacon_round / crowd + base_rate.bytes_time(part.bytes.len() + PART_HEADER_BYTES);
+        let air = frame * self.parities[links.radio].writers.len() as u32;
+        air <= self.budgets[links.radio].channel.short_round.mul_f64(MOST_SHARE)
+    }
+
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
         if self.confirmations_due(links, audience) <= now { CONFIRMATION_BYTES } else { 0 }
     }
@@ -210,8 +219,8 @@ impl Urgent {
         // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
         let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
         let channel = self.budgets[links.radio].channel;
-        // In a long round they would make many symbols twice as long, and with them every parity.
-        let has_air = has_air && !channel.is_long;
+        // A long round replaces far more of them, so there the air itself decides.
+        let has_air = |part| if channel.is_long { self.has_air_for_all(links, part) } else { has_air };
         let patience = if channel.is_long && channel.round > FRESH_PATIENCE {
             LONG_ROUND_PATIENCE
         } else {
@@ -223,7 +232,7 @@ impl Urgent {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
                 // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
                 let is_free = own.is_latest && now < part.arrived + channel.round * 9 / 8;
-                let is_wanted = if is_free && has_air { part.expires > now } else { part.is_live(now) };
+                let is_wanted = if is_free && has_air(part) { part.expires > now } else { part.is_live(now) };
                 if part.sent[links.link_to(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {

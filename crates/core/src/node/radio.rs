@@ -64,6 +64,7 @@ impl RadioState {
         let medium = &self.scheduler.medium;
         Channel {
             round: medium.round(),
+            short_round: medium.short_round(),
             latency: medium.latency(),
             way: medium.flight_time() * 2,
             queue: medium.queue(now),

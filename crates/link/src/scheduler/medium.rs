@@ -369,6 +369,11 @@ impl Medium {
         self.grid.round()
     }
 
+    /// The same if it has not been made longer.
+    pub fn short_round(&self) -> Duration {
+        self.grid.round() - self.grid.lengthening
+    }
+
     /// Whether frames are so long that home slots fill each round, and few rounds fit the deadline.
     pub fn is_slow(&self) -> bool {
         !self.grid.is_long && self.grid.is_all_homes() && self.round() * SLOW_ROUNDS > DEADLINE

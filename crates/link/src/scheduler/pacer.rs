@@ -205,9 +205,10 @@ impl Pacer {
         self.starts_at = time;
     }
 
-    /// Lowers the load to `most` at once. The queue would take seconds to.
-    pub fn limit_load(&mut self, most: f64) {
-        self.load = self.load.min(most.log2()).max(LEAST_LOAD);
+    /// Lowers the load at once, so that the known bids get no more than `most` of the air together. The queue would take seconds to.
+    /// The load is the whole team's: a part that took `most` for its load would yield more each time.
+    pub fn limit_air(&mut self, most: f64) {
+        self.load = self.load.min((most / self.known).log2()).max(LEAST_LOAD);
     }
 
     /// Whether the load is within half a doubling of its least.

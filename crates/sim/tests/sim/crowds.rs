@@ -1,9 +1,11 @@
 //! Teams of 9 to 32 are in time when they meet, and leave air for their bulk.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rille_check::{Promise, Report};
 use rille_scenario::Scenario;
+use rille_types::NodeSet;
 
 /// A team whose nodes all write poses `every` so often, a few warnings, and more maps than the air carries. `stages` gives the size of
 /// its groups from each time on.
@@ -41,7 +43,7 @@ fn play_seeds(mut scenario: Scenario, seeds: RangeInclusive<u64>) -> Vec<Report>
     let play = |seed| {
         scenario.seed = seed;
         let report = rille_sim::simulate(&scenario).unwrap().report;
-        assert!(report.violations.iter().all(|it| it.promise == Promise::P6), "{report}");
+        assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
         report
     };
     seeds.map(play).collect()
@@ -86,4 +88,37 @@ fn a_crowd_on_a_radio_with_collisions_does_not_drown_in_its_tries() {
     let scenario = crowd(24, r#"access = "carrier-sense""#, "100ms", &[("0s", 24)], "10s");
     let report = crate::common::play(&scenario);
     assert!(report.air.account.useful > 0.26, "{report}");
+}
+
+#[test]
+fn a_long_round_skips_no_version_while_poses_take_under_half_of_the_air() {
+    let mut scenario = crowd(16, "", "100ms", &[("0s", 16)], "10s");
+    scenario.loads[2].backlog = 5;
+    let report = crate::common::play(&scenario);
+    // A replaced version that is lost is not sent again.
+    assert!(report.urgent.received_share > 0.92 && report.air.account.useful > 0.47, "{report}");
+}
+
+#[test]
+fn half_a_large_crowd_that_writes_poses_skips_no_version() {
+    let mut scenario = crowd(30, "", "100ms", &[("0s", 30)], "10s");
+    scenario.loads[0].nodes = NodeSet::all(15);
+    (scenario.loads[1].every, scenario.loads[2].backlog) = (Some(Duration::from_secs(3)), 5);
+    let report = crate::common::play(&scenario);
+    assert!(report.urgent.received_share > 0.9, "{report}");
+}
+
+#[test]
+fn no_backlog_stands_still_among_32_nodes_on_a_slow_radio() {
+    let scenario = Scenario::parse(include_str!("../crowds/slow-backlog-in-large-team.toml")).unwrap();
+    // A stall breaks the promise of service, as does a record that is still owed at the end.
+    play_seeds(scenario, 1..=2);
+}
+
+#[test]
+fn a_mesh_is_held_to_what_its_floods_leave_though_two_members_are_off() {
+    let scenario = Scenario::parse(include_str!("../crowds/mesh-with-absent-members.toml")).unwrap();
+    let delays: Vec<_> =
+        play_seeds(scenario, 1..=3).iter().map(|it| it.urgent.delay_ms.p50.unwrap()).collect();
+    assert!(delays.iter().sum::<f64>() < 3.0 * 105.0, "{delays:?}");
 }

@@ -128,11 +128,6 @@ fn a_write_is_still_refused_with_air_to_spare() {
 }
 
 #[test]
-fn backlogs_still_stall_in_a_large_team_on_a_slow_radio() {
-    expect_break(Promise::Service, "slow-backlog-in-large-team");
-}
-
-#[test]
 fn a_write_is_still_refused_after_a_flood() {
     expect_break_within(95004376..=95004376, Promise::Service, "air to spare", "refused-after-flood");
 }
@@ -145,4 +140,27 @@ fn a_write_is_still_refused_beside_a_further_radio() {
         "air to spare",
         "refused-beside-further-radio",
     );
+}
+
+/// The swarm's test of this focus does not count these two seeds' late records. They may not become far more, and should be none.
+fn assert_conflicts_in_time(case: &str) {
+    let mut scenario = Scenario::parse(case).unwrap();
+    let late = [scenario.seed, 1, 2, 3].map(|seed| {
+        scenario.seed = seed;
+        rille_sim::simulate(&scenario).unwrap().report.urgent.late
+    });
+    assert!(late.iter().sum::<u64>() < 400, "it has got worse: {late:?}");
+    assert_eq!(late, [0; 4], "records are late");
+}
+
+#[test]
+#[should_panic(expected = "records are late")]
+fn the_writers_of_conflicts_30_are_in_time() {
+    assert_conflicts_in_time(include_str!("../open/conflicts-30.toml"));
+}
+
+#[test]
+#[should_panic(expected = "records are late")]
+fn the_writers_of_conflicts_59_are_in_time() {
+    assert_conflicts_in_time(include_str!("../open/conflicts-59.toml"));
 }

@@ -47,6 +47,8 @@ pub struct Parities {
     solver: Solver,
     reliance: Reliance,
     requests: Requests,
+    /// The nodes in range whose small values were busy at this node's last frame.
+    pub writers: NodeSet,
     /// This node's recent symbols, the oldest first, and the number of the next.
     own: VecDeque<OwnSymbol>,
     next_number: u8,
@@ -198,6 +200,7 @@ impl Urgent {
         });
         let writers = busy.map(|feed| feed.origin).collect::<NodeSet>() & links.heard;
         let parities = &mut self.parities[links.radio];
+        parities.writers = writers;
         if let Some(request) = parities.reliance.request(now, links, writers, channel) {
             draft.push(&Item::Parity(request));
         }

@@ -125,9 +125,8 @@ impl Pipes {
         // The pacer goes by the gauge, which runs high and knows nothing of a flood's copies.
         let charged = medium.airtime(links.rate(links.neighbours), medium.intervals.frame_bytes);
         let copies = self.broadcasts.cost().div_duration_f64(charged).max(1.0);
-        // Two teammates out of range may be sending to each other. A group that took that for a flood would yield ever more to them.
-        if is_flooded && (links.members - links.heard).len() < 2 {
-            medium.pacer.limit_load(copies.recip());
+        if is_flooded {
+            medium.pacer.limit_air(copies.recip());
         }
         let is_fed = self.feeds.advance(now);
         let has_pipe = self.all().any(|(_, pipe)| pipe.survey_at > Time::ZERO && !pipe.is_outdone)

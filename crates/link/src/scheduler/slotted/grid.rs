@@ -40,6 +40,8 @@ const HOME_USE: f64 = 0.8;
 pub struct Grid {
     pub slowness: u8,
     pub is_long: bool,
+    /// By how much the round is then longer.
+    pub lengthening: Duration,
     team: NodeSet,
     /// For each node, its home slot.
     pub slots: [u8; NodeId::PLACES],
@@ -96,6 +98,7 @@ impl Grid {
             Self {
                 slowness,
                 is_long: false,
+                lengthening: Duration::ZERO,
                 team,
                 slots,
                 nodes: nodes as i64,
@@ -124,6 +127,7 @@ impl Grid {
         let (cell, homes_a_cell) = (round / cells, (short.nodes + cells - 1) / cells);
         Some(Self {
             is_long: true,
+            lengthening: Duration::from_micros((cells * cell - short.round_micros()) as u64),
             cells,
             cell,
             homes_a_cell,
