@@ -691,9 +691,14 @@ impl Feed {
         (length <= (end - self.parts.front()?.seq) / STRETCH_DIVISOR).then(|| end - length)
     }
 
-    /// The living parts from `start` on that `node` has not acknowledged.
+    /// Whether a part may be sent on. Only a whole version shows which key it is of.
+    pub fn can_pass_on(&self, part: &Held) -> bool {
+        !self.is_latest || part.count == 1 || self.record_at(part.first()).is_some()
+    }
+
+    /// The living parts from `start` on that `node` has not acknowledged, and that this node can send it.
     pub fn owed(&self, now: Time, node: NodeId, start: u64) -> impl Iterator<Item = (usize, &Held)> {
-        self.lacking_from(node, start).filter(move |(_, part)| part.is_live(now))
+        self.lacking_from(node, start).filter(move |(_, part)| part.is_live(now) && self.can_pass_on(part))
     }
 
     /// The parts that `node` has, but must get again to learn that a hole before them is dead.

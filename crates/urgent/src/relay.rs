@@ -255,11 +255,9 @@ impl Urgent {
         let is_begun =
             |part: &Held| feed.last_relayed(part, node).is_some_and(|relay| relay.first == part.first());
         let is_unfinished = |part: &Held| part.count > 1 && part.expires > now && is_begun(part);
-        // Only a whole version shows which key it is of.
-        let is_whole = |part: &Held| !feed.is_latest || feed.record_at(part.first()).is_some();
         let wanted = feed
             .lacking_from(node, start)
-            .filter(|(_, part)| (part.is_live(now) || is_unfinished(part)) && is_whole(part));
+            .filter(|(_, part)| (part.is_live(now) || is_unfinished(part)) && feed.can_pass_on(part));
         let (mut unfinished, mut picks) = (Vec::new(), Vec::new());
         for (part, held) in wanted
             .chain(feed.closing(now, node))
