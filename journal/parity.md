@@ -76,7 +76,7 @@ parities took about 8% of the air in the one that was traced, while few could re
 
 [Where the air goes](crowd-air.md) has the results. The storm at a join was [cured by itself](crowd-meetings.md).
 
-- **A round of 150 ms, with the newest version alone,** while all but two of the nodes around rely on parities. That keeps the rule of 150 ms, and gives bulk the air that is saved. Listeners get 70% of the poses of `throng`, for 81%, and 73% of `all-each-16`'s, for 93%.
+- **A round of 150 ms, with the newest version alone,** while all but two of the nodes around rely on parities. That keeps the rule of 150 ms, and gives bulk the air that is saved. Listeners get 70% of the poses of `throng`, for 81%, and 73% of `all-each-16`'s, for 93%. Below half of the air [all versions are now sent again](bugs/time-sensitive/crowd-skips-versions-with-air-to-spare.md).
 - **A listener begins to ask only in a calm,** and stops in a throng or between guarded slots. Parities in a short round cost more than they saved: 16 nodes that kept splitting lost three points of air. In a first meeting they took 11% of it for nothing.
 - **After three failures it rests** for 8 s.
 - **Caution.** With collisions the loss rises faster than it is measured. Weak parities then failed, and their alarms collided too. So a listener asks for more at first, and after a failure.

@@ -855,6 +855,7 @@ Another model found that **no wider than the assumption**. It needs all four, wi
 
 The new test of that focus allowed 10 late records in each part, and failed its first CI run: seeds 30 and 59 had 61 and 49. 0.7.0 has 103 and 20 on the same files, which have six writers on 250 kbps without broadcast.
 They are now open cases of that known issue. Their late records no longer count against the limit, which stays. Any other violation in them still fails.
+Each now also has a test that demands no late record on four seeds, and is expected to fail. It really fails from 400, which is two to four times today's count.
 
 ## Deadlines, choices and closed tasks
 

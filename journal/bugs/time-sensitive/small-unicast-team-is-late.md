@@ -1,6 +1,6 @@
 # Six writers without broadcast were late on a channel with room
 
-**Tests:** `conflicts-30` and `conflicts-59`, which are still late, and `a_hub_is_used_only_where_it_saves_frames`.
+**Tests:** `conflicts-30` and `conflicts-59`, which are still late, `the_writers_of_conflicts_30_are_in_time` and its twin, which are expected to fail, and `a_hub_is_used_only_where_it_saves_frames`.
 
 Six nodes write about five values a second each, on 250 kbps. First copies take 45% of the air. Two causes took the rest:
 
