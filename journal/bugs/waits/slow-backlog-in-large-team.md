@@ -1,8 +1,8 @@
-# Backlogs stand still in a large team on a slow radio (open)
+# Backlogs stand still in a large team on a slow radio
 
 **Found by** the swarm, in seed 21000663.
 
-**How it shows.** In `crates/sim/tests/late/slow-backlog-in-large-team.toml`, 32 nodes on 307 kbps exchange what they wrote in 33 s. For 24 to 34 s no
+**How it showed.** In `crates/sim/tests/crowds/slow-backlog-in-large-team.toml`, 32 nodes on 307 kbps exchange what they wrote in 33 s. For 24 to 34 s no
 teammate gets any key record, or any mission-critical one, although one waits beside its origin. Everything arrives in the end. Seeds 1 to 3 all show it, and
 035b00ad does with the swarm's seed.
 
@@ -13,7 +13,7 @@ teammate gets any key record, or any mission-critical one, although one waits be
 - Summaries of such a team wait 20 s, so bytes count as on their way for 52 s, and a holder leaves a hole to the winner of its lottery for twice that. One node lacked 32 bytes for 88 s,
   on a channel that was mostly idle. Seeds 3 and 6 stall so.
 
-**Why it stays.** A share for records beside claim messages would make the claims of the same teams slower, which are [late already](../../../docs/known-issues.md). A shorter wait on an idle channel would mend only
-the second cause. Neither was built.
+**What ended it.** Neither cause was mended by itself. [A smaller table](../radio/table-takes-a-crowds-air.md) left one stall in six seeds, and which later change took that is not traced.
+0.5.0 stalls on seeds 1 and 2, and 0.6.0 on neither. 0.7.0 had no stall in 8 seeds, and 7d1eabc8 none in 23. Fifteen of those 23 have late records, up to ten each.
 
-**Test.** `backlogs_still_stall_in_a_large_team_on_a_slow_radio`. A run takes 9 to 11 s at a load of about 16.
+**Test.** `no_backlog_stands_still_among_32_nodes_on_a_slow_radio` plays seeds 1 and 2.
