@@ -20,6 +20,9 @@ The promise that versions are skipped only over half of the air had been weakene
 
 The drawn teams played 15 s of seeds 200001 and 200002. Only 0.7.0 had late records. `all-each-16` delivers 40.1% of its maps for 42.0%, which is further from its goal of 48.
 
+A second model drew twelve more crowds, with no more late records. **One delivers less bulk than in 0.7.0:** 24 writers at 20 Hz have 91% of their versions for 49%, and 5.5 Mbit/s for 6.8.
+The rule counts one version in each frame, so faster keys are left to the usual thinning, which lets them have up to half of the air.
+
 **`throng` still skips,** and gets 71% where 0.7.0 gave 81%. A frame with a pose and acknowledgements takes about 2.2 ms, so 300 a second would take two thirds of the air before any repair.
 Sending the rest beside the newest would cost 100 × 70 bytes a second, or 5.6% of the air, which is over a fifth of what its maps get. That was not played.
 
