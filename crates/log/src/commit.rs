@@ -7,11 +7,13 @@ use crate::compact::{Compaction, Moved};
 use crate::format::{Entry, FRAME_BYTES, Salt};
 use crate::staged::Encoder;
 use crate::store::{Chunk, InFlight};
-use crate::write::{Plan, Seal, Snapshot, Writer};
+use crate::write::{Plan, ROOM_FOR_SEAL, Seal, Snapshot, Writer};
 use crate::{Commit, Committed, Log};
 
 /// Opening reads the tail whole. This is days of poses.
 const LONGEST_TAIL: u32 = 256 << 20;
+/// Smaller segments get no [zeros](Entry::Zeros), which would be waste enough to have them compacted again and again.
+const LEAST_SEGMENT_FOR_ZEROS: u64 = 512 << 10;
 
 impl Log {
     /// The size of what the next commit would write. Zero if nothing has changed.
@@ -82,7 +84,9 @@ impl Log {
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
         let removed = compaction.removed;
-        let plan = Plan { segment, position, bytes, seal, finishes_seal, indexes, removed, reserve, ahead };
+        let zeros = self.store.tail.zeros;
+        let plan =
+            Plan { segment, position, bytes, zeros, seal, finishes_seal, indexes, removed, reserve, ahead };
         Commit(Box::new((writer, plan)))
     }
 
@@ -100,7 +104,11 @@ impl Log {
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
             return (Vec::new(), None);
         }
+        let adds_zeros = writer.stamp.is_some() && !wants_seal && self.wants_zeros_before(size);
         let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
+        if adds_zeros {
+            commit.begin_with_zeros();
+        }
         // A commit of one frame is lost whole. A longer one must not keep its bytes and lose what they are.
         let may_be_cut = size > FRAME_BYTES / 2;
         self.table.take_repeated().filter(|_| may_be_cut).for_each(|entry| commit.push(&entry));
@@ -123,6 +131,15 @@ impl Log {
             [Entry::Sealed, Entry::Next(salt)].iter().for_each(|entry| commit.push(entry));
         }
         (commit.finish(), next_salt)
+    }
+
+    /// Whether the tail should get its [zeros](Entry::Zeros) ahead of a commit of this size. They only spare later ones a sync.
+    fn wants_zeros_before(&self, size: usize) -> bool {
+        let tail = &self.store.tail;
+        tail.zeros.is_none()
+            && self.limits.segment >= LEAST_SEGMENT_FOR_ZEROS
+            && u64::from(tail.end) + (size as u64) < self.limits.segment
+            && self.free_space() >= ROOM_FOR_SEAL + size as u64
     }
 
     /// Nothing is staged now, so the snapshot is exactly what the segments up to this one add up to.

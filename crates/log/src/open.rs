@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{
-    self, CHECKPOINTS, Entry, FIRST_FRAME, Frame, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo, Span,
-    keep_newest, proof_of_sync,
+    self, BLOCK, CHECKPOINTS, Entry, FIRST_FRAME, Frame, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo,
+    Span, keep_newest, proof_of_sync,
 };
 use crate::mixture::{self, Ending};
 use crate::retry::Failed;
@@ -260,6 +260,7 @@ impl Log {
             Entry::Put { key, value } => self.table.put(key, value),
             Entry::Delete { key } => self.table.delete(key),
             Entry::Removed(number) => drop(self.store.remove(number)),
+            Entry::Zeros(_) => self.store.tail.zeros = Some(frame.end - BLOCK as u32),
             _ => {}
         }
     }
@@ -277,9 +278,10 @@ impl Log {
     ///
     /// The file keeps its length if the proof's file `may_claim_filler` still, or if the disk might not give the room again.
     fn cut_tail(&self, may_claim_filler: bool) -> io::Result<TailFile> {
-        let Tail { name, end, .. } = self.store.tail;
+        let Tail { name, end, zeros, .. } = self.store.tail;
         let file = self.disk.open(&name.file())?;
-        let keeps_room = self.disk.free_space()? < ROOM_FOR_SEAL && file.size()? <= file.capacity()?;
+        let hole = zeros.map_or(0, |_| BLOCK);
+        let keeps_room = self.disk.free_space()? < ROOM_FOR_SEAL && file.size()? <= file.capacity()? + hole;
         let tail = match () {
             () if may_claim_filler => TailFile::erase(file, end.into())?,
             () if keeps_room && let Ok(tail) = TailFile::erase(file.clone(), end.into()) => tail,

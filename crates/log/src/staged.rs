@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::format::{Entry, FRAME_BYTES, FrameWriter};
+use crate::format::{BLOCK, Entry, FRAME_BYTES, FrameWriter};
 use crate::store::{Chunk, Tail};
 use crate::{RunNo, intersect};
 
@@ -100,6 +100,17 @@ impl<'a> Encoder<'a> {
     /// The position in the segment that the commit has reached.
     pub fn end(&self) -> u32 {
         self.frames.span().end
+    }
+
+    /// Begins the commit with zeros up to the end of the next whole block.
+    pub fn begin_with_zeros(&mut self) {
+        /// The entry's tag and length.
+        const HEAD: u32 = 3;
+        const ZEROS: &[u8] = &[0; 2 * BLOCK as usize];
+        let start = self.end() + HEAD;
+        let block = start.next_multiple_of(BLOCK as u32);
+        self.push(&Entry::Zeros(&ZEROS[..(block - start) as usize + BLOCK as usize]));
+        self.tail.zeros = Some(block);
     }
 
     pub fn push(&mut self, entry: &Entry) {

@@ -7,7 +7,8 @@
 //! That leaves two things:
 //! - A backup of the last boot, of which only the files that differ are copied. A tool that restores their times leaves
 //!   the tail with a change time that is not its modification time, since the log's own writes set both at once. One that
-//!   does not still cuts the tail to its length, and so frees the room beyond that. Where there was none, it leaves a sign on the [`Stamp`].
+//!   does not still cuts the tail to its length, and so frees the room beyond that, or writes all of it, and so fills its hole.
+//!   Where the tail lacked one of the two, it leaves a sign on the [`Stamp`].
 //! - A directory that is moved back, which gets such a change time too. The witness holds those of the directories above.
 //!
 //! Invariants:
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{SegmentName, SegmentNo};
+use crate::store::Tail;
 use crate::write::proven;
 use crate::{Disk, FileTimes, Log};
 
@@ -48,7 +50,7 @@ type End = (SegmentNo, u32);
 /// A file whose modification time is made up, and says where the last commit ends.
 ///
 /// A tool that skips it leaves it ahead of the backup. One that copies it without its times makes its two times equal. It is set
-/// after the commit's sync, so a power cut can only leave it behind: by about a second, and only while the tail's room shows a restore too.
+/// after the commit's sync, so a power cut can only leave it behind: by about a second, and only while the tail shows a restore too.
 pub struct Stamp {
     pub file: String,
 }
@@ -102,21 +104,25 @@ fn stamp_of(witness: &str) -> String {
 }
 
 impl Log {
-    /// Voids the witnesses if a stamp among `files` tells of a commit that the log lacks, or the tail has lost room that its proof tells of.
+    /// Voids the witnesses if a stamp among `files` tells of a commit that the log lacks, or the tail has been written over.
     pub(crate) fn void_witnesses_if_gone_back(&self, files: &[String]) -> io::Result<()> {
         let end = (self.store.tail.name.number, self.store.tail.end);
         let is_ahead = |file: &String| self.disk.times(file).is_ok_and(|times| Stamp::is_ahead(times, end));
         let has_gone_back = files.iter().filter(|file| file.starts_with(STAMP_PREFIX)).any(is_ahead);
-        if has_gone_back || self.is_tail_cut()? { void_witnesses(&*self.disk) } else { Ok(()) }
+        if has_gone_back || self.is_tail_written_over()? { void_witnesses(&*self.disk) } else { Ok(()) }
     }
 
-    /// The log withdraws the proof's word before it cuts the tail itself, but for after damage.
-    fn is_tail_cut(&self) -> io::Result<bool> {
-        let name = self.store.tail.name;
-        match proven(&*self.disk, name.salt).filter(|proven| proven.capacity > 0 && !self.opened_damaged) {
-            Some(proven) => Ok(self.disk.open(&name.file())?.capacity()? < proven.capacity.into()),
-            None => Ok(false),
+    /// Whether it lacks the room or the hole that its proof tells of. The log withdraws the proof's word before it cuts the tail
+    /// itself, but for after damage.
+    fn is_tail_written_over(&self) -> io::Result<bool> {
+        let Tail { name, zeros, .. } = self.store.tail;
+        let capacity = proven(&*self.disk, name.salt).map_or(0, |proven| proven.capacity);
+        if capacity == 0 || self.opened_damaged {
+            return Ok(false);
         }
+        let file = self.disk.open(&name.file())?;
+        Ok(file.capacity()? < capacity.into()
+            || !zeros.map_or(Ok(true), |zeros| file.is_hole(zeros.into()))?)
     }
 
     /// Whether a witness is still as it was made. A disk that fails to say is no sign.

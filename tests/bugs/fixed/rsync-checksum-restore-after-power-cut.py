@@ -7,8 +7,7 @@ that it had in the backup. That shows without `-c` too, so its control is the pl
 --teammates-write: the same, but b has written the value, and power fails as soon as a has shown it.
 --no-truncation: the files that differ are written over as by `dd conv=notrunc`.
 """
-# Variants: --stale-stamp, --teammates-write, --no-truncation
-# Open variants: --stale-stamp --no-truncation
+# Variants: --stale-stamp, --teammates-write, --no-truncation, --stale-stamp --no-truncation
 
 import os
 import re

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, StatxFlags, Timespec, Timestamps};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, SeekFrom, StatxFlags, Timespec, Timestamps};
 
 use super::turns::in_turn;
 use super::{Disk, DiskFile, FileTimes};
@@ -62,6 +62,18 @@ impl FsFile {
     fn touch(&self) -> io::Result<()> {
         let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
         Ok(rustix::fs::futimens(&self.file, &Timestamps { last_access: now, last_modification: now })?)
+    }
+
+    /// Leaves its length as it is, and its times as a write does.
+    fn change_room(&self, how: FallocateFlags, range: Range<u64>) -> io::Result<()> {
+        let outcome = rustix::fs::fallocate(
+            &self.file,
+            how | FallocateFlags::KEEP_SIZE,
+            range.start,
+            range.end - range.start,
+        );
+        self.touch()?;
+        Ok(outcome?)
     }
 
     /// Linux goes on writing and syncing a file that has lost its name, though nobody could find it after a restart.
@@ -329,14 +341,15 @@ impl DiskFile for FsFile {
     }
 
     fn set_aside(&self, range: Range<u64>) -> io::Result<()> {
-        let outcome = rustix::fs::fallocate(
-            &self.file,
-            FallocateFlags::KEEP_SIZE,
-            range.start,
-            range.end - range.start,
-        );
-        self.touch()?;
-        Ok(outcome?)
+        self.change_room(FallocateFlags::empty(), range)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.change_room(FallocateFlags::PUNCH_HOLE, range)
+    }
+
+    fn is_hole(&self, position: u64) -> io::Result<bool> {
+        Ok(rustix::fs::seek(&self.file, SeekFrom::Hole(position))? == position)
     }
 
     fn capacity(&self) -> io::Result<u64> {

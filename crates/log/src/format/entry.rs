@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{LAST_SEGMENT, Salt, SegmentNo};
+use super::{BLOCK, LAST_SEGMENT, Salt, SegmentNo};
 use crate::RunNo;
 use crate::store::Segment;
 
@@ -50,6 +50,8 @@ pub enum Entry<'a> {
     Tail(SegmentNo),
     /// After [`Sealed`](Self::Sealed): the salt of the next segment.
     Next(Salt),
+    /// Zeros that have their frame to themselves. Its last block can be a hole in the file, which [shows a restore](crate::witness).
+    Zeros(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What an entry of a checkpoint is about. A later entry on the same subject replaces it.
@@ -94,6 +96,7 @@ impl<'a> Entry<'a> {
             Self::Discard(_, range) | Self::Void(_, range) => !range.is_empty(),
             Self::Segment(segment) => segment.name.number < LAST_SEGMENT && segment.is_sound(),
             Self::Tail(number) => *number < LAST_SEGMENT,
+            Self::Zeros(bytes) => bytes.len() as u64 >= BLOCK && bytes.iter().all(|byte| *byte == 0),
             _ => true,
         }
     }

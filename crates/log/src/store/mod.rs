@@ -46,11 +46,13 @@ pub struct Tail {
     pub end: u32,
     pub index: OpenIndex,
     pub damaged: bool,
+    /// Where its [block of zeros](Entry::Zeros) starts.
+    pub zeros: Option<u32>,
 }
 
 impl Tail {
     pub fn new(name: SegmentName) -> Self {
-        Self { name, end: FIRST_FRAME, index: OpenIndex::default(), damaged: false }
+        Self { name, end: FIRST_FRAME, index: OpenIndex::default(), damaged: false, zeros: None }
     }
 
     /// Moves on to the next frame that a scan found, and returns its entries. The caller indexes the data.

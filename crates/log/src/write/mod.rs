@@ -51,6 +51,8 @@ pub struct Plan {
     pub position: u32,
     /// Empty if there is nothing to write.
     pub bytes: Arc<Vec<u8>>,
+    /// Where the segment has its block of zeros, unless the commit is its last.
+    pub zeros: Option<u32>,
     /// Given if the commit is its segment's last.
     pub seal: Option<Seal>,
     /// Whether to take all the steps that are left of a seal.
@@ -217,6 +219,9 @@ impl Writer {
             None => self.create_tail(plan.segment, plan.ahead)?,
         };
         tail.file.write_at(plan.position.into(), &plan.bytes)?;
+        if let Some(zeros) = plan.zeros {
+            tail.make_hole(zeros.into());
+        }
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
         tail.size = tail.size.max(end);
         if tail.size <= end + (ahead / 2).min(SMALL_COMMIT as u64) && plan.seal.is_none() {

@@ -7,7 +7,7 @@
 //! durable filler. So zeros in it are never what a tear has left. The tail is never shorter than the file says, whichever calls fail.
 //!
 //! A backup that is copied onto the open log replaces one of the two, which is how the next commit notices. One that is copied onto
-//! a closed log takes the room beyond the tail's end, which the second notes too.
+//! a closed log takes the room beyond the tail's end or fills its hole, which the second notes too.
 
 use std::io;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub struct Proven {
     pub end: u32,
     /// How far it durably holds commits or filler.
     pub filled: u32,
-    /// The room that its file [durably has](super::TailFile::sure_capacity), and that a file which was written over lacks. Otherwise 0.
+    /// The room that its file [durably has](super::TailFile::sure_capacity), if that has its hole too. Otherwise 0.
     pub capacity: u32,
 }
 

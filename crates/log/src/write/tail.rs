@@ -1,7 +1,9 @@
 //! The file of the tail segment, and the room that it keeps ahead of the commits.
 //!
 //! Room that the [reserve](super::Reserve) gives back is of no use where root has taken the blocks that ext4 keeps for it.
-//! Room that the tail already has is. That room also [shows a restore](crate::witness), since a tool that writes over the file cuts it off.
+//! Room that the tail already has is.
+//!
+//! That room and a hole also [show a restore](crate::witness): a tool that writes over the file cuts the one off, or fills the other.
 
 use std::io;
 use std::sync::Arc;
@@ -24,11 +26,13 @@ pub struct TailFile {
     synced: (u64, u64),
     /// Whether the proof's file durably notes one.
     pub is_guarded: bool,
+    /// Where this boot has asked for a hole.
+    hole: Option<u64>,
 }
 
 impl TailFile {
     pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
-        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false }
+        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false, hole: None }
     }
 
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
@@ -49,15 +53,25 @@ impl TailFile {
         self.capacity.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// After a sync: a capacity that no power cut takes, and that is above what a file of its length has once it was cut. Otherwise 0.
+    /// Makes a hole of the block of zeros at `position`, once. Nothing is ever written there again.
+    pub fn make_hole(&mut self, position: u64) {
+        if self.hole.replace(position).is_none() {
+            self.file.punch_hole(position..position + BLOCK).ok();
+        }
+    }
+
+    /// After a sync, if the file has its hole: a capacity that no power cut takes, and that is above what a file of its length has
+    /// once it was cut. Otherwise 0.
     ///
-    /// Only a sync that records a new length is sure to record the room too. A file system may grant room without taking any.
+    /// Only a sync that records a new length is sure to record both. A file system may grant either, and do nothing.
     pub fn sure_capacity(&mut self) -> u64 {
         if self.synced.0 != self.size {
             // A file's capacity counts the blocks that index it.
             let margin = 2 * BLOCK + format::in_blocks(self.size / 128);
             let sure = self.capacity.min(self.file.capacity().unwrap_or(0)).saturating_sub(margin);
-            self.synced = (self.size, if sure >= format::in_blocks(self.size) + margin { sure } else { 0 });
+            let has_hole = self.hole.is_some_and(|hole| self.file.is_hole(hole).unwrap_or(false));
+            let shows_restore = has_hole && sure >= format::in_blocks(self.size) + margin;
+            self.synced = (self.size, if shows_restore { sure } else { 0 });
         }
         self.synced.1
     }

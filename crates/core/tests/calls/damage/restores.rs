@@ -29,7 +29,11 @@ fn a_power_cut_after_a_restore_that_nobody_synced_loses_nothing() {
 
 /// A pair whose first node keeps a stamp, and its type of poses. `sets_aside`: whether its tail can have room beyond its end.
 fn stamped(sets_aside: bool) -> (Script, TypeId) {
-    let mut team = Script::new(2, None);
+    stamped_within(None, sets_aside)
+}
+
+fn stamped_within(budget: Option<u64>, sets_aside: bool) -> (Script, TypeId) {
+    let mut team = Script::new(2, budget);
     team.disks[0].keep_times();
     if sets_aside {
         team.disks[0].allow_set_aside();
@@ -42,18 +46,37 @@ fn stamped(sets_aside: bool) -> (Script, TypeId) {
     (team, poses)
 }
 
-/// Cuts node 0's power, and puts a backup back as `rsync --inplace` does, which skips the files whose bytes never change.
-fn is_noticed_after_power_cut(team: &mut Script, backup: &SimDisk) -> bool {
+/// A tool that writes over files. Each skips those whose bytes never change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Tool {
+    /// `rsync --inplace`, which writes all and truncates.
+    Rsync,
+    /// The same with `--no-whole-file`, which leaves out the blocks that are the same.
+    RsyncOfChanges,
+    /// `dd conv=notrunc`.
+    Dd,
+}
+
+const TOOLS: [Tool; 3] = [Tool::Rsync, Tool::RsyncOfChanges, Tool::Dd];
+
+/// Cuts node 0's power, and puts a backup back.
+fn is_noticed_after_power_cut(team: &mut Script, backup: &SimDisk, tool: Tool) -> bool {
     team.group(&[]);
     team.disks[0].crash(1);
     for name in backup.list().unwrap().iter().filter(|name| name.ends_with(".log") || *name == "synced") {
         let (from, to) = (backup.open(name).unwrap(), team.disks[0].open(name).unwrap());
         let mut bytes = vec![0; from.size().unwrap() as usize];
         from.read_at(0, &mut bytes).unwrap();
-        to.write_at(0, &bytes)
-            .and_then(|()| to.truncate(bytes.len() as u64))
-            .and_then(|()| to.sync())
-            .unwrap();
+        for (position, block) in (0..).step_by(4096).zip(bytes.chunks(4096)) {
+            let mut found = vec![0; block.len()];
+            if tool != Tool::RsyncOfChanges || to.read_at(position, &mut found).is_err() || found != block {
+                to.write_at(position, block).unwrap();
+            }
+        }
+        if tool != Tool::Dd {
+            to.truncate(bytes.len() as u64).unwrap();
+        }
+        to.sync().unwrap();
     }
     team.restart(0);
     is_catching_up(team)
@@ -66,11 +89,28 @@ fn is_catching_up(team: &mut Script) -> bool {
 
 #[test]
 fn a_backup_that_is_written_in_place_after_a_power_cut_is_noticed() {
-    for (sets_aside, case) in [true, false].into_iter().flat_map(|it| (0..6).map(move |case| (it, case))) {
-        let (mut team, poses) = stamped(sets_aside);
-        // The last commit before the backup uses up the tail's room.
-        if case == 5 {
-            team.write(0, NONE, "", &[1; 3 << 20]);
+    let ways = [(false, Tool::Rsync)].into_iter().chain(TOOLS.map(|tool| (true, tool)));
+    for ((sets_aside, tool), case) in ways.flat_map(|it| (0..9).map(move |case| (it, case))) {
+        // That budget's segments are too small for a hole.
+        let (mut team, poses) = stamped_within((case == 6).then_some(4 << 20), sets_aside);
+        match case {
+            // The last commit before the backup uses up the tail's room.
+            5 => drop(team.write(0, NONE, "", &[1; 3 << 20])),
+            // The tail is a new one.
+            7 => {
+                for size in [3 << 20, 3 << 20, 3 << 20, 1, 1] {
+                    team.write(0, NONE, "", &vec![1; size]);
+                }
+            }
+            // An earlier restore has filled its hole.
+            8 => {
+                let backup = team.disks[0].snapshot();
+                assert!(is_noticed_after_power_cut(&mut team, &backup, Tool::Dd) || !sets_aside);
+                team.group(&[0, 1]);
+                team.run(10);
+                assert!(!is_catching_up(&mut team));
+            }
+            _ => {}
         }
         let backup = team.disks[0].snapshot();
         let (node, kinds) = match case {
@@ -87,17 +127,31 @@ fn a_backup_that_is_written_in_place_after_a_power_cut_is_noticed() {
         while node == 1 && team.get(0, LATEST, "key").unwrap() != b"new" {
             team.step();
         }
-        assert!(is_noticed_after_power_cut(&mut team, &backup), "case {case}, sets aside {sets_aside}");
+        assert!(
+            is_noticed_after_power_cut(&mut team, &backup, tool),
+            "case {case}, sets aside {sets_aside}, {tool:?}"
+        );
     }
 }
 
 #[test]
 fn commits_take_one_fsync_while_the_tail_has_room() {
     let (mut team, poses) = stamped(true);
-    for kind in [LATEST, poses, ALL].repeat(5) {
-        let before = team.disks[0].syncs();
-        team.write(0, kind, "key", b"new");
-        assert_eq!(team.disks[0].syncs() - before, 1, "{kind:?}");
+    // In the first tail, in the next, and after a start.
+    for round in 0..3 {
+        for kind in [LATEST, poses, ALL].repeat(5) {
+            let before = team.disks[0].syncs();
+            team.write(0, kind, "key", b"new");
+            assert_eq!(team.disks[0].syncs() - before, 1, "round {round}, {kind:?}");
+        }
+        match round {
+            0 => (0..9).for_each(|_| drop(team.write(0, NONE, "", &vec![1; 1 << 20]))),
+            _ => team.restart(0),
+        }
+        team.run(5);
+        for kind in [LATEST, poses, LATEST] {
+            team.write(0, kind, "key", b"");
+        }
     }
 }
 

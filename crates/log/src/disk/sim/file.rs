@@ -32,6 +32,9 @@ pub struct SimFile {
     /// The length that room has been set aside for.
     pub set_aside: u64,
     durable_set_aside: u64,
+    /// Its hole, which is empty if it has none.
+    pub hole: Range<u64>,
+    durable_hole: Range<u64>,
     durable_modified: Option<u64>,
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
@@ -52,6 +55,8 @@ impl SimFile {
             number: self.number,
             set_aside: self.durable_set_aside,
             durable_set_aside: self.durable_set_aside,
+            hole: self.durable_hole.clone(),
+            durable_hole: self.durable_hole.clone(),
             touches: self.touches,
             modified: self.durable_modified,
             durable_modified: self.durable_modified,
@@ -94,6 +99,13 @@ impl SimFile {
             }
         }
         self.size = self.size.max(position + bytes.len() as u64);
+        self.end_hole_in(position..position + bytes.len() as u64);
+    }
+
+    fn end_hole_in(&mut self, range: Range<u64>) {
+        if range.start < self.hole.end && self.hole.start < range.end {
+            (self.hole, self.durable_hole) = (0..0, 0..0);
+        }
     }
 
     pub fn truncate(&mut self, size: u64) {
@@ -104,6 +116,7 @@ impl SimFile {
         }
         self.truncated_to = Some(self.truncated_to.map_or(size, |earlier| earlier.min(size)));
         (self.size, self.set_aside, self.durable_set_aside) = (size, 0, 0);
+        self.end_hole_in(size..u64::MAX);
     }
 
     /// Returns the number of blocks that went to the device, counting one for a change of size.
@@ -111,7 +124,7 @@ impl SimFile {
         let mut blocks = u64::from(self.size != self.durable_size);
         if blocks > 0 {
             self.sync_times();
-            self.durable_set_aside = self.set_aside;
+            (self.durable_set_aside, self.durable_hole) = (self.set_aside, self.hole.clone());
         }
         if let Some(size) = self.truncated_to.take() {
             self.medium.truncate(size);
@@ -143,6 +156,7 @@ impl SimFile {
     /// Keeps none, some or all of the unsynced sectors, and the old size, the new one or one between.
     pub fn crash(&mut self, random: &mut impl Rng) {
         (self.modified, self.set_aside) = (self.durable_modified, self.durable_set_aside);
+        self.hole = self.durable_hole.clone();
         if self.pages.is_empty() && self.truncated_to.is_none() && self.size == self.durable_size {
             return;
         }

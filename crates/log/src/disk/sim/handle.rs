@@ -91,6 +91,20 @@ impl DiskFile for Handle {
         Ok(())
     }
 
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        if !self.operate()?.sets_aside {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let mut file = lock(&self.file);
+        file.write(range.start, &vec![0; (range.end - range.start) as usize]);
+        file.hole = range;
+        Ok(())
+    }
+
+    fn is_hole(&self, position: u64) -> io::Result<bool> {
+        Ok(lock(&self.file).hole.contains(&position))
+    }
+
     fn capacity(&self) -> io::Result<u64> {
         Ok(if lock(&self.state).sets_aside { lock(&self.file).capacity() } else { 0 })
     }

@@ -234,7 +234,7 @@ impl SimDisk {
         lock(&self.state).keeps_times = true;
     }
 
-    /// Lets room be set aside beyond a file's end from now on.
+    /// Lets room be set aside beyond a file's end from now on, and a file have a hole.
     pub fn allow_set_aside(&self) {
         lock(&self.state).sets_aside = true;
     }
