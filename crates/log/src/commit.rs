@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::compact::{Compaction, Moved};
-use crate::format::{Entry, FRAME_BYTES, Salt};
+use crate::format::{BLOCK, Entry, FRAME_BYTES, Salt};
 use crate::staged::Encoder;
 use crate::store::{Chunk, InFlight};
 use crate::write::{Plan, ROOM_FOR_SEAL, Seal, Snapshot, Writer};
@@ -47,7 +47,7 @@ impl Log {
     /// # Panics
     /// If a commit is running or has failed, if the log is read-only, or if 2 GiB are staged.
     pub fn begin_commit(&mut self, wall_ms: u64) -> Commit {
-        let fills_tail = u64::from(self.store.tail.end) + self.staged_bytes() as u64 >= self.limits.segment;
+        let fills_tail = self.is_tail_filled_by(self.staged_bytes());
         if fills_tail {
             self.count_files();
         }
@@ -69,6 +69,7 @@ impl Log {
         let repairs = self.opened_damaged && self.wants_seal();
         let (bytes, next_salt) = self.encode(wall_ms, &compaction, &mut writer);
         let (bytes, seals) = (Arc::new(bytes), next_salt.is_some());
+        let zeros = self.store.tail.zeros.map(u64::from);
         self.store.files.in_flight =
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
@@ -84,9 +85,20 @@ impl Log {
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
         let removed = compaction.removed;
-        let zeros = self.store.tail.zeros;
-        let plan =
-            Plan { segment, position, bytes, zeros, seal, finishes_seal, indexes, removed, reserve, ahead };
+        let next_room_from = if self.keeps_holes(&writer) { 2 * BLOCK } else { 0 };
+        let plan = Plan {
+            segment,
+            position,
+            bytes,
+            zeros,
+            next_room_from,
+            seal,
+            finishes_seal,
+            indexes,
+            removed,
+            reserve,
+            ahead,
+        };
         Commit(Box::new((writer, plan)))
     }
 
@@ -104,7 +116,7 @@ impl Log {
         if size == 0 && compaction.removed.is_empty() && !wants_seal {
             return (Vec::new(), None);
         }
-        let adds_zeros = writer.stamp.is_some() && !wants_seal && self.wants_zeros_before(size);
+        let adds_zeros = self.wants_zeros(writer, wants_seal || self.is_tail_filled_by(size));
         let mut commit = Encoder::new(&mut self.store.tail, Vec::with_capacity(size + size / 64 + 64));
         if adds_zeros {
             commit.begin_with_zeros();
@@ -133,13 +145,23 @@ impl Log {
         (commit.finish(), next_salt)
     }
 
-    /// Whether the tail should get its [zeros](Entry::Zeros) ahead of a commit of this size. They only spare later ones a sync.
-    fn wants_zeros_before(&self, size: usize) -> bool {
-        let tail = &self.store.tail;
-        tail.zeros.is_none()
+    fn is_tail_filled_by(&self, bytes: usize) -> bool {
+        u64::from(self.store.tail.end) + bytes as u64 >= self.limits.segment
+    }
+
+    /// Whether tails should have a hole, which only spares commits the sync of the stamp.
+    fn keeps_holes(&self, writer: &Writer) -> bool {
+        writer.stamp.is_some()
             && self.limits.segment >= LEAST_SEGMENT_FOR_ZEROS
-            && u64::from(tail.end) + (size as u64) < self.limits.segment
-            && self.free_space() >= ROOM_FOR_SEAL + size as u64
+            && self.free_space() >= ROOM_FOR_SEAL
+    }
+
+    /// Whether a commit should begin with the [zeros](Entry::Zeros) for that. Behind filler they would be no hole. A tail whose
+    /// room leaves their block out needs them in any case.
+    fn wants_zeros(&self, writer: &Writer, is_last: bool) -> bool {
+        let (end, file) = (u64::from(self.store.tail.end), writer.tail.as_ref());
+        let is_wanted = !is_last && self.keeps_holes(writer) && file.is_none_or(|file| file.size <= end);
+        self.store.tail.zeros.is_none() && (is_wanted || file.is_some_and(|file| file.room_from > end))
     }
 
     /// Nothing is staged now, so the snapshot is exactly what the segments up to this one add up to.

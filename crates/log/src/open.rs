@@ -48,6 +48,9 @@ impl Log {
         let end = log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged);
         let may_claim_filler = !start_proof_file(&*disk, end);
         let tail = tail_exists.then(|| log.cut_tail(may_claim_filler)).transpose()?;
+        // A copy has filled the hole, so the next commit makes another.
+        let is_hole = |zeros: &u32| tail.as_ref().is_some_and(|tail| tail.has_hole_at((*zeros).into()));
+        log.store.tail.zeros = log.store.tail.zeros.filter(is_hole);
         log.seal_soon |= tail.as_ref().is_some_and(|tail| tail.file.copies_on_write());
         let (reserve, filler_ahead, free) =
             (Reserve::open(&*disk), log.limits.filler_ahead(), disk.free_space()?);

@@ -64,18 +64,6 @@ impl FsFile {
         Ok(rustix::fs::futimens(&self.file, &Timestamps { last_access: now, last_modification: now })?)
     }
 
-    /// Leaves its length as it is, and its times as a write does.
-    fn change_room(&self, how: FallocateFlags, range: Range<u64>) -> io::Result<()> {
-        let outcome = rustix::fs::fallocate(
-            &self.file,
-            how | FallocateFlags::KEEP_SIZE,
-            range.start,
-            range.end - range.start,
-        );
-        self.touch()?;
-        Ok(outcome?)
-    }
-
     /// Linux goes on writing and syncing a file that has lost its name, though nobody could find it after a restart.
     fn check_name(&self) -> io::Result<()> {
         match fs::metadata(&self.path) {
@@ -341,11 +329,14 @@ impl DiskFile for FsFile {
     }
 
     fn set_aside(&self, range: Range<u64>) -> io::Result<()> {
-        self.change_room(FallocateFlags::empty(), range)
-    }
-
-    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        self.change_room(FallocateFlags::PUNCH_HOLE, range)
+        let outcome = rustix::fs::fallocate(
+            &self.file,
+            FallocateFlags::KEEP_SIZE,
+            range.start,
+            range.end - range.start,
+        );
+        self.touch()?;
+        Ok(outcome?)
     }
 
     fn is_hole(&self, position: u64) -> io::Result<bool> {

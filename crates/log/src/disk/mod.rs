@@ -94,11 +94,8 @@ pub trait DiskFile: Send + Sync {
     fn capacity(&self) -> io::Result<u64> {
         Ok(0)
     }
-    /// Gives back the room of a `range` that holds zeros, and leaves the length as it is.
-    fn punch_hole(&self, _range: Range<u64>) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-    /// Whether the byte at `position` lies in a hole. Any write there fills that, also one of zeros.
+    /// Whether the byte at `position` lies in a hole. Any write there fills that, also one of zeros. Room that was set
+    /// aside may pass for one until it has been read.
     fn is_hole(&self, _position: u64) -> io::Result<bool> {
         Ok(false)
     }

@@ -46,7 +46,7 @@ pub struct Tail {
     pub end: u32,
     pub index: OpenIndex,
     pub damaged: bool,
-    /// Where its [block of zeros](Entry::Zeros) starts.
+    /// Where its last [block of zeros](Entry::Zeros) starts.
     pub zeros: Option<u32>,
 }
 

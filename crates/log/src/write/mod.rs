@@ -8,6 +8,7 @@ mod seal;
 mod tail;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use checkpoint::{CHECKPOINT_COPIES, CHECKPOINT_SALT, Checkpoint, CheckpointCopy, Snapshot};
@@ -51,8 +52,10 @@ pub struct Plan {
     pub position: u32,
     /// Empty if there is nothing to write.
     pub bytes: Arc<Vec<u8>>,
-    /// Where the segment has its block of zeros, unless the commit is its last.
-    pub zeros: Option<u32>,
+    /// Where the segment has its block of zeros.
+    pub zeros: Option<u64>,
+    /// Where the room of a tail starts that a seal makes.
+    pub next_room_from: u64,
     /// Given if the commit is its segment's last.
     pub seal: Option<Seal>,
     /// Whether to take all the steps that are left of a seal.
@@ -65,6 +68,13 @@ pub struct Plan {
     pub reserve: u64,
     /// The room that the tail should have beyond its length.
     pub ahead: u64,
+}
+
+impl Plan {
+    /// Where the tail's room starts at the earliest.
+    fn room_from(&self) -> u64 {
+        self.zeros.map_or(0, |zeros| zeros + BLOCK)
+    }
 }
 
 /// The writes and the fsync of one commit. It may run on any thread, while the log goes on being used.
@@ -156,6 +166,7 @@ impl Writer {
     fn commit(&mut self, plan: &Plan) -> io::Result<bool> {
         self.proofs.check(&*self.disk, self.tail.as_ref().map(|tail| &*tail.file))?;
         if let Some(tail) = self.tail.as_mut().filter(|tail| tail.proven_size == 0) {
+            tail.room_from = plan.room_from();
             tail.set_aside(plan.ahead, self.free);
         }
         let written = loop {
@@ -180,7 +191,8 @@ impl Writer {
             return Err(error);
         }
         let (disk, goes_on) = (&*self.disk, plan.seal.is_none());
-        let proven = Proven { end, filled: tail.size as u32, capacity: tail.sure_capacity() as u32 };
+        let proven =
+            Proven { end, filled: tail.size as u32, capacity: tail.sure_capacity(plan.zeros) as u32 };
         let was_guarded = tail.is_guarded;
         tail.is_guarded &= proven.capacity > 0;
         self.proofs.write(goes_on.then_some(&*tail.file), plan.segment.salt, proven);
@@ -216,12 +228,9 @@ impl Writer {
         let ahead = if plan.bytes.len() < SMALL_COMMIT { self.filler_ahead } else { 0 };
         let tail = match &mut self.tail {
             Some(tail) => tail,
-            None => self.create_tail(plan.segment, plan.ahead)?,
+            None => self.create_tail(plan.segment, plan.room_from()..plan.ahead)?,
         };
-        tail.file.write_at(plan.position.into(), &plan.bytes)?;
-        if let Some(zeros) = plan.zeros {
-            tail.make_hole(zeros.into());
-        }
+        tail.write(plan.position.into(), &plan.bytes, plan.zeros)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
         tail.size = tail.size.max(end);
         if tail.size <= end + (ahead / 2).min(SMALL_COMMIT as u64) && plan.seal.is_none() {
@@ -230,12 +239,13 @@ impl Writer {
         Ok(())
     }
 
-    /// Takes the room `ahead` at once. If others have filled the disk since the seal, the reserve's file is the tail.
+    /// Takes the `room` at once. If others have filled the disk since the seal, the reserve's file is the tail.
     /// Its name is then durable, and its header is not yet.
-    fn create_tail(&mut self, name: SegmentName, ahead: u64) -> io::Result<&mut TailFile> {
+    fn create_tail(&mut self, name: SegmentName, room: Range<u64>) -> io::Result<&mut TailFile> {
         let (disk, name) = (&*self.disk, &name.file());
+        let (room_from, ahead) = (room.start.min(room.end), room.end);
         let mut file = disk.create(name)?;
-        let capacity = match file.set_aside(0..ahead) {
+        let capacity = match file.set_aside(room_from..ahead) {
             Ok(()) => ahead,
             Err(error)
                 if is_lack_of_room(&error)
@@ -251,7 +261,9 @@ impl Writer {
         };
         file.write_at(0, &format::header()).inspect_err(|_| drop(disk.remove(name)))?;
         disk.sync_names()?;
-        Ok(self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity)))
+        let tail = self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity));
+        tail.room_from = room.start;
+        Ok(tail)
     }
 
     fn close_tail(&mut self, plan: &Plan) {

@@ -50,7 +50,7 @@ impl Writer {
                     // A commit needed it sooner. The indexes' names have yet to be synced.
                     Some(_) => disk.sync_names(),
                     None => self
-                        .create_tail(seal.next, plan.ahead)
+                        .create_tail(seal.next, plan.next_room_from..plan.ahead)
                         .and_then(|tail| tail.file.sync())
                         .inspect_err(|_| {
                             self.tail = None;

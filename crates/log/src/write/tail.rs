@@ -26,13 +26,13 @@ pub struct TailFile {
     synced: (u64, u64),
     /// Whether the proof's file durably notes one.
     pub is_guarded: bool,
-    /// Where this boot has asked for a hole.
-    hole: Option<u64>,
+    /// No room is set aside before this, so that the block before it can be a hole.
+    pub room_from: u64,
 }
 
 impl TailFile {
     pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
-        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false, hole: None }
+        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false, room_from: 0 }
     }
 
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
@@ -53,23 +53,35 @@ impl TailFile {
         self.capacity.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// Makes a hole of the block of zeros at `position`, once. Nothing is ever written there again.
-    pub fn make_hole(&mut self, position: u64) {
-        if self.hole.replace(position).is_none() {
-            self.file.punch_hole(position..position + BLOCK).ok();
+    /// Writes a commit. If that has the segment's block of `zeros`, the file gets a hole there, unless it reaches that far already.
+    ///
+    /// The block is never allocated, since `fast_commit` may have failed to replay a punched one (`journal/tail-room.md`).
+    pub fn write(&self, position: u64, bytes: &[u8], zeros: Option<u64>) -> io::Result<()> {
+        match zeros.filter(|zeros| *zeros > position) {
+            Some(zeros) if self.file.size()? <= zeros => {
+                let (before, rest) = bytes.split_at((zeros - position) as usize);
+                self.file.write_at(position, before)?;
+                self.file.write_at(zeros + BLOCK, &rest[BLOCK as usize..])
+            }
+            _ => self.file.write_at(position, bytes),
         }
     }
 
-    /// After a sync, if the file has its hole: a capacity that no power cut takes, and that is above what a file of its length has
+    /// Reading the block first tells a hole from room that was set aside, which a file system may fill by itself.
+    pub fn has_hole_at(&self, position: u64) -> bool {
+        self.file.read_at(position, &mut [0]).and_then(|()| self.file.is_hole(position)).unwrap_or(false)
+    }
+
+    /// After a sync, if the segment's block of `zeros` is a hole: a capacity that no power cut takes, and that is above what a file of its length has
     /// once it was cut. Otherwise 0.
     ///
-    /// Only a sync that records a new length is sure to record both. A file system may grant either, and do nothing.
-    pub fn sure_capacity(&mut self) -> u64 {
+    /// Only a sync that records a new length is sure to record the room too. A file system may grant room without taking any.
+    pub fn sure_capacity(&mut self, zeros: Option<u64>) -> u64 {
         if self.synced.0 != self.size {
             // A file's capacity counts the blocks that index it.
             let margin = 2 * BLOCK + format::in_blocks(self.size / 128);
             let sure = self.capacity.min(self.file.capacity().unwrap_or(0)).saturating_sub(margin);
-            let has_hole = self.hole.is_some_and(|hole| self.file.is_hole(hole).unwrap_or(false));
+            let has_hole = zeros.is_some_and(|zeros| self.has_hole_at(zeros));
             let shows_restore = has_hole && sure >= format::in_blocks(self.size) + margin;
             self.synced = (self.size, if shows_restore { sure } else { 0 });
         }
@@ -80,8 +92,9 @@ impl TailFile {
     pub fn set_aside(&mut self, bytes: u64, free: u64) -> bool {
         let spare = free.saturating_sub(ROOM_FOR_SEAL) / BLOCK * BLOCK;
         let goal = format::in_blocks(self.size + bytes.min(self.room() + spare));
-        let is_due = self.room() < bytes / 4 * 3 && spare > 0;
-        let has_grown = is_due && self.file.set_aside(self.size..goal).is_ok();
+        let start = self.size.max(self.room_from);
+        let is_due = self.room() < bytes / 4 * 3 && spare > 0 && start < goal;
+        let has_grown = is_due && self.file.set_aside(start..goal).is_ok();
         if has_grown {
             self.capacity = goal;
         }

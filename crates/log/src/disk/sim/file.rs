@@ -32,7 +32,9 @@ pub struct SimFile {
     /// The length that room has been set aside for.
     pub set_aside: u64,
     durable_set_aside: u64,
-    /// Its hole, which is empty if it has none.
+    /// Where that room starts.
+    pub set_aside_from: Option<u64>,
+    /// The last blocks that a write has skipped, unless they had room or have been written since.
     pub hole: Range<u64>,
     durable_hole: Range<u64>,
     durable_modified: Option<u64>,
@@ -55,6 +57,7 @@ impl SimFile {
             number: self.number,
             set_aside: self.durable_set_aside,
             durable_set_aside: self.durable_set_aside,
+            set_aside_from: self.set_aside_from,
             hole: self.durable_hole.clone(),
             durable_hole: self.durable_hole.clone(),
             touches: self.touches,
@@ -98,11 +101,15 @@ impl SimFile {
                 self.pages.insert(number, Page { bytes: block, dirty: true });
             }
         }
+        let skipped = self.size.next_multiple_of(BLOCK as u64)..position / BLOCK as u64 * BLOCK as u64;
+        if !skipped.is_empty() && self.set_aside_from.is_none_or(|start| start >= skipped.end) {
+            self.hole = skipped;
+        }
         self.size = self.size.max(position + bytes.len() as u64);
         self.end_hole_in(position..position + bytes.len() as u64);
     }
 
-    fn end_hole_in(&mut self, range: Range<u64>) {
+    pub fn end_hole_in(&mut self, range: Range<u64>) {
         if range.start < self.hole.end && self.hole.start < range.end {
             (self.hole, self.durable_hole) = (0..0, 0..0);
         }
@@ -116,6 +123,7 @@ impl SimFile {
         }
         self.truncated_to = Some(self.truncated_to.map_or(size, |earlier| earlier.min(size)));
         (self.size, self.set_aside, self.durable_set_aside) = (size, 0, 0);
+        self.set_aside_from = None;
         self.end_hole_in(size..u64::MAX);
     }
 

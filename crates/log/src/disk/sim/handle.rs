@@ -88,21 +88,13 @@ impl DiskFile for Handle {
         }
         let mut file = lock(&self.file);
         file.set_aside = file.set_aside.max(range.end);
-        Ok(())
-    }
-
-    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        if !self.operate()?.sets_aside {
-            return Err(ErrorKind::Unsupported.into());
-        }
-        let mut file = lock(&self.file);
-        file.write(range.start, &vec![0; (range.end - range.start) as usize]);
-        file.hole = range;
+        file.set_aside_from = Some(file.set_aside_from.map_or(range.start, |start| start.min(range.start)));
+        file.end_hole_in(range);
         Ok(())
     }
 
     fn is_hole(&self, position: u64) -> io::Result<bool> {
-        Ok(lock(&self.file).hole.contains(&position))
+        Ok(lock(&self.state).sets_aside && lock(&self.file).hole.contains(&position))
     }
 
     fn capacity(&self) -> io::Result<u64> {
