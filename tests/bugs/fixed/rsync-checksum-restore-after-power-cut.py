@@ -6,8 +6,10 @@ is catching up, or has the replicated value. `--control` leaves out `-c`.
 that it had in the backup. That shows without `-c` too, so its control is the plain script.
 --teammates-write: the same, but b has written the value, and power fails as soon as a has shown it.
 --no-truncation: the files that differ are written over as by `dd conv=notrunc`.
+--changed-blocks: only the blocks that differ are written, and nothing is truncated.
 """
 # Variants: --stale-stamp, --teammates-write, --no-truncation, --stale-stamp --no-truncation
+# Open variants: --stale-stamp --changed-blocks
 
 import os
 import re
@@ -56,6 +58,12 @@ if "--no-truncation" in sys.argv:
     for file in (team.home / "backup").iterdir():
         if file.read_bytes() != (target := a.dir / "log" / file.name).read_bytes():
             subprocess.run(["dd", "conv=notrunc", "status=none", f"if={file}", f"of={target}"], check=True)
+elif "--changed-blocks" in sys.argv:
+    for file in (team.home / "backup").iterdir():
+        with file.open("rb") as source, (a.dir / "log" / file.name).open("r+b") as target:
+            for position in range(0, file.stat().st_size, 4096):
+                if (block := source.read(4096)) != os.pread(target.fileno(), 4096, position):
+                    os.pwrite(target.fileno(), block, position)
 else:
     flags = "-r" if lab.CONTROL else "-rc"
     subprocess.run(["rsync", flags, "--inplace", f"{team.home}/backup/", f"{a.dir}/log/"], check=True)

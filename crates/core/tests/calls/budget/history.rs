@@ -76,3 +76,33 @@ fn spared_findings_give_way_to_a_record_that_has_no_other_room() {
         assert_eq!(team.nodes[0].status(team.now).peers[0].owed_mission_critical, 0, "{receipt:?}");
     }
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_burst_waits_for_the_room_that_history_takes() {
+    let mut team = Script::new(2, BUDGET);
+    team.run(12);
+    for round in 0..6 {
+        // Each round leaves the history at another level.
+        for _ in 0..10 + round {
+            team.write(0, ALL, "", &[1; 50_000]);
+            team.run(1);
+        }
+        team.run(10);
+        let calls = [(); 3].map(|()| team.call_write(0, ALL, &[("", &[2; 500_000])]).unwrap());
+        calls.into_iter().for_each(|call| drop(team.receipts(0, call)));
+        team.run(30);
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_writer_that_is_faster_than_pruning_is_not_refused() {
+    let mut team = Script::new(1, BUDGET);
+    team.run(12);
+    for kind in [NONE, ALL] {
+        (0..60).for_each(|_| drop(team.write(0, kind, "", &[1; 300_000])));
+    }
+}

@@ -159,6 +159,28 @@ fn a_full_archive_refuses_its_type_says_so_and_takes_others() {
     );
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "the archive has stopped another type")]
+fn a_full_archive_stops_no_other_key_type_of_its_teammates() {
+    let mut team = Script::new(2, BUDGET);
+    set_keep(&mut team, 0, ALL, Keep::Always);
+    // So the writer is not told to stop before it is full.
+    team.group(&[]);
+    fill_up(&mut team, 1, ALL, 50_000);
+    for _ in 0..3 {
+        team.group(&[0, 1]);
+        team.run(60);
+        team.group(&[]);
+        team.run(30);
+        fill_up(&mut team, 1, ALL, 50_000);
+    }
+    team.group(&[0, 1]);
+    team.run(60);
+    let outcome = team.write_all(1, LATEST, &[("key", &[1; 50_000])]);
+    assert!(outcome.is_ok(), "the archive has stopped another type: {outcome:?}");
+}
+
 #[test]
 fn a_backlog_does_not_stop_a_modest_archive() {
     let mut team = with_findings(2);
