@@ -12,6 +12,8 @@
 | Wait until pruning has seen the need, and while compaction follows | It cured `guests-172013` and `a_burst_waits_for_the_room_that_history_takes`. |
 | Also while pruning goes on finding records | For a writer that never pauses. That is the patch. Its last change, for overdrafts, is untested. |
 
+A model tester of the patch found that a truly full node then took 3 s for its first refusal, in 6 of 7 kinds of fullness.
+
 **Why it is not in the product.** Many tests get a node to prune, or fill it, by writing until they are refused. Of 1,035 scripted tests 14 failed and two never ended, and over 30 scripts of real nodes name that refusal too.
 One showed that a waiting write took the room that should repay an overdraft. The others that I read relied on it only in their set-up. There was no time to mend and review them all, and the refusal loses nothing.
 
