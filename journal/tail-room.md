@@ -80,7 +80,10 @@ Room that is set aside passes for a hole until it has been read. So the log read
 
 **Cost.** 8 KiB in each segment. A full node compacts segments with 6% of waste, so those under 512 KiB get no zeros. With a budget under 16 MiB every commit therefore takes the second sync, where the limit had been 1 MiB.
 
-RESULTS
+| a real node on a loop device | ext4 | XFS | Btrfs |
+| --- | --- | --- | --- |
+| Restores noticed: `dd conv=notrunc` with two block sizes, and `rsync --inplace` of whole files and of changes | 16 of 16 | 16 of 16 | 16 of 16 |
+| Plain cuts that passed for one, some after a kill or before defragmenting | 0 of 32 | 0 of 32 | 0 of 32 |
 
 **A wrong guess.** At first 3 to 11 of 40 plain cuts seemed to pass for restores. All came within seconds of the last restore's catching up, which the node then did again, as the build before does. With 12 s between them, one was left: [a kill on Btrfs](bugs/restores/kill-on-btrfs-passes-for-restore.md).
 
@@ -99,7 +102,7 @@ No sign can show it without a sync of metadata: a commit's one sync makes only d
 | The node's processor time for each write | 1.13, 1.00 and 1.11 ms | 1.22, 1.25 and 1.12 ms |
 
 A pose's 500 ms allow for two syncs, and it would wait for four. So poses would be late on slow flash in plain use, and the flash would wear three times as fast. That was judged worse than the bug.
-`patches/second-sync.patch` turns it on.
+`patches/second-sync.patch` turns it on. It has not been built, and leaves the room's note and the hole in place, which could then go.
 
 ## The lease stays
 
