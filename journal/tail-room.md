@@ -85,11 +85,14 @@ Room that is set aside passes for a hole until it has been read. So the log read
 | Restores noticed: `dd conv=notrunc` with two block sizes, and `rsync --inplace` of whole files and of changes | 16 of 16 | 16 of 16 | 16 of 16 |
 | Plain cuts that passed for one, some after a kill or before defragmenting | 0 of 32 | 0 of 32 | 0 of 32 |
 
+An independent test by a model had no false alarm in 2,800 starts after a kill at a drawn disk call, most with a real cut, on ext2, several kinds of ext4, XFS and Btrfs. It noticed 128 of 128 restores by `dd`, `cp` and `rsync`.
+Nothing ran on F2FS, ZFS or overlayfs, and the swarm's disks have no holes.
+
 **A wrong guess.** At first 3 to 11 of 40 plain cuts seemed to pass for restores. All came within seconds of the last restore's catching up, which the node then did again, as the build before does. With 12 s between them, one was left: [a kill on Btrfs](bugs/restores/kill-on-btrfs-passes-for-restore.md).
 
 ## What is left
 
-A tool that neither truncates, nor sets times, nor writes the zeros: `dd conv=notrunc,sparse`, or one that copies only the blocks that differ. On ext4 with real cuts they gave the old value 7 times of 9, and 15 of 15.
+A tool that neither truncates, nor sets times, nor writes the zeros: `dd conv=notrunc,sparse`, or one that copies only the blocks that differ. With real cuts they gave the old value 20 times of 21, and 30 of 32.
 I took that for an image. **An independent check by a model ruled it a bug,** since a sync of the stamp tells the two histories apart. So it is a known issue.
 
 No sign can show it without a sync of metadata: a commit's one sync makes only data durable, and such a tool undoes all data. The second sync was measured by budgets of 16 and 15 MiB, with 300 writes of 56 bytes on journalled ext4 on a loop device, at a load of 40:
