@@ -11,6 +11,9 @@ pub const SCOUT_TIME: Duration = Duration::from_micros(800);
 const LEAST_FRAMES: [u64; 2] = [1000, 10];
 /// The share of the air in which all nodes together search: at those times, and while they are eager.
 const SHARES: [f64; 3] = [0.004, 0.008, 0.1];
+/// Most radios have no fast link. Until a pipe has been seen, each so many scouts add one to the factor by which the first share is cut, up to this.
+const TIRING_SCOUTS: u32 = 32;
+const MOST_TIRING: u32 = 4;
 /// Eager scouts and probes are paid from a credit of air. All nodes together begin with the first amount, and save up to the second.
 /// From a debt as large as the first, no scout leaves.
 const CREDITS: [f64; 2] = [0.6, 1.5];
@@ -37,6 +40,7 @@ pub struct Scouting {
     wanting: NodeSet,
     frames: u64,
     scouted_at: Time,
+    scouts: u32,
     seen_until: Time,
     eager_until: Time,
     /// In seconds, as if all of the `sharers` did as this node does.
@@ -64,6 +68,7 @@ impl Scouting {
             wanting: NodeSet::EMPTY,
             frames: 0,
             scouted_at: now,
+            scouts: 0,
             seen_until: Time::ZERO,
             eager_until: Time::ZERO,
             credit: CREDITS[0],
@@ -156,10 +161,13 @@ impl Scouting {
             return None;
         }
         let likely = on_way | if has_backlog { self.wanting } else { NodeSet::EMPTY };
+        let vain = if self.seen_until == Time::ZERO { self.scouts } else { 0 };
+        let tiring = MOST_TIRING.min(1 + vain / TIRING_SCOUTS);
         let turn = |node: NodeId| {
             let (target, is_likely) = (self.targets[node.index()], likely.contains(node));
             let is_eager = target.misses < if is_likely { EAGER_SCOUTS } else { 1 } && self.may_be_eager();
-            let gap = round.div_f64(SHARES[if is_eager { 2 } else { usize::from(has_seen) }]);
+            let share = if is_eager { SHARES[2] } else { SHARES[usize::from(has_seen)] / f64::from(tiring) };
+            let gap = round.div_f64(share);
             let at = (self.scouted_at + gap).max(target.scouted_at + LEAST_GAP).max(target.rests_until);
             let waited = (now - target.scouted_at) / if is_likely { 1 } else { RELAY_PATIENCE };
             // Each begins behind its own place, or all would call on the first node at once.
@@ -172,6 +180,7 @@ impl Scouting {
         if self.may_be_eager() && self.targets[node.index()].misses < EAGER_SCOUTS {
             self.charge(air);
         }
+        self.scouts = self.scouts.saturating_add(1);
         let target = &mut self.targets[node.index()];
         (self.scouted_at, target.scouted_at, target.misses) = (now, now, target.misses.saturating_add(1));
     }
