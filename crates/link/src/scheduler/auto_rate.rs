@@ -5,20 +5,23 @@
 //! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
-//! Until the first finding, a broadcast radio is on [`Trial`].
+//! A team's only broadcast radio begins at the nominal rate, and leaves it only on evidence: the [`Floor`] says what is none.
+//! Until the first, it is on [`Trial`]. One of several begins at [`Rate::MOST`], or it would get no bulk to be measured by.
 //!
 //! Invariant: a finding is no higher than the nominal rate, or is [`Rate::MOST`], which leaves each link to its gauge.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use rille_types::{PerNode, Time};
+use rille_types::{NodeId, PerNode, Time};
 use rille_wire::intervals::Intervals;
 use rille_wire::rate::Rate;
 use rille_wire::{Draft, Item, Schedule};
 
 use super::Heard;
 use super::byte_time::{ByteTime, TimedFrame};
+use super::floor::Floor;
+use super::latency::Latency;
 use super::trial::Trial;
 use crate::Links;
 
@@ -38,6 +41,10 @@ const FAST_MEMORY: Duration = Duration::from_secs(10);
 const FAST_LEAD: u8 = 8;
 /// A gauge says so from this multiple on. On a slow link it runs high, since even the quickest frame takes long there.
 const FAST_GAUGE: f64 = 10.0;
+/// A broadcast radio is faster if a frame takes this much less than its bytes would at the nominal rate. No jitter can feign that.
+const FAST_MICROS: i64 = 1000;
+/// For this long after a change of the rate, a neighbour may tell lags that are reckoned by the last.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 pub struct AutoRate {
     nominal: Rate,
@@ -54,17 +61,21 @@ pub struct AutoRate {
     fast_until: Time,
     /// Until when the radio is known to be faster than the nominal rate on some way.
     faster_until: Time,
+    floor: Floor,
     /// For each node, by how many its samples that outrun the finding lead the others.
     leads: Vec<u8>,
     /// The newest finding, and in how many more frames it is told.
     rate: Rate,
     number: u32,
     tellings: u8,
+    /// From when all neighbours will go by that rate.
+    settled_at: Time,
     pub trial: Trial,
 }
 
 impl AutoRate {
-    pub fn new(size: usize, intervals: &Intervals) -> Self {
+    pub fn new(size: usize, links: &Links) -> Self {
+        let (intervals, is_only) = (&links.intervals, links.schema.team.radios().count() == 1);
         Self {
             nominal: intervals.base_rate,
             broadcast: intervals.broadcast,
@@ -75,11 +86,13 @@ impl AutoRate {
             arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
             faster_until: Time::ZERO,
+            floor: Floor::new(intervals.base_rate),
             queued: None,
             leads: vec![0; size],
-            rate: Rate::MOST,
+            rate: if intervals.broadcast && is_only { intervals.base_rate } else { Rate::MOST },
             number: 0,
             tellings: 0,
+            settled_at: Time::ZERO,
             trial: Trial::new(intervals.base_rate, intervals.broadcast),
         }
     }
@@ -130,31 +143,66 @@ impl AutoRate {
         let slowed = (self.rate < self.nominal && links.intervals.top_rate == self.rate && slowdown > 1.0)
             .then(|| self.rate.times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
-            self.trial.end();
-            let step = self.step_for(rate);
-            if rate != self.rate && (self.rate_of(step) != self.rate || self.broadcast && self.number == 0) {
-                self.take_finding(self.number.saturating_add(1), step);
-            }
+            self.take_measure(links, rate);
         }
         for item in heard.items {
             match *item {
                 Item::Schedule(Schedule::Rate { number, step }) => self.take_finding(number, step),
+                Item::Schedule(Schedule::Lag { node, ticks })
+                    if node == links.me && self.shows_fast_radio(links, heard.from, ticks) =>
+                {
+                    self.take_measure(links, Rate::MOST);
+                }
                 Item::Mix(_) => self.trial.note_bulk(),
                 _ => {}
             }
         }
     }
 
+    /// Makes a finding of a `rate` that this node has measured, if that is news.
+    fn take_measure(&mut self, links: &Links, mut rate: Rate) {
+        if self.broadcast && self.rate < self.nominal {
+            // A rise is measured roughly, and one beyond the nominal rate is not taken back for minutes.
+            rate = rate.min(self.nominal);
+        } else if self.broadcast
+            && self.step_for(rate) < self.nominal.step()
+            && self.floor.explains(self.heard_at, rate, links.neighbours.len() + 1)
+        {
+            return;
+        }
+        self.trial.end();
+        let step = self.step_for(rate);
+        if rate != self.rate && self.rate_of(step) != self.rate || self.broadcast && self.number == 0 {
+            self.take_finding(self.number.saturating_add(1), step);
+        }
+    }
+
+    /// Whether the way to a node and back is too short for the nominal rate, given the lag that it has told.
+    fn shows_fast_radio(&self, links: &Links, node: NodeId, ticks: u32) -> bool {
+        // More than a whole frame's time cannot be missing, unless a clock has stood still.
+        let possible = -(links.intervals.full_frame.as_micros() as i64)..-FAST_MICROS;
+        self.broadcast
+            && [self.rate, links.intervals.top_rate] == [self.nominal; 2]
+            && self.heard_at >= self.settled_at
+            && possible.contains(&Latency::one_way(ticks, links.least_lag(node)))
+    }
+
     fn measure(&mut self, links: &Links, heard: &Heard, gap: Duration, wait: Duration) -> Option<Rate> {
         let Heard { from, arrived, bytes, .. } = *heard;
         let assumed = self.assumed();
         let transit = wait + links.intervals.top_rate.packet_time(bytes);
-        let frame =
-            TimedFrame { arrived, bytes, time: links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64() };
+        let time = links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64();
+        let frame = TimedFrame { arrived, bytes, time, wait };
+        let has_kept = self.last[from.index()].is_some_and(|before| frame.keeps_to(before, self.nominal));
+        if self.broadcast && self.floor.hear(arrived, has_kept && self.rate >= self.nominal) {
+            self.trial.end();
+        }
         if !self.broadcast && self.rate < self.nominal && self.shows_fast_link(links, heard, frame, gap) {
             self.fast_until = arrived + FAST_MEMORY;
         }
-        let (before, frame) = match self.broadcast && transit > gap {
+        // Jitter brings frames together, so that their gaps would make a busy radio of the nominal rate seem faster.
+        let is_as_nominal = self.rate == self.nominal && self.trial.bulk_rate().is_none();
+        let (before, frame) = match self.broadcast && transit > gap && !is_as_nominal {
             // Its wait for the frame before it is left out.
             true => (&mut self.queued, TimedFrame { time: gap.as_secs_f64(), ..frame }),
             false => (&mut self.last[from.index()], frame),
@@ -187,6 +235,12 @@ impl AutoRate {
             self.tellings = TELLINGS;
         }
         if (number, self.rate) > (self.number, rate) {
+            if rate != self.rate {
+                self.settled_at = self.heard_at + SETTLING_TIME;
+            }
+            if rate >= self.nominal {
+                self.floor.renew(self.heard_at);
+            }
             (self.number, self.rate) = (number, rate);
             if rate == Rate::MOST {
                 self.faster_until = self.heard_at + FASTER_MEMORY;

@@ -18,6 +18,7 @@ use rille_wire::rate::{FRAME_OVERHEAD, PACKET_HEADER_BYTES, Rate};
 const LEAST_DIFFERENCE: f64 = 12.0;
 const LONGEST_GAP: Duration = Duration::from_secs(3);
 /// Of the last so many samples, this many must agree: for a boot's first finding, and later, when chance has far more tries.
+/// A higher rate is never so pressing that the fewer would do.
 const RECENT: usize = 14;
 const AGREEING: [usize; 2] = [4, 7];
 /// They agree if they differ by no more than this share.
@@ -39,12 +40,13 @@ const LEAST_SPREAD: f64 = 1.2;
 /// A rate stands while the real one is within these multiples of it.
 const TOLERATED: RangeInclusive<f64> = 0.9..=1.35;
 
-/// A frame's size, and its time on the way but for a constant.
+/// A frame's size, its time on the way but for a constant, and how much longer that is than its sender's quickest at the present rate.
 #[derive(Clone, Copy)]
 pub struct TimedFrame {
     pub arrived: Time,
     pub bytes: usize,
     pub time: f64,
+    pub wait: Duration,
 }
 
 impl TimedFrame {
@@ -52,6 +54,15 @@ impl TimedFrame {
         let bytes = self.bytes as f64 - before.bytes as f64;
         (bytes.abs() >= LEAST_DIFFERENCE && self.arrived <= before.arrived + LONGEST_GAP)
             .then(|| ByteSample { byte_time: (self.time - before.time) / bytes, weight: bytes.abs() })
+    }
+
+    /// Whether it and a frame of another length have come as promptly as `rate` allows, to within a quarter of what that puts between them.
+    pub fn keeps_to(self, before: Self, rate: Rate) -> bool {
+        let byte_time = f64::from(rate.bytes_a_second()).recip();
+        self.sample(before).is_some_and(|sample| {
+            (-0.25..1.25).contains(&(sample.byte_time / byte_time))
+                && self.wait.max(before.wait).as_secs_f64() < sample.weight * byte_time * 0.25
+        })
     }
 
     /// Whether it has taken as long as a frame of another length, to within a quarter of what `rate` puts between them.
@@ -156,7 +167,8 @@ impl ByteTime {
         let newest = self.samples[0].byte_time;
         let scatter = newest.max(assumed) * SCATTER;
         let agrees = |sample: &&ByteSample| (sample.byte_time - newest).abs() <= scatter;
-        let needed = AGREEING[usize::from(self.has_found || self.count as usize > RECENT * 2)];
+        let is_later = self.has_found || self.count as usize > RECENT * 2;
+        let needed = AGREEING[usize::from(is_later || newest < assumed / TOLERATED.end())];
         (newest > -scatter && self.samples.iter().take(RECENT).filter(agrees).count() >= needed)
             .then_some(newest)
     }

@@ -106,7 +106,12 @@ impl Scheduler {
         let Self { medium, access, pipes, auto_rate, .. } = self;
         match (auto_rate, wait) {
             (Some(auto_rate), Some(wait)) if now - heard.arrived < STALE_TIME => {
-                auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor())
+                let was_held = auto_rate.trial.holds_bulk_back();
+                auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor());
+                // The load has risen for want of a queue, and would now jam the channel.
+                if was_held && auto_rate.trial.bulk_rate().is_none() {
+                    medium.pacer.restart(now, medium.intervals.full_frame);
+                }
             }
             (Some(auto_rate), None) => auto_rate.hear_stranger(heard),
             _ => {}

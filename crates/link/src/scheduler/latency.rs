@@ -120,7 +120,14 @@ impl Latency {
         }
     }
 
-    /// Takes the report of a node whose own frames have this least `lag` here. The clocks' offsets cancel in the sum.
+    /// Half of the round trip to a node that has reported `ticks`, and whose own frames have this least `lag` here. The clocks' offsets cancel in the sum.
+    pub fn one_way(ticks: u32, lag: i64) -> i64 {
+        let spare_bits = i64::BITS - LAG_BITS;
+        let trip = (i64::from(ticks) + lag.div_euclid(CLOCK_TICK_MICROS)) << spare_bits >> spare_bits;
+        trip * CLOCK_TICK_MICROS / 2
+    }
+
+    /// Takes such a report.
     pub fn take_lag(
         &mut self,
         (from, neighbours): (NodeId, NodeSet),
@@ -129,9 +136,7 @@ impl Latency {
         is_settled: bool,
         jitter: f64,
     ) {
-        let spare_bits = i64::BITS - LAG_BITS;
-        let trip = (i64::from(ticks) + lag.div_euclid(CLOCK_TICK_MICROS)) << spare_bits >> spare_bits;
-        let (measured, before) = (trip * CLOCK_TICK_MICROS / 2, self.latency.unwrap_or(MOST_LATENCY));
+        let (measured, before) = (Self::one_way(ticks, lag), self.latency.unwrap_or(MOST_LATENCY));
         if measured.abs() < MOST_LATENCY {
             let last = self.reported.insert(from, measured).unwrap_or(measured);
             let is_longer_way = is_settled && (measured - last) * 2 >= LEAST_STEP.as_micros() as i64;

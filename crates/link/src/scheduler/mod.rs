@@ -9,7 +9,7 @@
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
-//! | `auto_rate` | Is a radio whose rate is not declared slower than the nominal one? | The `byte_time` of its frames |
+//! | `auto_rate` | Is a radio whose rate is not declared slower or faster than the nominal one? | The `byte_time` of its frames, and the `floor` that near neighbours set |
 //! | `trial` | What may be sent until that is known? | The closest frames |
 //! | `pipes` | Which neighbours get their bulk by fast unicast? | Their answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
@@ -29,6 +29,7 @@ mod byte_time;
 mod dedicated;
 mod delay;
 mod demand;
+mod floor;
 mod frames;
 mod gauge;
 mod latency;
@@ -121,7 +122,7 @@ impl Scheduler {
             medium: Medium::new(size, links, tuning, me, now),
             pipes: Pipes::new(size, links, now),
             access,
-            auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, &links.intervals)),
+            auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, links)),
             timer: None,
         }
     }

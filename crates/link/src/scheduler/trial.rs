@@ -1,4 +1,4 @@
-//! Keeps a broadcast radio from being jammed while its rate is unknown, which is until the first finding of `auto_rate`.
+//! Keeps a broadcast radio from being jammed while its rate is unknown, which is until `auto_rate` has a finding, or proof of the nominal rate.
 //!
 //! Slots and tries are timed for the nominal rate meanwhile, and a modem would queue seconds of them. But two frames that come close
 //! together prove a rate. Bulk starts as on the slowest radio, and speeds up with each frame. Other frames keep to a node's share of
@@ -16,6 +16,8 @@ use crate::Links;
 /// Bulk starts at this share of the nominal rate, which each frame of bulk multiplies by this.
 const FIRST_SHARE: f64 = 0.05;
 const GROWTH: f64 = 1.03;
+/// Below this share, the end of a trial is a leap for the pacer.
+const LEAP_SHARE: f64 = 0.7;
 /// The share of that rate which needs no proof.
 const UNPROVED_SHARE: f64 = 0.02;
 /// A node leaves the others this many times their share, since new records and bulk come on top.
@@ -57,6 +59,11 @@ impl Trial {
     /// The rate of bulk, while the trial lasts.
     pub fn bulk_rate(&self) -> Option<Rate> {
         (self.share < 1.0).then(|| self.nominal.times(self.share))
+    }
+
+    /// Whether that is still far below the nominal rate.
+    pub fn holds_bulk_back(&self) -> bool {
+        self.share < LEAP_SHARE
     }
 
     /// Notes a frame that has come `gap` after the last.
