@@ -25,7 +25,7 @@ use super::latency::Latency;
 use super::trial::Trial;
 use crate::Links;
 
-/// Frames of one length show no rate. So one in this many is cut by half: on trial, and at a lowered rate.
+/// Frames of one length show no rate. So one in this many is cut by half: on trial, and at a rate that is lowered or only assumed.
 const CUT_EVERY: [u8; 2] = [2, 12];
 /// A finding is told in this many frames when it is new, or a neighbour may lack it. Otherwise one frame in this many has it.
 const TELLINGS: u8 = 4;
@@ -237,6 +237,7 @@ impl AutoRate {
         if (number, self.rate) > (self.number, rate) {
             if rate != self.rate {
                 self.settled_at = self.heard_at + SETTLING_TIME;
+                self.byte_time.forget();
             }
             if rate >= self.nominal {
                 self.floor.renew(self.heard_at);
@@ -279,7 +280,9 @@ impl AutoRate {
     pub fn most_bytes(&self, intervals: &Intervals, count: u8) -> usize {
         let (bytes, every) = match self.trial.bulk_rate() {
             Some(rate) => (intervals.frame_bytes_at(rate), CUT_EVERY[0]),
-            None if self.rate < self.nominal => (intervals.frame_bytes, CUT_EVERY[1]),
+            None if self.rate < self.nominal || self.rate == self.nominal && self.number == 0 => {
+                (intervals.frame_bytes, CUT_EVERY[1])
+            }
             None => return usize::MAX,
         };
         if count.is_multiple_of(every) { bytes / 2 } else { bytes }

@@ -133,6 +133,11 @@ impl ByteTime {
         sorted
     }
 
+    /// Drops the samples, which may be from before a change that another node has found.
+    pub fn forget(&mut self) {
+        self.samples.clear();
+    }
+
     fn conclude(&mut self, byte_time: f64, present: Rate) -> Rate {
         self.samples.clear();
         self.has_found = true;
