@@ -206,7 +206,7 @@ impl Scheduler {
     /// Follows `links` to that rate.
     pub fn retime(&mut self, now: Time, links: &Links) {
         self.medium.retime(now, &links.intervals);
-        self.pipes.retime();
+        self.pipes.retime(now);
         if let Access::Slotted(slotted) = &mut self.access {
             slotted.retime(now, &mut self.medium);
         }

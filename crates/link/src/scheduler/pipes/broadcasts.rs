@@ -3,22 +3,25 @@
 //! The rate of single frames gives the least that it can be. But a mesh repeats each broadcast at every radio, and that shows only in
 //! how few cross while they fill the channel. Until that has been seen, the least counts.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_types::Time;
 use rille_wire::intervals::{Intervals, ms};
 use rille_wire::rate::PACKET_HEADER_BYTES;
 
-use super::least::Least;
 use crate::Links;
 use crate::scheduler::{Heard, Medium};
 
-/// Where the rate is not declared, so many frames of about the largest size that has been seen give it. Shorter ones than this are mostly overhead.
+/// Where the rate is not declared, the quickest in a batch of so many frames gives it. They are of about the largest size that has been seen,
+/// and shorter ones than this are mostly overhead.
 const TIMED_FRAMES: u32 = 5;
 const LEAST_TIMED_BYTES: usize = 200;
+/// The median of so many batches counts. A host that stalls brings a few frames together, and the least of all would be theirs.
+const BATCHES: usize = 15;
 /// A host may hold each of them up for this long.
 const HOST_DELAY: Duration = Duration::from_micros(300);
-/// The least of them counts for this long.
+/// What a listener has told counts for this long.
 const RATE_MEMORY: Duration = ms(20_000);
 /// A sample lasts this long. The channel is full if it has this share of its target queue for half of that time.
 const SAMPLE_TIME: Duration = ms(1000);
@@ -40,9 +43,11 @@ pub struct Broadcasts {
     pub heard: Duration,
     told: (Duration, Time),
     /// What the last scout's sender knew of that. It is not passed on, or it could go round for good.
-    pub hearsay: Duration,
-    /// What the timed frames have shown of that, about how large they are, and how many.
-    timed: Least<Duration>,
+    hearsay: Duration,
+    /// Before this, what others tell may be of the rate that the radio had.
+    trusted_at: Time,
+    /// What the last batches have shown of that, the newest first. About how large their frames are, and how many the newest has.
+    timed: VecDeque<Duration>,
     timed_bytes: usize,
     frames: u32,
     heard_at: Time,
@@ -63,6 +68,10 @@ struct Sample {
 }
 
 impl Broadcasts {
+    pub fn trusting_from(trusted_at: Time) -> Self {
+        Self { trusted_at, ..Self::default() }
+    }
+
     /// The least that a full frame takes. It is zero until that is known.
     pub fn least(&self) -> Duration {
         self.known().max(self.hearsay)
@@ -104,21 +113,30 @@ impl Broadcasts {
             return;
         }
         if bytes > self.timed_bytes * 3 / 2 {
-            (self.timed, self.timed_bytes, self.frames) = (Least::default(), bytes, 0);
+            (self.timed, self.timed_bytes, self.frames) = (VecDeque::new(), bytes, 0);
         }
         let time = wait.min(gap).saturating_sub(HOST_DELAY).mul_f64(frame_bytes as f64 / bytes as f64);
         let time = time.clamp(top_rate.packet_time(frame_bytes), base_rate.packet_time(frame_bytes));
-        self.timed.note(heard.arrived, time, RATE_MEMORY, Duration::min);
-        self.frames = self.frames.saturating_add(1);
-        if self.frames >= TIMED_FRAMES {
-            self.heard = self.timed.get(Duration::min).unwrap_or_default();
+        if self.frames == 0 {
+            self.timed.truncate(BATCHES - 1);
+            self.timed.push_front(time);
+        }
+        (self.timed[0], self.frames) = (self.timed[0].min(time), (self.frames + 1) % TIMED_FRAMES);
+        if self.frames == 0 {
+            self.heard = *Vec::from(self.timed.clone()).select_nth_unstable((self.timed.len() - 1) / 2).1;
         }
     }
 
     /// Takes the least that a listener has found. A lone sender hears no large frames, and an access point gets them by fast unicast.
     pub fn take_least(&mut self, now: Time, least: Duration) {
-        if least >= self.told.0 || now > self.told.1 + RATE_MEMORY {
+        if now >= self.trusted_at && (least >= self.told.0 || now > self.told.1 + RATE_MEMORY) {
             self.told = (least, now);
+        }
+    }
+
+    pub fn take_hearsay(&mut self, now: Time, least: Duration) {
+        if now >= self.trusted_at {
+            self.hearsay = least;
         }
     }
 

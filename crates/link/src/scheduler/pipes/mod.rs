@@ -52,6 +52,8 @@ const WARY_WINDOWS: f64 = 1.5;
 const MOST_QUEUE: Duration = ms(25);
 /// From this much on the channel is jammed, and pipes rest so that time-sensitive records catch up.
 const JAM_QUEUE: Duration = ms(80);
+/// They also rest for this long after a change of the radio's rate, until all neighbours go by the new one.
+const RETIMING_TIME: Duration = ms(500);
 
 pub struct Pipes {
     pipes: Vec<Option<Pipe>>,
@@ -138,9 +140,12 @@ impl Pipes {
         assert!(self.all().filter(|(_, pipe)| pipe.frames > 0).count() <= 1, "bursts are interleaved");
     }
 
-    /// Forgets what broadcasts took at the last rate.
-    pub(super) fn retime(&mut self) {
-        self.broadcasts = Broadcasts::default();
+    /// Forgets what broadcasts took at the last rate, and the pipes that beat that. A lone sender learns the new cost only by scouts.
+    pub(super) fn retime(&mut self, now: Time) {
+        self.rests_until = now + RETIMING_TIME;
+        self.broadcasts = Broadcasts::trusting_from(self.rests_until);
+        self.pipes.fill_with(|| None);
+        self.search.hurry(now);
     }
 
     /// When to poll again.
@@ -199,7 +204,7 @@ impl Pipes {
         self.feeds.time(from, lag, (bytes > medium.intervals.frame_bytes * 3 / 4).then_some(gap));
         let answer = match direct.kind {
             DirectKind::Scout(hearsay) => {
-                self.broadcasts.hearsay = hearsay.time();
+                self.broadcasts.take_hearsay(arrived, hearsay.time());
                 let broadcast = self.broadcasts.least();
                 tracing::trace!(from = from.0, ?gap, ?broadcast, "scout");
                 let answer = self.feeds.answer_scout(from, self.broadcasts.heard);
