@@ -13,7 +13,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use rille_types::{NodeId, PerNode, Time};
+use rille_types::{PerNode, Time};
 use rille_wire::intervals::Intervals;
 use rille_wire::rate::Rate;
 use rille_wire::{Draft, Item, Schedule};
@@ -148,10 +148,8 @@ impl AutoRate {
         for item in heard.items {
             match *item {
                 Item::Schedule(Schedule::Rate { number, step }) => self.take_finding(number, step),
-                Item::Schedule(Schedule::Lag { node, ticks })
-                    if node == links.me && self.shows_fast_radio(links, heard.from, ticks) =>
-                {
-                    self.take_measure(links, Rate::MOST);
+                Item::Schedule(Schedule::Lag { node, ticks }) if node == links.me => {
+                    self.take_way(links, Latency::one_way(ticks, links.least_lag(heard.from)));
                 }
                 Item::Mix(_) => self.trial.note_bulk(),
                 _ => {}
@@ -165,6 +163,7 @@ impl AutoRate {
             // A rise is measured roughly, and one beyond the nominal rate is not taken back for minutes.
             rate = rate.min(self.nominal);
         } else if self.broadcast
+            && self.rate == self.nominal
             && self.step_for(rate) < self.nominal.step()
             && self.floor.explains(self.heard_at, rate, links.neighbours.len() + 1)
         {
@@ -177,14 +176,17 @@ impl AutoRate {
         }
     }
 
-    /// Whether the way to a node and back is too short for the nominal rate, given the lag that it has told.
-    fn shows_fast_radio(&self, links: &Links, node: NodeId, ticks: u32) -> bool {
+    /// Takes the `micros` that the quickest frames to and from a neighbour take beside their bytes' time at the present rate.
+    fn take_way(&mut self, links: &Links, micros: i64) {
+        let is_as_nominal = [self.rate, links.intervals.top_rate] == [self.nominal; 2];
         // More than a whole frame's time cannot be missing, unless a clock has stood still.
-        let possible = -(links.intervals.full_frame.as_micros() as i64)..-FAST_MICROS;
-        self.broadcast
-            && [self.rate, links.intervals.top_rate] == [self.nominal; 2]
-            && self.heard_at >= self.settled_at
-            && possible.contains(&Latency::one_way(ticks, links.least_lag(node)))
+        let is_possible = micros > -(links.intervals.full_frame.as_micros() as i64);
+        if self.broadcast && is_as_nominal && is_possible && self.heard_at >= self.settled_at {
+            self.trial.hear_way(Duration::from_micros(micros.max(0) as u64));
+            if micros < -FAST_MICROS {
+                self.take_measure(links, Rate::MOST);
+            }
+        }
     }
 
     fn measure(&mut self, links: &Links, heard: &Heard, gap: Duration, wait: Duration) -> Option<Rate> {
@@ -194,7 +196,7 @@ impl AutoRate {
         let time = links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64();
         let frame = TimedFrame { arrived, bytes, time, wait };
         let has_kept = self.last[from.index()].is_some_and(|before| frame.keeps_to(before, self.nominal));
-        if self.broadcast && self.floor.hear(arrived, has_kept && self.rate >= self.nominal) {
+        if self.broadcast && self.floor.hear(arrived, has_kept && self.rate == self.nominal) {
             self.trial.end();
         }
         if !self.broadcast && self.rate < self.nominal && self.shows_fast_link(links, heard, frame, gap) {
@@ -239,7 +241,7 @@ impl AutoRate {
                 self.settled_at = self.heard_at + SETTLING_TIME;
                 self.byte_time.forget();
             }
-            if rate >= self.nominal {
+            if rate == self.nominal {
                 self.floor.renew(self.heard_at);
             }
             (self.number, self.rate) = (number, rate);

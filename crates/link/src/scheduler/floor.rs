@@ -1,4 +1,4 @@
-//! Keeps the hops of a broadcast radio from passing for a low rate.
+//! Keeps the hops of a broadcast radio of the nominal rate from passing for a lower one.
 //!
 //! A frame that an access point or a mesh forwards takes its bytes' time at each hop, and its copies keep other frames apart. But
 //! some neighbour is one hop away, and its frames keep to the radio's real rate. `journal/auto-start.md` has the runs.
@@ -10,7 +10,7 @@ use rille_wire::rate::Rate;
 
 /// So many pairs of frames that keep to the nominal rate prove it, for this long.
 const PROVING_PAIRS: u32 = 3;
-const MEMORY: Duration = Duration::from_secs(60);
+const MEMORY: Duration = Duration::from_secs(10);
 /// After a boot's first frame they are waited for this long.
 const FIRST_WAIT: Duration = Duration::from_secs(2);
 /// A radio that seems more than this many times slower is taken to be, however many nodes could forward.
@@ -39,7 +39,7 @@ impl Floor {
         is_proved
     }
 
-    /// Notes that this node or another has measured the nominal rate, or more.
+    /// Notes that this node or another has measured the nominal rate.
     pub fn renew(&mut self, now: Time) {
         (self.pairs, self.until) = (0, Some(now + MEMORY));
     }

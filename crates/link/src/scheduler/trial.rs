@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use rille_types::Time;
+use rille_wire::SEAL_BYTES;
 use rille_wire::rate::{FRAME_OVERHEAD, PACKET_HEADER_BYTES, Rate};
 
 use crate::Links;
@@ -72,6 +73,12 @@ impl Trial {
         self.proved =
             self.proved.max(Rate::of_bytes(bytes + PACKET_HEADER_BYTES, gap.saturating_sub(FRAME_OVERHEAD)));
         self.frames_heard = self.frames_heard.saturating_add(1);
+    }
+
+    /// Notes what a frame has taken beyond its bytes' time at the nominal rate. Even the shortest could not be so quick on a far slower radio.
+    pub fn hear_way(&mut self, excess: Duration) {
+        let shortest = self.nominal.packet_time(SEAL_BYTES);
+        self.share = self.share.max(shortest.div_duration_f64(shortest + excess));
     }
 
     /// Notes a frame of bulk, of any sender.

@@ -43,9 +43,7 @@ pub struct Broadcasts {
     pub heard: Duration,
     told: (Duration, Time),
     /// What the last scout's sender knew of that. It is not passed on, or it could go round for good.
-    hearsay: Duration,
-    /// Before this, what others tell may be of the rate that the radio had.
-    trusted_at: Time,
+    pub hearsay: Duration,
     /// What the last batches have shown of that, the newest first. About how large their frames are, and how many the newest has.
     timed: VecDeque<Duration>,
     timed_bytes: usize,
@@ -68,10 +66,6 @@ struct Sample {
 }
 
 impl Broadcasts {
-    pub fn trusting_from(trusted_at: Time) -> Self {
-        Self { trusted_at, ..Self::default() }
-    }
-
     /// The least that a full frame takes. It is zero until that is known.
     pub fn least(&self) -> Duration {
         self.known().max(self.hearsay)
@@ -129,14 +123,8 @@ impl Broadcasts {
 
     /// Takes the least that a listener has found. A lone sender hears no large frames, and an access point gets them by fast unicast.
     pub fn take_least(&mut self, now: Time, least: Duration) {
-        if now >= self.trusted_at && (least >= self.told.0 || now > self.told.1 + RATE_MEMORY) {
+        if least >= self.told.0 || now > self.told.1 + RATE_MEMORY {
             self.told = (least, now);
-        }
-    }
-
-    pub fn take_hearsay(&mut self, now: Time, least: Duration) {
-        if now >= self.trusted_at {
-            self.hearsay = least;
         }
     }
 

@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
-use rille_wire::intervals::ms;
+use rille_wire::intervals::{Intervals, ms};
 use rille_wire::{Cost, Direct, DirectKind, FineClock, PipeAnswer, PipeNews};
 
 use self::broadcasts::Broadcasts;
@@ -52,7 +52,7 @@ const WARY_WINDOWS: f64 = 1.5;
 const MOST_QUEUE: Duration = ms(25);
 /// From this much on the channel is jammed, and pipes rest so that time-sensitive records catch up.
 const JAM_QUEUE: Duration = ms(80);
-/// They also rest for this long after a change of the radio's rate, until all neighbours go by the new one.
+/// This long after a change of the radio's rate, all neighbours go by the new one.
 const RETIMING_TIME: Duration = ms(500);
 
 pub struct Pipes {
@@ -82,6 +82,7 @@ pub struct Pipes {
     air: f64,
     lost_until: Time,
     rests_until: Time,
+    settled_at: Time,
     /// When a link in use has proved to have fallen, if that is since the last review.
     fallen_at: Option<Time>,
     /// Whether a pipe around here has lately been lost, and until when that counts.
@@ -123,6 +124,7 @@ impl Pipes {
             air: 0.0,
             lost_until: Time::ZERO,
             rests_until: now,
+            settled_at: now,
             fallen_at: None,
             is_wary: false,
             wary_until: Time::ZERO,
@@ -142,10 +144,16 @@ impl Pipes {
 
     /// Forgets what broadcasts took at the last rate, and the pipes that beat that. A lone sender learns the new cost only by scouts.
     pub(super) fn retime(&mut self, now: Time) {
-        self.rests_until = now + RETIMING_TIME;
-        self.broadcasts = Broadcasts::trusting_from(self.rests_until);
+        (self.broadcasts, self.settled_at) = (Broadcasts::default(), now + RETIMING_TIME);
         self.pipes.fill_with(|| None);
         self.search.hurry(now);
+    }
+
+    /// Whether a neighbour may have told this `cost` of a broadcast only because it still goes by the nominal rate, or a lower one.
+    fn may_be_outdated(&self, now: Time, medium: &Medium, cost: Cost) -> bool {
+        let Intervals { base_rate, top_rate, frame_bytes, .. } = medium.intervals;
+        let nominal = Cost::of(base_rate.packet_time(frame_bytes));
+        now < self.settled_at && top_rate > base_rate && cost.time() >= nominal.time()
     }
 
     /// When to poll again.
@@ -204,7 +212,9 @@ impl Pipes {
         self.feeds.time(from, lag, (bytes > medium.intervals.frame_bytes * 3 / 4).then_some(gap));
         let answer = match direct.kind {
             DirectKind::Scout(hearsay) => {
-                self.broadcasts.take_hearsay(arrived, hearsay.time());
+                if !self.may_be_outdated(arrived, medium, hearsay) {
+                    self.broadcasts.hearsay = hearsay.time();
+                }
                 let broadcast = self.broadcasts.least();
                 tracing::trace!(from = from.0, ?gap, ?broadcast, "scout");
                 let answer = self.feeds.answer_scout(from, self.broadcasts.heard);
@@ -245,6 +255,9 @@ impl Pipes {
             .mul_f64(FAST_SHARE);
         let Some(pipe) = &mut self.pipes[from.index()] else {
             if let (0, Some(broadcast)) = (answer.count, answer.spacing) {
+                if self.may_be_outdated(now, medium, broadcast) {
+                    return self.search.favour(from);
+                }
                 self.broadcasts.take_least(now, broadcast.time());
                 // Behind more jitter or queue than this, no window of frames could prove the link.
                 let longest = intervals.full_frame * most + medium.flight_time() * 2;
