@@ -112,6 +112,11 @@ impl Pacer {
         self.pauses = std::mem::replace(self, Self::new(self.tuning, full_frame, now)).pauses;
     }
 
+    /// Has the load rise from this share of the air.
+    pub fn start_with(&mut self, share: f64) {
+        self.load = share.log2().max(LEAST_LOAD);
+    }
+
     pub fn check_invariants(&self) {
         let Self { load, rate, credit, .. } = *self;
         assert!(load.is_finite() && load >= LEAST_LOAD, "a load of {load}");
