@@ -2,9 +2,13 @@
 
 The lander must get ahead of the scout by more than broadcast carries in a minute. Its link then falls to
 1 Mbps amid further bulk. No radio may hold so much that a warning would be late behind it.
+
+With `--auto` the team file states no rate.
 """
+# Variants: --auto
 
 import os
+import sys
 import threading
 import time
 
@@ -19,9 +23,9 @@ type = [
   { name = "map", policy = "all", urgency = "key" },
   { name = "warning", policy = "all", urgency = "time-sensitive", expiry = "10s" },
 ]
-radio = { rate_bps = 1_000_000 }
 transport = { kind = "multicast", interface = "wlan0" }
 """
+RADIO = "" if "--auto" in sys.argv else "radio = { rate_bps = 1_000_000 }"
 SIZE = 8_000_000
 
 
@@ -39,7 +43,7 @@ def warn(times: int) -> None:
 
 air = Air(3)
 air.speeds[frozenset((1, 2))] = (50e6, 0.00015)
-rover, lander, scout = air.start(TEAM, "rover", "lander", "scout")
+rover, lander, scout = air.start(TEAM + RADIO, "rover", "lander", "scout")
 delays: list[float] = []
 threading.Thread(target=listen, daemon=True).start()
 client = rille.Client(rover.dir)

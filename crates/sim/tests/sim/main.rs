@@ -1,5 +1,6 @@
 //! Whole teams in virtual time. These tests share one binary, because each binary links the whole simulator.
 
+mod auto_rate;
 mod casualty;
 mod channel;
 mod clients;

@@ -110,7 +110,10 @@ impl Broadcasts {
             (self.timed, self.timed_bytes, self.frames) = (VecDeque::new(), bytes, 0);
         }
         let time = wait.min(gap).saturating_sub(HOST_DELAY).mul_f64(frame_bytes as f64 / bytes as f64);
-        let time = time.clamp(top_rate.packet_time(frame_bytes), base_rate.packet_time(frame_bytes));
+        self.note_time(time.clamp(top_rate.packet_time(frame_bytes), base_rate.packet_time(frame_bytes)));
+    }
+
+    fn note_time(&mut self, time: Duration) {
         if self.frames == 0 {
             self.timed.truncate(BATCHES - 1);
             self.timed.push_front(time);
@@ -165,5 +168,20 @@ impl Broadcasts {
             self.sample = None;
         }
         is_flooded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_that_a_stall_has_brought_together_make_no_broadcast_cheap() {
+        let mut broadcasts = Broadcasts::default();
+        for frame in 0..200 {
+            let waited = if frame % 3 == 0 { ms(2) } else { ms(9) };
+            broadcasts.note_time(if frame % 40 >= 35 { Duration::from_micros(12) } else { waited });
+            assert!(frame < TIMED_FRAMES || broadcasts.cost() == ms(2), "{frame}: {:?}", broadcasts.cost());
+        }
     }
 }

@@ -208,3 +208,30 @@ impl Scouting {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of the air that unanswered scouts take in the second of two hours with a backlog.
+    fn share_of_air(had_pipe: bool) -> f64 {
+        let (air, hour, nodes) = (ms(3), Duration::from_secs(3600), NodeSet::of(NodeId(1)));
+        let (mut search, mut now, mut taken) = (Scouting::new(2, NodeId(0), Time::ZERO), Time::ZERO, ms(0));
+        search.note_backlog(nodes, LEAST_FRAMES[0]);
+        if had_pipe {
+            search.note_pipe(now);
+        }
+        while now < Time::ZERO + hour * 2 {
+            (now, _) = search.next(now, nodes, Default::default(), air).unwrap();
+            search.note_scout(now, NodeId(1), air);
+            taken += air * u32::from(now > Time::ZERO + hour);
+        }
+        taken.div_duration_f64(hour)
+    }
+
+    #[test]
+    fn scouts_grow_rare_only_on_a_radio_that_has_never_had_a_pipe() {
+        let [never, once] = [false, true].map(share_of_air);
+        assert!((0.0009..0.0011).contains(&never) && once > 0.0039, "{never} {once}");
+    }
+}

@@ -1,0 +1,115 @@
+//! What `"auto"` costs against a declared 1 Mbit/s, which was the default before it.
+
+use rille_check::{Promise, Report};
+
+use crate::common::*;
+
+/// The late deliveries and the mean goodput of so many seeds, in which all write poses and `writers` have a backlog.
+fn play_seeds(seeds: u64, [nodes, writers]: [&str; 2], every: &str, body: &str) -> (u64, f64) {
+    let names = |nodes: &str| nodes.chars().map(String::from).collect::<Vec<_>>();
+    let play = |seed| -> Report {
+        let body = format!(
+            r#"seed = {seed}
+            settle = "0s"
+            load = [
+              {{ type = "pose", nodes = {:?}, every = "{every}", arrivals = "periodic", bytes = 56 }},
+              {{ type = "tile", nodes = {:?}, backlog = 400, bytes = 40000 }},
+            ]
+            {body}"#,
+            names(nodes),
+            names(writers)
+        );
+        let report = start(&scenario(nodes, &body)).finish().report;
+        assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
+        report
+    };
+    (1..=seeds).map(play).fold((0, 0.0), |(late, goodput), report| {
+        (late + report.urgent.late, goodput + report.goodput_bps / seeds as f64)
+    })
+}
+
+/// The same with 1 Mbit/s declared, and then measured.
+fn play_both(seeds: u64, nodes: [&str; 2], every: &str, body: &str) -> [(u64, f64); 2] {
+    [true, false]
+        .map(|declared| play_seeds(seeds, nodes, every, &format!("radio.declared = {declared}\n{body}")))
+}
+
+#[test]
+fn the_hops_of_an_access_point_pass_for_no_lower_rate() {
+    let body = r#"duration = "10s"
+        radio.routing = "hub"
+        radio.hub = "f""#;
+    let [declared, measured] = play_both(16, ["abcdef", "abc"], "200ms", body);
+    assert!(measured.0 <= declared.0 + 15 && measured.1 > declared.1 * 0.9, "{measured:?} {declared:?}");
+}
+
+#[test]
+fn a_slow_mesh_is_no_later_at_a_measured_rate() {
+    let body = r#"duration = "10s"
+        radio.routing = "mesh"
+        topology = [{ lines = [["a", "b", "c", "d"]] }]"#;
+    let [declared, measured] = play_both(24, ["abcd", "ab"], "250ms", body);
+    assert!(measured.0 <= declared.0 && measured.1 > declared.1 * 0.9, "{measured:?} {declared:?}");
+}
+
+#[test]
+fn jitter_that_hides_the_rate_leaves_it_at_the_nominal_one() {
+    let body = r#"duration = "20s"
+        radio.jitter = "5ms"
+        radio.access = "carrier-sense""#;
+    let [declared, measured] = play_both(2, ["abcdef", "abcd"], "100ms", body);
+    assert!(measured.1 > declared.1 * 0.92, "{measured:?} {declared:?}");
+}
+
+#[test]
+fn a_fast_radio_is_found_behind_jitter() {
+    for latency in ["0s", "15ms"] {
+        let body = format!(
+            r#"duration = "15s"
+            radio = {{ rate_bps = 6_000_000, frame_overhead_us = 200, declared = false, jitter = "10ms", latency = "{latency}" }}"#
+        );
+        // 1 Mbit/s could bring the four listeners no more than 3.4.
+        let (_, goodput) = play_seeds(2, ["abcde", "a"], "100ms", &body);
+        assert!(goodput > 4.5e6, "{latency}: {goodput}");
+    }
+}
+
+/// The late deliveries in the first 4 s on a line of eight that routes, and floods at 6 Mbit/s.
+fn late_on_fast_mesh(radio: &str) -> u64 {
+    let body = format!(
+        r#"duration = "4s"
+        radio = {{ routing = "mesh", frame_overhead_us = 200, hop_latency = "2ms", loss = 0.05, {radio} }}
+        topology = [{{ lines = [["a", "b", "c", "d", "e", "f", "g", "h"]], rate_bps = 6_000_000 }}]"#
+    );
+    play_seeds(24, ["abcdefgh", "e"], "500ms", &body).0
+}
+
+#[test]
+fn a_mesh_that_proves_fast_is_not_flooded_at_once() {
+    let [declared, measured] = ["declared = true", "declared = false"].map(late_on_fast_mesh);
+    assert!(measured <= declared + 40, "{measured} {declared}");
+}
+
+/// What a broadcast cost at the nominal rate would keep pipes open, which carry half as much here.
+#[test]
+fn pipes_are_judged_anew_when_a_radio_proves_fast() {
+    let link =
+        |node| format!(r#"{{ between = ["a", "{node}"], rate_bps = 36_000_000, frame_overhead_us = 150 }}"#);
+    let body = format!(
+        r#"duration = "5s"
+        radio = {{ rate_bps = 12_000_000, frame_overhead_us = 150, loss = 0.03, declared = false, routing = "hub", hub = "a" }}
+        topology = [{{ rates = [{}] }}]"#,
+        ["b", "c", "d", "e"].map(link).join(", ")
+    );
+    let (_, goodput) = play_seeds(4, ["abcde", "b"], "200ms", &body);
+    assert!(goodput > 14e6, "{goodput}");
+}
+
+/// An open bug, which the known issues list.
+#[test]
+#[should_panic(expected = "delivers less")]
+fn a_slow_radio_without_broadcast_delivers_as_much_at_a_measured_rate() {
+    let body = "duration = \"30s\"\nradio.broadcast = false";
+    let [declared, measured] = play_both(2, ["abcde", "abc"], "500ms", body);
+    assert!(measured.1 > declared.1 * 0.95, "it delivers less: {measured:?} {declared:?}");
+}
