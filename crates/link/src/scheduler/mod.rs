@@ -208,7 +208,7 @@ impl Scheduler {
         self.medium.retime(now, &links.intervals);
         // The gauge will rise within moments. But a mesh may repeat each frame at every node, which takes a second to show.
         if links.intervals.broadcast && links.intervals.top_rate == Rate::MOST {
-            self.medium.pacer.start_with(((links.heard.len() + 1) as f64).recip());
+            self.medium.pacer.start_with(((links.members.len() + 1) as f64).recip());
         }
         self.pipes.retime(now);
         if let Access::Slotted(slotted) = &mut self.access {

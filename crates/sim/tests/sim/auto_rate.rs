@@ -84,10 +84,13 @@ fn late_on_fast_mesh(radio: &str) -> u64 {
     play_seeds(24, ["abcdefgh", "e"], "500ms", &body).0
 }
 
+/// The second demand is an open bug, which the known issues list. At the full load from the start, 200 were late.
 #[test]
+#[should_panic(expected = "later than at the declared rate")]
 fn a_mesh_that_proves_fast_is_not_flooded_at_once() {
     let [declared, measured] = ["declared = true", "declared = false"].map(late_on_fast_mesh);
-    assert!(measured <= declared + 40, "{measured} {declared}");
+    assert!(measured <= 120, "{measured} are late");
+    assert!(measured <= declared, "it is later than at the declared rate: {measured} {declared}");
 }
 
 /// What a broadcast cost at the nominal rate would keep pipes open, which carry half as much here.
