@@ -88,3 +88,49 @@ On real processes and modelled networks, in runs of 20 s on a busy host, a secon
 The mesh's two slow runs are not traced. Its four hops may pass for the nominal rate.
 
 The limit on small frames at first kept a dock at 128 kbit/s, which CI found: a teammate that goes by a slow finding makes no large frames. It now ends with a node's first finding.
+
+## From the nominal rate
+
+Those costs had four causes. Late counts are of 16 seeds of 30 s.
+
+| what showed | cause | cure |
+| --- | --- | --- |
+| Late records behind an access point or on a mesh of 1 Mbit/s | A frame that is forwarded takes its bytes' time twice, and copies keep frames apart. Nodes took turns to find 1,000, 480 and 200 kbit/s, and each change began the slots and the pacer anew. | The `floor`: while some neighbour's frames keep to the nominal rate, no rate counts that hops could explain. |
+| The same, later in a run | A rise from 480 kbit/s was measured as 1.4 Mbit/s, which opened the radio for ten minutes. | A rise stops at the nominal rate. |
+| 13 to 27% less bulk with jitter | Nothing was ever found, so the radio stayed open, and its gauge ran high. | It begins at the nominal rate. A round trip that is too short for that is a proof of more, which jitter cannot feign. |
+| A tenth of the bulk on a real mesh | Not the rate. A broadcast's cost was the least that any frame had taken in 20 s. One stall of the host brought frames together, floods cost 12 µs, and every pipe was outdone. | The median of 15 batches of five frames. |
+
+| on seeds that were not tuned on | declared | `"auto"` before | now |
+| --- | --- | --- | --- |
+| Late of 47,204: a line of five that routes | 888 | 1,047 | 440 |
+| Of 22,656: a line of four | 113 | 275 | 60 |
+| Of 70,810: an access point | 14 | 81 | 0 |
+
+So most of the 852 against 369 above was chance: one seed in five has over a hundred late there, at either setting.
+
+| on seeds that were | declared | `"auto"` before | now |
+| --- | --- | --- | --- |
+| Mbit/s of goodput in 30 s at 1 Mbit/s, with 5 ms of jitter and collisions | 2.98 | 2.56 | 3.0 |
+| With 20 ms of jitter | 2.63 | 1.89 | 2.5 |
+| Late of 9,408 in the first 4 s, on a line of eight that floods at 6 Mbit/s, against a declared 1 | 2 | 200 | **46** |
+
+What each part gives, by leaving it out or by the build before it:
+
+| without | result |
+| --- | --- |
+| The pacer's new start when a trial ends at the nominal rate | The line of four: 158 late in place of 69. The load had risen while the trial held bulk back. |
+| A first wait of 2 s before hops may pass for a rate | The access point: 49 in place of 5. Its stations found 500 kbit/s before they had heard enough of the hub. |
+| The round trip as a proof | 6 Mbit/s with 5 ms of jitter: 3.7 Mbit/s of goodput in the first 12 s, in place of 7. |
+| The round trip as a bound for the trial | 20 ms of jitter at 1 Mbit/s: 2.2 in place of 2.5. A trial that grew twice as fast gave 2.4, and late records. |
+| Frames that are cut while the rate is only assumed | A lone sender behind delay and jitter stayed at 1 Mbit/s on one seed of three. |
+| A low load when a radio has proved fast | A mesh of nine: 94 late in its first 5 s, in place of 6. With a share among those heard and not all members it was twice as many, since few have met by then. No radio delivered less for it. |
+
+| what failed | result |
+| --- | --- |
+| Keeping pipes over a change of the rate | A lone sender learns a broadcast's cost only by scouts, and sends none where it has pipes. `routed-mesh` lost up to three quarters. An independent test by a model found the same. |
+| Dropping them, but believing every answer | One that was made at the nominal rate came after the change, and kept a fast access point at 9.5 Mbit/s in place of 22. |
+| The floor for a minute, and on fast radios too | A fall from 6 Mbit/s to 300 kbit/s had 1,174 late in place of 784. |
+| Gaps between frames as samples at the nominal rate | With jitter, 1 Mbit/s passed for 2.4 to 3 after some 20 s. |
+
+**Left.** The fast mesh's first seconds. A pipe's round trip, or the spread of the neighbours' ways, could show its hops before its floods do.
+And 1 Mbit/s without broadcast delivers 23% less in 30 s, and 9% less in 120 s with 8% more of the air idle. That is not traced, and nothing is late there.

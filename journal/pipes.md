@@ -130,6 +130,10 @@ Two more stay open. Twelve nodes in a line on 500 kbps, with 20% loss and no air
 | No pipes with small frames | Random cases at 200 to 400 kbit/s lost up to 80 points against trains. |
 | One reminder before a pipe is given up | Where 30% of frames are held up, pipes ended within a second. There are now three. |
 
+## Scouts on a radio without fast links
+Scouts took 0.4% of the air for as long as a backlog stood, which in a whole shift is nearly always. Until a boot has seen a pipe, that share now falls to a quarter over its first 96 scouts.
+The price is the first find of a dock that comes late: after 300 s of backlog, two runs of eight found it about 10 s later. A boot's three eager scouts for each neighbour stay. They are most of what `tube-short` sends.
+
 ## What is left
 - **The cost of a flood** is measured only once broadcasts have filled the channel for a second. In the slower runs on real processes, many decisions still took a flood for 1 or 2 ms, where it takes 10.
   A pipe's round trip shows that a mesh has several hops, and could say so at once.

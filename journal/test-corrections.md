@@ -932,7 +932,8 @@ A model that had not written it calls that **eased, and rightly**: the old test 
 ## The default rate
 
 Tests that stated no `rate_bps` ran at a declared 1 Mbit/s. They now state it, so that [the new default](auto-start.md#as-the-default) leaves their workloads as they were. A second model checked those.
-Both of us missed `near-neighbour-gets-the-broadcast-rate`. On `"auto"` it passed seven runs and failed one in CI, with 0.4 s of queue. It now states the rate too, which nobody else has read, and that failure has a row in the known issues.
+Both of us missed `near-neighbour-gets-the-broadcast-rate`. On `"auto"` it passed seven runs and failed one in CI, with 0.4 s of queue. It now states the rate too, which nobody else has read.
+Its variant `--auto` now judges the default too, with the same limits.
 
 ## Parts of records, counted on the radio
 
