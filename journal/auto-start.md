@@ -132,5 +132,20 @@ What each part gives, by leaving it out or by the build before it:
 | The floor for a minute, and on fast radios too | A fall from 6 Mbit/s to 300 kbit/s had 1,174 late in place of 784. |
 | Gaps between frames as samples at the nominal rate | With jitter, 1 Mbit/s passed for 2.4 to 3 after some 20 s. |
 
+A model that had not written it drew 175 teams, and played them on the builds before and after. It is a trade:
+
+| | before | after |
+| --- | --- | --- |
+| Goodput, as a geometric mean. 37 teams gain over 15%, and 11 lose as much. | 1 | 1.09 |
+| Late of 725,000, without three overloaded teams | 607 | 438 |
+| Late on two meshes of 2 Mbit/s that their poses overload. With 1 Mbit/s declared: 4,616 and 23,837. | 5,371; 23,104 | **9,823; 36,942** |
+| Late on a mesh of eleven at 6 Mbit/s with 15 ms of jitter. Declared: 4. | 87 | **376** |
+| Late after a fall from 6 Mbit/s to 300 kbit/s, in eight seeds | 784 | **1,216** |
+| Goodput of two teams on 6 Mbit/s with fast links, in 30 s and in 90 | 1; 1 | **0.85; 0.93** |
+| That of two access points of 1 Mbit/s with jitter or collisions | 1 | **0.81** |
+| Mbit/s behind an access point, on real processes | 1.8 to 2.4 | **1.7 to 2.1** |
+
+The two of those meshes that were traced are found fast after 2 to 8 s, while a queue stands. A change of the rate then forgets the least lags and the cost of a flood. That this is the cause is a guess.
+
 **Left.** The fast mesh's first seconds. A pipe's round trip, or the spread of the neighbours' ways, could show its hops before its floods do.
 And 1 Mbit/s without broadcast delivers 23% less in 30 s, and 9% less in 120 s with 8% more of the air idle. That is not traced, and nothing is late there.
