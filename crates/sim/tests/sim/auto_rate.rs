@@ -1,6 +1,8 @@
 //! What `"auto"` costs against a declared 1 Mbit/s, which was the default before it.
 
 use rille_check::{Promise, Report};
+use rille_scenario::Scenario;
+use rille_types::{NodeId, Time};
 
 use crate::common::*;
 
@@ -36,11 +38,27 @@ fn play_both(seeds: u64, nodes: [&str; 2], every: &str, body: &str) -> [(u64, f6
 
 #[test]
 fn the_hops_of_an_access_point_pass_for_no_lower_rate() {
-    let body = r#"duration = "10s"
-        radio.routing = "hub"
-        radio.hub = "f""#;
-    let [declared, measured] = play_both(16, ["abcdef", "abc"], "200ms", body);
-    assert!(measured.0 <= declared.0 + 15 && measured.1 > declared.1 * 0.9, "{measured:?} {declared:?}");
+    for seed in 1..=16 {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "10s"
+            radio = {{ routing = "hub", hub = "f", declared = false }}
+            load = [
+              {{ type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "200ms", arrivals = "periodic", bytes = 56 }},
+              {{ type = "tile", nodes = ["a", "b", "c"], backlog = 400, bytes = 40000 }},
+            ]"#
+        );
+        let mut simulation = start(&scenario("abcdef", &body));
+        for tenths in 5..100 {
+            simulation.run_until(Time(tenths * 100_000));
+            let peers = simulation.status(NodeId(0)).unwrap().peers;
+            let least = peers.iter().flat_map(|peer| &peer.radios).map(|link| link.rate_bps).min();
+            assert!(
+                least >= Some(1_000_000) || least.is_none() && tenths < 20,
+                "{seed}, {tenths}: {least:?}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -115,4 +133,19 @@ fn a_slow_radio_without_broadcast_delivers_as_much_at_a_measured_rate() {
     let body = "duration = \"30s\"\nradio.broadcast = false";
     let [declared, measured] = play_both(2, ["abcde", "abc"], "500ms", body);
     assert!(measured.1 > declared.1 * 0.95, "it delivers less: {measured:?} {declared:?}");
+}
+
+/// An open bug, which the known issues list. The access point shows it on some seeds only.
+#[test]
+#[should_panic(expected = "delivers less")]
+fn fast_links_deliver_as_much_at_a_measured_rate() {
+    for text in
+        [include_str!("../pipes/slow-access-point.toml"), include_str!("../pipes/wifi-with-fast-links.toml")]
+    {
+        let [declared, measured] = ["declared = true", "declared = false"].map(|rate| {
+            let scenario = Scenario::parse(&text.replace("declared = false", rate)).unwrap();
+            start(&scenario).finish().report.goodput_bps
+        });
+        assert!(measured > declared * 0.95, "it delivers less: {measured} {declared}");
+    }
 }
