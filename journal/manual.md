@@ -11,13 +11,13 @@ These are by `wc -w` over `docs/**/*.md`, which counts the bars of tables too.
 
 | part | before | after |
 | --- | --- | --- |
-| Guides | 11,870 | 11,552 |
-| Operating | 6,274 | 5,237 |
-| Reference | 18,361 | 14,030 |
-| Internals | 22,523 | 2,058 |
-| Known issues | 3,303 | 3,671 |
-| **The manual** | **62,331** | **36,548** |
-| Pages beside the crates | 3,750 | 35,374 |
+| Guides | 11,870 | 11,578 |
+| Operating | 6,274 | 5,271 |
+| Reference | 18,361 | 14,085 |
+| Internals | 22,523 | 2,076 |
+| Known issues | 3,303 | 3,814 |
+| **The manual** | **62,331** | **36,824** |
+| Pages beside the crates | 3,750 | 35,606 |
 
 The aim was 35,000, and is missed. **Nearly all of the fall is text that moved.** By estimate, 27,000 words moved, 1,000 were cut, and 6,500 are new, mostly in the crates' own pages.
 Most sentences state a limit or a case that a test holds, so they could only move.
