@@ -1,7 +1,7 @@
 # Reading frames by the clock
 
 A node's wake-ups find the caches cold, so several frames cost little more than one. [Four forms](hundred-fifty-teams.md#gathering-frames-built-and-left-out) of a rule had been built and left out: they cost `lossy` and `alarms` some of their picture,
-and one warning was late. This is the fifth. **It is left out too,** in `patches/gathering.patch`, since Kestrel may not get worse.
+and one warning was late. This is the fifth. **It did not pass, and is not in 0.8.0:** it costs Kestrel some of its picture, which may not get worse. `patches/gathering.patch` keeps it for the record.
 
 ## What changed
 

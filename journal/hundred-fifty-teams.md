@@ -1,7 +1,7 @@
 # 150 teams in time
 
 This follows [node-cost](node-cost.md). The goals were no late record with 150 teams, 0.6 of a node's processor time, 0.5 of the runner's, 13 GB a day to flash,
-and under 10 wake-ups a second for an idle node. **None is shown to be met,** though [150 teams are now nearly in time](#the-benchmark-with-turns-at-the-disk).
+and under 10 wake-ups a second for an idle node. **None is shown to be met,** though [150 teams are now nearly in time](#with-pipes-and-parity).
 
 ## What is in the product
 
@@ -15,7 +15,7 @@ and under 10 wake-ups a second for an idle node. **None is shown to be met,** th
 Of those 17, 14 are teammates' beacons. Under 10 needs slower beacons, or beacons in one round that are read together. Neither was built.
 
 On journalled ext4 on a loop device, the first three took a node from 15.7 and 14.9 GB a day to 10.8 and 10.8 (two teams, 60 s, two seeds). But the host's load was over 90, and only a tenth
-of the bulk was delivered, so a node with its whole load writes more.
+of the bulk was delivered, so a node with its whole load [writes more](#wear-and-wake-ups).
 
 ## 150 teams
 
@@ -69,8 +69,46 @@ Of the 47 late records, 36 fell in seconds in which the host withheld 1.5 to 4 c
 
 **The goals are still not met.** A node takes 0.86 of its time and the runner 0.78, while more is delivered. On a slower machine, 150 teams had 4 and 10,678 late, and 200 had 5% late: see [where the time goes](where-the-time-goes.md#after-the-turns).
 
+## With pipes and parity
+
+The same on the product of 7d1eabc8, by `bench/host/summary.py`. Each cell has 6b5e05c5 first, here and below.
+
+| seed | late | urgent p50 and p99, ms | `picture_share` | connected claims' p50 and p99, ms | a node, % of a core | the runner, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 210100 | 515,452; **37** | 356, 1,510; 67, 231 | 0.576; 0.640 | 2,290, 7,990; 329, 1,020 | 2.13; 2.07 | 686; 547 | 107; 38 |
+| 210300 | 62,790; **2** | 222, 620; 63, 224 | 0.611; 0.657 | 1,450, 4,160; 285, 1,200 | 2.18; 1.90 | 702; 524 | 5; 8 |
+| 210500 | 15,704; **0** | 189, 489; 60, 216 | 0.615; 0.648 | 1,150, 3,370; 261, 865 | 2.16; 1.78 | 665; 487 | 3; 1 |
+
+All 37 fell in one second, in which the host withheld two cores. I read five of those records, whose writes had taken 171 to 626 ms. The 2 are one pose, whose write took 432 of its 509 ms, while some task waited for the disk 66% of the time.
+So what is left is still the writer's commit, and I saw no small cure. The worst team wrote 127 MB in place of 97, while 13 to 27% more was delivered.
+
+## 200 teams in the guided build
+
+6b5e05c5 has a release build, and 6dbd74a0 [a guided one](guided-build.md), which took 8 minutes.
+
+| seed | late, of 2.4 to 2.5 million | urgent p50 and p99, ms | `picture_share` | connected claims' p50, ms | a node, % of a core | the runner, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 212100 | 1,320,874; **453** | 536, 26,400; 92, 281 | 0.576; 0.636 | 3,690; 518 | 1.65; 1.54 | 743; 580 | 57; 17 |
+| 212400 | 1,290,287; **6,231** | 527, 34,200; 99, 379 | 0.570; 0.624 | 3,530; 595 | 1.68; 1.57 | 794; 601 | 46; 34 |
+| 212700 | 1,299,939; **300** | 515, 23,100; 92, 279 | 0.587; 0.647 | 3,440; 528 | 1.69; 1.54 | 772; 587 | 15; 16 |
+
+The old nodes are starved, so their processor time is no measure. They also broke `service` 66, 87 and 9 times, and the new ones never. In each of the 15 late records that I read, the write had taken 418 to 650 ms.
+
+## Wear and wake-ups
+
+These ran on 32 cores beside [a team of 128](large-team-on-one-host.md), which nearly filled them. None of their records was late.
+
+| | first seed | second | third | goal |
+| --- | --- | --- | --- | --- |
+| GB a day to journalled ext4 on a loop device: two teams of `kestrel-short` without sleeps, 60 s | 19.2; 16.6 | 18.0; 15.1 | 21.4; 18.1 | 13 |
+| An idle node's wake-ups a second, in all threads | 27.9; 18.2 | 28.3; 18.2 | 27.4; 18.3 | under 10 |
+| `casualty`, 8 teams: p99 and maximum of 386,500 poses and warnings, ms | 219, 370; 220, 374 | 219, 404; 219, 380 | 218, 383; 219, 401 | |
+| Its 325 connected claims: p50 and p99, ms | 203, 1,210; 209, 1,180 | 196, 404; 201, 597 | 199, 488; 198, 479 | |
+| Its delivered share | 0.477; 0.473 | 0.481; 0.472 | 0.482; 0.472 | |
+
+So the 10.8 GB above were those of starved nodes. The report does not tell warnings from poses. The lower share of `casualty` is not traced.
+
 ## Next
 
-1. 150 and 200 teams in [the guided build](guided-build.md).
-2. The goodput that [gathering](gathering.md#what-is-left) loses.
-3. Reused segments, an idle node's wake-ups, and a profile at 20 to 100 Mbit/s. None was begun.
+1. The goodput that [gathering](gathering.md#what-is-left) loses.
+2. Reused segments, an idle node's wake-ups, and a profile at 20 to 100 Mbit/s. None was begun.

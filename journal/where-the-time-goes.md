@@ -121,7 +121,7 @@ With 200 to 270 teams, or with 4 cores withheld, runs of the forms with unfair t
 
 - **`service`.** In each that was listed, a wait for replication had expired though a neighbour was in range. Writes then took over 2 s, which is a pose's life.
 - **`P5`,** 14 in four runs of about a million deliveries or more. The two that I read were 17 and 210 ms past the expiry, and one was a node's own record. The checker reads its clock a few microseconds before the client's `write` does, and after the client's check of the expiry.
-  Nothing waits in either gap, but the runner's threads were up to seconds behind. So I take them for a thread that lost its core there. That is not shown, and it is a [known issue](../docs/known-issues.md).
+  Nothing waits in either gap, but the runner's threads were up to seconds behind. They were [the runner's own stamps](bugs/time-sensitive/runner-reports-expired-records.md), which stalls at random points have since shown.
 
 ## What stands in the way
 
@@ -129,7 +129,7 @@ The run takes four times its limit, and the aim is two.
 
 | part | % of all cores | what is known |
 | --- | --- | --- |
-| The core, its collections and the allocator | 36 | No function has 1%. It runs from cold caches, 84 times a second. [A guided build](guided-build.md) takes 0.77 of a node, and was not run with 150 teams. [Gathering frames](gathering.md) takes about 0.85, and costs Kestrel 0.001 of its picture. |
+| The core, its collections and the allocator | 36 | No function has 1%. It runs from cold caches, 84 times a second. [A guided build](guided-build.md) takes 0.77 of a node, and [brings 200 teams nearly in time](hundred-fifty-teams.md#200-teams-in-the-guided-build). [Gathering frames](gathering.md) takes about 0.85, and costs Kestrel 0.001 of its picture. |
 | Commits | 11 | P1 needs 54 of a team's 100 syncs a second. [Claims and lazy syncs](disk-turns.md#fewer-syncs) are most of the rest. |
 | The runner | 12 | The limit is 6. |
 | Tokio, the daemon, and the main threads' system calls | 17 | |
