@@ -5,7 +5,7 @@
 //! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
-//! A team's only broadcast radio begins at the nominal rate, and leaves it only on evidence: the [`Floor`] says what is none.
+//! A team's only broadcast radio begins at the nominal rate, and leaves it only on evidence: the [`RateFloor`] says what is none.
 //! Until the first, it is on [`Trial`]. One of several begins at [`Rate::MOST`], or it would get no bulk to be measured by.
 //!
 //! Invariant: a finding is no higher than the nominal rate, or is [`Rate::MOST`], which leaves each link to its gauge.
@@ -20,7 +20,7 @@ use rille_wire::{Draft, Item, Schedule};
 
 use super::Heard;
 use super::byte_time::{ByteTime, TimedFrame};
-use super::floor::Floor;
+use super::floor::RateFloor;
 use super::latency::Latency;
 use super::trial::Trial;
 use crate::Links;
@@ -61,7 +61,7 @@ pub struct AutoRate {
     fast_until: Time,
     /// Until when the radio is known to be faster than the nominal rate on some way.
     faster_until: Time,
-    floor: Floor,
+    floor: RateFloor,
     /// For each node, by how many its samples that outrun the finding lead the others.
     leads: Vec<u8>,
     /// The newest finding, and in how many more frames it is told.
@@ -86,7 +86,7 @@ impl AutoRate {
             arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
             faster_until: Time::ZERO,
-            floor: Floor::new(intervals.base_rate),
+            floor: RateFloor::new(intervals.base_rate),
             queued: None,
             leads: vec![0; size],
             rate: if intervals.broadcast && is_only { intervals.base_rate } else { Rate::MOST },

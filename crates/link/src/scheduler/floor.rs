@@ -16,14 +16,14 @@ const FIRST_WAIT: Duration = Duration::from_secs(2);
 /// A radio that seems more than this many times slower is taken to be, however many nodes could forward.
 const MOST_HOPS: usize = 6;
 
-pub struct Floor {
+pub struct RateFloor {
     nominal: Rate,
     pairs: u32,
     /// Until when the radio is taken to have the nominal rate at least, once a frame has been heard.
     until: Option<Time>,
 }
 
-impl Floor {
+impl RateFloor {
     pub fn new(nominal: Rate) -> Self {
         Self { nominal, pairs: 0, until: None }
     }
