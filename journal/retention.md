@@ -37,3 +37,29 @@ Not built: carriers hold nothing for an absent observer. A mule between a custod
 | 0.7.0 | 184 | none |
 | Nothing stated, lander of 8 MiB | 0 | from the 35th on; status names the type and Earth |
 | A lander of 1 GiB as the custodian | 0 | none |
+
+## All goals, measured before the release
+
+Real nodes ran once each on a busy host. The simulator's figures are from three seeds for the fleet, and one for the relay.
+
+| measure | goal | 0.7.0 | now |
+| --- | --- | --- | --- |
+| 20,000 files of 200 bytes through 4 MiB | All arrive | About 3,000 | All, and none refused. The log stays at 1.0 to 1.3 MB. The heap grows from 8 to 16 MB, and had not stopped. |
+| A custodian of 1 GiB, with Earth away | None lost or refused | 184 of 200 lost | None |
+| 64 nodes send tiles to a base: air | 12 MB | 32.4, 31.4 and 31.4 MB | 34.7, 32.2 and 32.0 MB |
+| The same: the last tile | | 77, 69 and 71 s | 119, 72 and 73 s. The first is not traced. |
+| 12 MB of values through a relay of 4 MiB | All in five minutes | 26% in ten | 25% in ten |
+
+The last three need carriers that do not hold a `latest` type, which are not built. A want under load was not measured.
+
+**30 compressed days** had a lander, four rovers and 1,920 boots, with `keep = "1m"`. Each day's tiles and tasks were ended by their prefix on the next. Poses had new keys in each boot, which cannot be deleted.
+The goal was to be flat within a tenth from day 10, and **is missed**. What grows was not traced.
+
+| day | 1 | 10 | 20 | 30 |
+| --- | --- | --- | --- | --- |
+| Heap of the lander, and of a rover | 8.2, 6.4 MB | 16.4, 12.4 MB | 21.2, 15.3 MB | 24.4, 19.0 MB |
+| Their disks | 8.5, 18.4 MB | 7.1, 9.6 MB | 10.8, 9.0 MB | 13.2, 10.0 MB |
+| A rover's start, which followed the host's load | 171 ms | 125 ms | 296 ms | 140 ms |
+| The largest token | 12 kB | 109 kB | 184 kB | 184 kB |
+
+Every node read all 48,000 findings. A wiped one then claimed a task after 7.3 s.
