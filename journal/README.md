@@ -137,6 +137,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [swarm](swarm.md), [swarm-after-the-fixes](swarm-after-the-fixes.md), [swarm-0.6](swarm-0.6.md), [swarm-0.7](swarm-0.7.md) | What have random teams and faults found? |
 | [running-real-processes](running-real-processes.md), [audit](audit.md) | The same on real processes, and with a second checker. |
 | [record-check](record-check.md) | What does an independent record of real teams under faults show? |
+| [release-check](release-check.md) | Do old data, old programs and the packages work with 0.8.0, and what does a new user meet? |
 | [figures-0.6](figures-0.6.md) | How does 0.6.0 compare with its peers, with 0.5.0 and with the first version? |
 | [peers-on-wifi](peers-on-wifi.md) | How are other systems measured beside Rille? |
 | [build-and-ci](build-and-ci.md) | What makes the build and the tests quick? |
