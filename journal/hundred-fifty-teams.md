@@ -1,7 +1,7 @@
 # 150 teams in time
 
 This follows [node-cost](node-cost.md). The goals were no late record with 150 teams, 0.6 of a node's processor time, 0.5 of the runner's, 13 GB a day to flash,
-and under 10 wake-ups a second for an idle node. **None is shown to be met,** though [150 teams are now nearly in time](#with-pipes-and-parity).
+and under 10 wake-ups a second for an idle node. **Only the first is met,** in [the last three runs](#the-release-candidate) and with no slack.
 
 ## What is in the product
 
@@ -107,6 +107,19 @@ These ran on 32 cores beside [a team of 128](large-team-on-one-host.md), which n
 | Its delivered share | 0.477; 0.473 | 0.481; 0.472 | 0.482; 0.472 | |
 
 So the 10.8 GB above were those of starved nodes. The report does not tell warnings from poses. The lower share of `casualty` is not traced.
+
+## The release candidate
+
+150 teams again, with aaab643f in a release build. The host withheld under 3 s in each run.
+
+| seed | late, of 1.8 million | urgent p50 and p99, ms | `picture_share` | connected claims' p50 and p99, ms | a node, % of a core | the runner, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 214100 | 11,716; **0** | 121, 463; 61, 217 | 0.632; 0.652 | 795, 2,800; 267, 1,020 | 2.04; 1.91 | 667; 506 |
+| 214300 | 25,310; **0** | 192, 530; 62, 221 | 0.605; 0.640 | 1,180, 3,280; 268, 952 | 2.17; 1.83 | 695; 514 |
+| 214500 | 6,062; **0** | 100, 398; 60, 216 | 0.636; 0.650 | 532, 2,170; 263, 920 | 2.03; 1.83 | 671; 491 |
+
+No promise was broken. But the slowest deliveries took 463, 490 and 378 ms, and nothing that bears on them has changed since [the runs with 37 and 2 late](#with-pipes-and-parity): this host was quieter.
+A node takes 0.90 of its time, and the runner 0.75.
 
 ## Next
 
