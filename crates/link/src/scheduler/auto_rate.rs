@@ -241,7 +241,8 @@ impl AutoRate {
                 self.settled_at = self.heard_at + SETTLING_TIME;
                 self.byte_time.forget();
             }
-            if rate == self.nominal {
+            // A rise proves too little. Frames that have waited for a paused node seem quick to it.
+            if [rate, self.rate] == [self.nominal; 2] {
                 self.floor.renew(self.heard_at);
             }
             (self.number, self.rate) = (number, rate);

@@ -39,7 +39,7 @@ impl RateFloor {
         is_proved
     }
 
-    /// Notes that this node or another has measured the nominal rate.
+    /// Notes that this node or another has confirmed the nominal rate.
     pub fn renew(&mut self, now: Time) {
         (self.pairs, self.until) = (0, Some(now + MEMORY));
     }

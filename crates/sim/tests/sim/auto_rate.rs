@@ -62,6 +62,15 @@ fn the_hops_of_an_access_point_pass_for_no_lower_rate() {
 }
 
 #[test]
+fn a_paused_node_does_not_hold_a_slow_radio_at_the_nominal_rate() {
+    let body = r#"duration = "16s"
+        radio = { rate_bps = 300_000, loss = 0, declared = false }
+        fault = [{ at = "5s", node = "e", kind = "pause", for = "3s" }]"#;
+    let (late, _) = play_seeds(4, ["abcdefghi", "acdefghi"], "500ms", body);
+    assert!(late <= 20, "{late}");
+}
+
+#[test]
 fn a_slow_mesh_is_no_later_at_a_measured_rate() {
     let body = r#"duration = "10s"
         radio.routing = "mesh"
