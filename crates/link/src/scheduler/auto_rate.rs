@@ -43,6 +43,8 @@ const FAST_LEAD: u8 = 8;
 const FAST_GAUGE: f64 = 10.0;
 /// A broadcast radio is faster if a frame takes this much less than its bytes would at the nominal rate. No jitter can feign that.
 const FAST_MICROS: i64 = 1000;
+/// Frames that have waited this long were held up together, as for a paused node. That they come close together shows no higher rate.
+const HELD_TIME: Duration = Duration::from_millis(100);
 /// For this long after a change of the rate, a neighbour may tell lags that are reckoned by the last.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
@@ -142,7 +144,9 @@ impl AutoRate {
         let gap = self.note_arrival(heard);
         let slowed = (self.rate < self.nominal && links.intervals.top_rate == self.rate && slowdown > 1.0)
             .then(|| self.rate.times(slowdown.recip()));
-        if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed) {
+        if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed)
+            && !(self.broadcast && rate > self.assumed() && wait > HELD_TIME)
+        {
             self.take_measure(links, rate);
         }
         for item in heard.items {
@@ -241,7 +245,7 @@ impl AutoRate {
                 self.settled_at = self.heard_at + SETTLING_TIME;
                 self.byte_time.forget();
             }
-            // A rise proves too little. Frames that have waited for a paused node seem quick to it.
+            // A rise may be a mistake, which must not stand for so long.
             if [rate, self.rate] == [self.nominal; 2] {
                 self.floor.renew(self.heard_at);
             }
