@@ -130,6 +130,7 @@ What each part gives, by leaving it out or by the build before it:
 | Keeping pipes over a change of the rate | A lone sender learns a broadcast's cost only by scouts, and sends none where it has pipes. `routed-mesh` lost up to three quarters. An independent test by a model found the same. |
 | Dropping them, but believing every answer | One that was made at the nominal rate came after the change, and kept a fast access point at 9.5 Mbit/s in place of 22. |
 | The floor for a minute, and on fast radios too | A fall from 6 Mbit/s to 300 kbit/s had 1,174 late in place of 784. |
+| A floor that any finding of the nominal rate renewed | A node that had been paused read its waiting frames together, and found a rise. That held 300 kbit/s at the nominal rate for 10 s: 51 to 145 late on each of ten seeds. The independent test found it. Now a rise renews nothing, which left 97 of 260 late in another case, and a frame that has waited 100 ms shows no rise, which left none. |
 | Gaps between frames as samples at the nominal rate | With jitter, 1 Mbit/s passed for 2.4 to 3 after some 20 s. |
 
 A model that had not written it drew 175 teams, and played them on the builds before and after. It is a trade:
@@ -147,5 +148,26 @@ A model that had not written it drew 175 teams, and played them on the builds be
 
 The two of those meshes that were traced are found fast after 2 to 8 s, while a queue stands. A change of the rate then forgets the least lags and the cost of a flood. That this is the cause is a guess.
 
-**Left.** The fast mesh's first seconds. A pipe's round trip, or the spread of the neighbours' ways, could show its hops before its floods do.
+**Left.** The first wait of 2 s makes a few poses late in one start of five at 300 kbit/s. And the fast mesh's first seconds. A pipe's round trip, or the spread of the neighbours' ways, could show its hops before its floods do.
 And 1 Mbit/s without broadcast delivers 23% less in 30 s, and 9% less in 120 s with 8% more of the air idle. That is not traced, and nothing is late there.
+
+### On real processes
+
+Five nodes in namespaces, on modelled networks, with no rate in the team file. Commit `aaab643f`, three runs of 20 s in turn, on 32 cores under a load of 27 to 46.
+Figures are Mbit/s at the mean receiver, and late poses of about 3,100.
+
+| network | Rille | late | TCP | late | Zenoh 1.10.2 | late | goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Routed mesh | 3.12, 2.62, 2.99 | 0 | 1.48, 1.38, 1.47 | 0 | 1.22, 1.21, 1.23 | 405 to 455 | TCP's |
+| Access point | 2.19, 2.06, 2.38 | 0 | 1.18, 1.20, 1.22 | 0 to 1 | 1.16, 1.14, 1.15 | 483 to 699 | **twice that** |
+| LAN | 66.98, 47.01, 48.31 | 0, 0, **4** | 23.63, 23.88, 23.88 | 0 | 23.12, 23.88, 23.88 | 0 | twice that, which one run just misses |
+| Cellular hub | 0.94, 0.86, 0.97 | 0 | 1.13, 1.11, 1.13 | 43 to 60 | 1.10, 1.12, 1.15 | 633 to 743 | **TCP's** |
+
+Goals in bold are missed. With `shared = false` the hub gave 1.12, in one run.
+
+Scenarios have no foreign traffic, so the same rig got a steady UDP stream from one rover to the base, which takes a third of the air by its model:
+
+| network | Rille | late poses | the stream's packets that arrive | TCP in Rille's place, one run |
+| --- | --- | --- | --- | --- |
+| Access point | 0.90, 1.21 | 0, 0 | 100%, 100% | 0.76, 6 late, 89% |
+| Routed mesh | 2.02, 1.83 | 0, 0 | 100%, 99.96% | 1.25, 64 late, 89% |
