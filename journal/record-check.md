@@ -4,7 +4,7 @@ The swarm and the audit share their authors' blind spots. So a model that wrote 
 under faults, and judged what their applications sent and got with a checker of its own. All labels and causes here are model-labelled.
 The harness is no part of the repository.
 
-**On the last two builds, no team lost confirmed data or gave a wrong answer.** Earlier, scripts showed one loss and one wrong answer, and both are fixed. Four stalls of waits or tokens are open.
+[The last section](#080-the-release) is of the release of 0.8.0. Those up to "Not tried" are of 0.6.0.
 
 ## Promises and rules
 
@@ -254,3 +254,66 @@ The first three restored seven backups of running nodes. No disk dropped unsynce
 | b7c811b8 | 360, from 184000 | 15 | 0 | None |
 
 That is 4,448 seeds, far short of the goal of 30,000, and of 5,000 on the final code. The last two builds played none of `everything`, `networks`, `large`, `keys`, `living` or `detours`.
+
+## 0.8.0, the release
+
+A model that had written none of the product played real teams on 7d1eabc8 and later builds. It extended the rig of 0.7.0, which is no part of the repository, and read the audit's newest rules.
+
+### What judges each new promise
+
+| promise | the audit | the rig, with power cuts that drop unsynced data |
+| --- | --- | --- |
+| `within` and `claim_any` leave no task held that they did not grant. | yes | yes |
+| A name is closed only while free, and for good. A saved ending stands. | yes | yes |
+| A deleted prefix takes the lower values under it, and no others. | `--changes` | yes |
+| A backup or an export of a running node has all that was saved. Its restore is noticed. | `--changes`, backups only | yes, also when the node is killed meanwhile |
+| One of two revisions is chosen, and all nodes end on it. | `--revisions` | yes |
+| Records of an added type arrive. Nothing owed is lost when `to`, an urgency or a budget changes. | no | yes |
+| An archive keeps everything, and an observer in `to` gets everything. | no | yes |
+| An offered file comes to those who ask, and to no others. | no | yes |
+| `rille sub --exec` with a cursor runs each record, in order, through kills and failures. | no | yes |
+| The local transport loses and repeats nothing. | Python | Python, and Rust through the command |
+| Pipes and `"auto"` keep the other promises. | `--auto --fast` | yes |
+| Parities give only what was written. | no | crowds of 14 to 16 |
+| A reboot that resets the kernel's clocks delivers nothing expired, and loses nothing. | only on separate machines | yes, in time namespaces |
+| Other files that fill a disk cost no confirmed record. | only on separate machines | yes |
+
+Twenty records were spoiled for the rig's new rules, and it objected to each. Not judged on processes: that a duration in `keep` prunes on time, that `read_only` refuses, and the C client.
+
+### What was wrong with the audit
+
+| rule | it let pass | now |
+| --- | --- | --- |
+| Notes survive. | The loss of any note after one prefix had been deleted on a node that had ever had a fault. It excused 3,065 of a run's 3,179 notes as they were written. | A deletion is below what its node next writes. That excuses 2,309, of which receipts alone excuse 1,197. |
+| A disk or a backup has each saved value. | An older value, if the origin's disk failed at any later time. | The fault must come first. |
+| A backup is whole. | Any missing record that the cursor had passed, and a key. | Its stream needs a gap. Each file is searched for the key. |
+| One of two edits is chosen. | The refusal of both, and a run without any revision. | A rival must be taken up. |
+
+Each has a test that fails on the old rules. The first attempt took a deletion's receipt for its version, and objected to two right reads: a node that is behind makes its deletions again, with higher versions.
+A real record was then spoiled in 21 ways. Two passed: the older value above, and the oldest record of a stream that has a gap, which pruning may have taken.
+
+### Finds
+
+| find | by | outcome |
+| --- | --- | --- |
+| Part of a large, long-lived value stays owed once its writer has restarted, and holds up a handover until it expires. 0.7.0 owes it too. | The rig, 200121 | Fixed: `half-sent-value-holds-up-handover`. It may be the few kB that stayed owed in earlier checks. |
+| A blank disk answers `Invalid` for a type that a revision has added, and so ends open subscriptions and waits. | The story, and the rig, 200404 and 200406 | Fixed after the freeze: `blank-disk-calls-added-type-invalid`. |
+| Such a node also accepts an acknowledgement, and drops its marks of that type. The cursor then repeats records. | A test of that fix | Fixed after the freeze: `blank-disk-drops-acknowledged-type`. |
+| After a wipe, `held()` answers without a task that the node holds. A script had that for 0.1 to 0.5 s in 16 of 16, and the rig for over 0.7 s. | The rig, 210121 | **An open wrong answer:** `held-omits-task-after-wipe`. |
+| A wiped node's export had 18 records of a teammate's lost disk after all later ones. Its replay, and the three other exports, had the right order. | The rig, 210112 | **Open.** Four scripts did not reproduce it. |
+| Two of 16 commands had no reply in 20 s, in a calm line of eight with many links that work one way. | The rig, 210103 | Open. Scripts made 392 calls over the same links, and each had its reply. |
+| After a revision on 250 kbps without broadcast, 47 records were late and a burst took 34 s. | `revisions` 229059 | Open, of a known kind. It passes without the revisions. |
+| A blank disk took 130 s to vote, on full air. Each teammate had sent up to 580 kB of claim messages in a boot. That it read them all is a guess. | The audit, 200001 | Open, as `messages-95503753`. Skipping to a snapshot would take a wire item. |
+| Both marks of a break without a fault, after eight missed boots. | `everything` 200074 | Open. The answer is "unknown", as [designed](breaks.md#marks-name-their-disks). The checker was not eased. |
+| Claims wait for over 70 s on a slow mesh that routes. Headers take over half of the air. | `networks` 200059 and 200079 | Open, of a known kind. Both pass without the routing. |
+| A needless `DiskFull`; a wanted value that a relay keeps; a wait behind a relay that has left a line. | `guests` 201094; `guests` 200075 and 201004; `large` 200099 | Open, of known kinds by their symptoms. |
+
+In one crowd of 16, parities solved 7,182 symbols. Another 15 solutions were wrong, and their check of 32 bits caught each.
+
+The rig's other objections were no faults. Two teams were out of step beside a link that lost most frames. A file waited at a node that had become a relay. One asked for an offer on a full disk, and gave the call up after 0.5 s.
+One was a mistake in the rig's rule for prefixes. A team of eight full nodes without broadcast was still draining after 260 s, and its first attempt was cut off without a verdict.
+
+### The story of a team that is out of reach
+
+`tests/bugs/fixed/team-is-changed-out-of-reach.py` plays Kestrel's eight nodes and their load, in about 20 s. A revision adds a type, raises a priority and names the spare lander in `to`. A mule takes it to two rovers, and brings their records back.
+A lander is backed up, loses its disk and is restored, and four nodes are killed. It fails if the spare lander is left out of `to`. `rille team upgrade` is not built, so that part is not played.
