@@ -380,14 +380,18 @@ impl Node {
 
     /// Whether a node that this one takes for a relay may have had another role since, by a change that a disk fault has taken.
     pub fn may_be_former_relay(&self, now: Time, node: NodeId) -> bool {
+        self.store.roles().of(node) == Role::Relay && self.may_have_lost_changes(now)
+    }
+
+    /// Whether a disk fault may have taken changes of the team, which this node has yet to learn again.
+    pub fn may_have_lost_changes(&self, now: Time) -> bool {
         let has_had_fault = self.store.incarnation() != 0 || self.store.hold_stage() == Some(Stage::Behind);
         // A relay never recovers. It knows its role once it has all the claim messages that a neighbour has told of.
         let has_read_all = || {
             self.links.neighbours.iter().any(|it| self.links.session(it).since + TELLING_TIME <= now)
                 && self.store.runs_of(self.schema.claims).all(|(_, run)| run.prefix() >= run.end)
         };
-        self.store.roles().of(node) == Role::Relay
-            && has_had_fault
+        has_had_fault
             && self.claims.machine.may_lack_rosters()
             && !(self.store.role() == Role::Relay && has_read_all())
     }

@@ -248,12 +248,14 @@ impl node_server::Node for Calls {
     }
 
     async fn wait_replicated(&self, request: Request<proto::Receipt>) -> Reply<proto::Replication> {
+        strangers::await_type_of(&self.shared, Some(request.get_ref())).await?;
         let receipt = requests::receipt(self.team(), request.into_inner())?;
         self.wait(|node, now| node.wait_replicated(now, receipt)).await
     }
 
     async fn wait_received(&self, request: Request<proto::WaitReceivedRequest>) -> Reply<proto::Replication> {
         let proto::WaitReceivedRequest { receipt, node } = request.into_inner();
+        strangers::await_type_of(&self.shared, receipt.as_ref()).await?;
         let receipt = requests::receipt(self.team(), receipt.unwrap_or_default())?;
         strangers::defer(&self.shared, [&node])?;
         let by = requests::node(self.team(), &node)?;
@@ -263,15 +265,18 @@ impl node_server::Node for Calls {
 
     async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {
         strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
+        strangers::defer_types(&self.shared, [&request.get_ref().kind])?;
         self.read(&requests::get(self.team(), request.into_inner())?).await
     }
 
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
         strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
+        strangers::defer_types(&self.shared, [&request.get_ref().kind])?;
         self.read(&requests::scan(self.team(), request.into_inner())?).await
     }
 
     async fn want(&self, request: Request<proto::WantRequest>) -> Reply<Self::WantStream> {
+        strangers::await_types(&self.shared, [&request.get_ref().kind]).await?;
         let want = requests::want(self.team(), request.into_inner())?;
         super::roles::settled(&self.shared, self.shared.identity.me).await?;
         wants::open(self.shared.clone(), self.turns.clone(), self.subscriber.outbox.clone(), want)
@@ -279,6 +284,7 @@ impl node_server::Node for Calls {
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let mut request = request.into_inner();
+        strangers::await_types(&self.shared, &request.kinds).await?;
         if let Some(proto::subscribe_request::Start::Cursor(name)) = &request.start {
             self.cursor_order.admit(&[Subject::of(name)], None, None)?;
         }
@@ -494,14 +500,17 @@ impl node_server::Node for Calls {
     }
 
     async fn send_file(&self, request: Request<proto::FilePiece>) -> Reply<proto::Transfer> {
+        strangers::defer_types(&self.shared, request.get_ref().file.as_ref().map(|file| &file.kind))?;
         Ok(self.transfers.send(request.into_inner()).await?.into())
     }
 
     async fn receive_file(&self, request: Request<proto::FileRequest>) -> Reply<proto::FilePiece> {
+        strangers::await_types(&self.shared, [&request.get_ref().kind]).await?;
         Ok(self.transfers.receive(request.into_inner()).await?.into())
     }
 
     async fn remove_file(&self, request: Request<proto::FileRequest>) -> Reply<Empty> {
+        strangers::defer_types(&self.shared, [&request.get_ref().kind])?;
         self.transfers.remove(request.into_inner()).await?;
         Ok(Empty {}.into())
     }
@@ -534,6 +543,7 @@ impl node_server::Node for Calls {
         request: Request<proto::SettleRecipientRequest>,
     ) -> Reply<proto::Resumption> {
         let proto::SettleRecipientRequest { r#type, was_recipient } = request.into_inner();
+        strangers::defer_types(&self.shared, [&r#type])?;
         let kind = requests::kind(self.team(), &r#type)?;
         let was_waiting =
             self.shared.give_input(|boot, now| boot.node.settle_recipient(now, kind, was_recipient))?;

@@ -18,7 +18,7 @@ use tonic::{Code, Result, Status};
 use super::order::{Arrivals, Subject};
 use super::streams::Subscriber;
 use super::writes::Writer;
-use super::{replies, requests, roles};
+use super::{replies, requests, roles, strangers};
 use crate::shared::Shared;
 
 /// A take that waits less is a poll: it may end before the caller's node can answer a question.
@@ -93,6 +93,7 @@ impl Commands {
             ..
         } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
+        strangers::defer_types(&self.shared, [&type_name])?;
         let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
         let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
         let limit = timeout_us.map_or(expiry, Duration::from_micros);
@@ -144,6 +145,7 @@ impl Commands {
         subscriber: &Subscriber,
         sent: proto::SentCommand,
     ) -> Result<proto::CommandReply> {
+        strangers::await_type_of(&self.shared, sent.receipt.as_ref()).await?;
         Wait::begin(self.shared.clone(), sent_command(&self.shared, &sent)?)?.reply(subscriber, sent).await
     }
 
@@ -154,8 +156,16 @@ impl Commands {
         closed: CancellationToken,
     ) -> Result<proto::TakenCommand> {
         let team = self.shared.team();
-        let kind = requests::kind(team, &request.kind)?;
         let wait = Duration::from_micros(request.wait_us);
+        if wait.is_zero() {
+            strangers::defer_types(&self.shared, [&request.kind])?;
+        }
+        // If the type comes, a new boot ends this wait.
+        match timeout(wait, strangers::await_types(&self.shared, [&request.kind])).await {
+            Ok(settled) => settled?,
+            Err(_) => return Ok(Default::default()),
+        }
+        let kind = requests::kind(team, &request.kind)?;
         if wait.is_zero() {
             roles::defer(&self.shared, self.shared.identity.me)?;
             let check = async {

@@ -1,15 +1,11 @@
 //! A node that has lost its disk goes by the roles of its team file, until it has heard of the team's changes.
 
-use std::time::Duration;
-
 use rille_core::Refusal;
 use rille_types::NodeId;
-use tonic::{Code, Result};
+use tonic::Result;
 
-use super::replies;
+use super::{replies, strangers};
 use crate::shared::Shared;
-
-const PAUSE: Duration = Duration::from_millis(100);
 
 /// Has a call try again later that would be refused because `node` is a relay, while that may be out of date.
 pub fn defer(shared: &Shared, node: NodeId) -> Result<()> {
@@ -24,10 +20,5 @@ pub fn defer(shared: &Shared, node: NodeId) -> Result<()> {
 
 /// Waits for that instead, for a call that outlasts restarts.
 pub async fn settled(shared: &Shared, node: NodeId) -> Result<()> {
-    loop {
-        match defer(shared, node) {
-            Err(refusal) if refusal.code() == Code::Aborted => tokio::time::sleep(PAUSE).await,
-            outcome => return outcome,
-        }
-    }
+    strangers::while_deferred(|| defer(shared, node)).await
 }

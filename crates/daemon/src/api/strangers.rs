@@ -1,16 +1,22 @@
-//! Names in tokens and floors that are not in this node's team.
+//! Names in calls, tokens and floors that are not in this node's team.
 //!
 //! They may be newcomers, which a node forgets with its disk or misses while it is away. So they are a mistake only
 //! once the node knows that its team is whole. Until then it serves nothing of such a node, and when it learns of one it
 //! starts a new boot, to which clients present their tokens and floors again.
+//!
+//! The same goes for types that a revision has added, but only after a disk fault: a node that is merely alone must name a typo.
+
+use std::time::Duration;
 
 use rille_client::proto::{self, subscribe_request::Start};
 use rille_core::Refusal;
 use rille_types::{MAX_NAME_BYTES, Policy, TypeDef};
-use tonic::Result;
+use tonic::{Code, Result};
 
 use super::replies;
 use crate::shared::Shared;
+
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// Whether `name` is not in this node's team, and may yet turn out to be.
 fn may_join(shared: &Shared, name: &str) -> bool {
@@ -25,6 +31,46 @@ pub fn defer<'a>(shared: &Shared, names: impl IntoIterator<Item = &'a String>) -
     let cause =
         format!("this node knows no node {name:?}, and has yet to hear whether the team has added it");
     Err(replies::refusal(Refusal::CatchingUp(cause)))
+}
+
+/// Has a call try again later if it names a type that this node lacks, and may be about to get.
+pub fn defer_types<'a>(shared: &Shared, names: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    let Some(name) = names.into_iter().find(|name| shared.team().type_id(name).is_none()) else {
+        return Ok(());
+    };
+    let why = shared.with_boot(|boot, now| {
+        match boot.node.roster().revision.number > shared.identity.revision() {
+            true => Some("has yet to take up the team's newest revision"),
+            false => (boot.node.may_have_lost_changes(now))
+                .then_some("since its disk fault has yet to hear whether the team has added it"),
+        }
+    })?;
+    let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES + 1)];
+    let cause = why.map(|why| format!("this node knows no type {name:?}, and {why}"));
+    cause.map_or(Ok(()), |cause| Err(replies::refusal(Refusal::CatchingUp(cause))))
+}
+
+/// Waits for that instead, for a call that outlasts restarts.
+pub async fn await_types<'a>(
+    shared: &Shared,
+    names: impl IntoIterator<Item = &'a String> + Copy,
+) -> Result<()> {
+    while_deferred(|| defer_types(shared, names)).await
+}
+
+/// The same for the type of a receipt.
+pub async fn await_type_of(shared: &Shared, receipt: Option<&proto::Receipt>) -> Result<()> {
+    await_types(shared, receipt.and_then(|receipt| Some(&receipt.id.as_ref()?.kind))).await
+}
+
+/// Repeats a check for as long as it says to try again later.
+pub async fn while_deferred(check: impl Fn() -> Result<()>) -> Result<()> {
+    loop {
+        match check() {
+            Err(refusal) if refusal.code() == Code::Aborted => tokio::time::sleep(PAUSE).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Takes their marks out of a token.

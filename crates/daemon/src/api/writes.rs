@@ -14,7 +14,7 @@ use tonic::{Code, Result, Status};
 use super::inbox::{Admission, Inbox};
 use super::order::{Order, Subject, heed_cancellation};
 use super::replies::Form;
-use super::{packing, replies, requests};
+use super::{packing, replies, requests, strangers};
 use crate::shared::Shared;
 use crate::steady::Reading;
 
@@ -72,6 +72,7 @@ impl Writer {
     /// Returns once the deletion is saved.
     pub async fn delete(&self, request: proto::DeleteRequest, is_prefix: bool) -> Result<proto::Receipt> {
         let proto::DeleteRequest { kind, key, after, sent_us } = request;
+        strangers::defer_types(&self.shared, [&kind])?;
         let kind = requests::kind(self.shared.team(), &kind)?;
         heed_cancellation(sent_us).await;
         let answer = self.shared.give_input(|boot, now| {
@@ -148,6 +149,11 @@ impl Writer {
             )));
         }
         let (form, called_us, sent_us) = (Form::asked_by(&request), request.called_us, request.sent_us);
+        let in_groups = request.groups.iter().map(|group| &group.kind);
+        strangers::defer_types(
+            &self.shared,
+            request.records.iter().map(|record| &record.kind).chain(in_groups),
+        )?;
         let records = requests::writes(self.shared.team(), request)?;
         let born_us = self.birth(&records, called_us.or(sent_us))?;
         let has_value = |record: &&Write| self.shared.team().types[record.kind.index()].policy != Policy::All;
