@@ -8,9 +8,11 @@
 
 **Fix.** After a disk fault, and while a newer revision is being taken up, an unknown type gets `CatchingUp`. Subscriptions, wants, waits and servers of commands wait instead, as they do for a role that may be out of date.
 
-**Cost.** A subscription with a typo waits too, on such a node, until that has met its team.
+`acknowledge` is put off too. It had succeeded and dropped that type's marks, so the cursor repeated records. The fix's tester found that.
+
+**Cost.** A token with a type that has left the team file is put off as well. A subscription with a typo waits too, on such a node, until that has met its team.
 
 **Left.** A node that knows of no fault answers `Invalid`: one that has slept through the revision, or has a directory that `rille init` has just made. It cannot be told from a lone node with a typo, which must get its error.
 So the manual now says that `Invalid` speaks of the node's own team file and revision.
 
-**Test.** The script of this name, and with `--backup`. Both fail without the fix.
+**Test.** The script of this name, with `--backup`, and `blank-disk-drops-acknowledged-type`. All fail without the fix.

@@ -303,6 +303,7 @@ impl node_server::Node for Calls {
         let proto::AcknowledgeRequest { cursor, token, sent_us } = request.into_inner();
         let token = token.unwrap_or_default();
         strangers::defer(&self.shared, token.marks.iter().map(|mark| &mark.origin))?;
+        strangers::defer_types(&self.shared, token.marks.iter().map(|mark| &mark.kind))?;
         self.set_cursor(&cursor, Some(token), sent_us).await
     }
 
