@@ -300,7 +300,7 @@ A real record was then spoiled in 21 ways. Two passed: the older value above, an
 | A blank disk answers `Invalid` for a type that a revision has added, and so ends open subscriptions and waits. | The story, and the rig, 200404 and 200406 | Fixed after the freeze: `blank-disk-calls-added-type-invalid`. |
 | Such a node also accepts an acknowledgement, and drops its marks of that type. The cursor then repeats records. | A test of that fix | Fixed after the freeze: `blank-disk-drops-acknowledged-type`. |
 | After a wipe, `held()` answers without a task that the node holds. A script had that for 0.1 to 0.5 s in 16 of 16, and the rig for over 0.7 s. | The rig, 210121 | **An open wrong answer:** `held-omits-task-after-wipe`. |
-| A wiped node's export had 18 records of a teammate's lost disk after all later ones. Its replay, and the three other exports, had the right order. | The rig, 210112 | **Open.** Four scripts did not reproduce it. |
+| A wiped node's export had 18 records of a teammate's lost disk after all later ones. Its replay, and the three other exports, had the right order. | The rig, 210112 | **An open wrong answer:** `export-puts-lost-disk-last`. It does not show if the reader keeps its disk. |
 | Two of 16 commands had no reply in 20 s, in a calm line of eight with many links that work one way. | The rig, 210103 | Open. Scripts made 392 calls over the same links, and each had its reply. |
 | After a revision on 250 kbps without broadcast, 47 records were late and a burst took 34 s. | `revisions` 229059 | Open, of a known kind. It passes without the revisions. |
 | A blank disk took 130 s to vote, on full air. Each teammate had sent up to 580 kB of claim messages in a boot. That it read them all is a guess. | The audit, 200001 | Open, as `messages-95503753`. Skipping to a snapshot would take a wire item. |
