@@ -946,3 +946,8 @@ A model that had not written it found this **as strict**, and saw it show the bu
 `rille run` judged a record's age when its application noted the delivery, so [a stalled thread broke P5](bugs/time-sensitive/runner-reports-expired-records.md). It now judges the age at the end of the client's last wait, and also the expiry that each delivered record carries.
 A model that had not written it planted three faults. A client that never checks is still caught. A node whose expiries are 30 ms too long is caught only now.
 A client that checks and then blocks its thread for 2.1 s is no longer caught, so it is **eased in that one case**, which cannot be told from a lost core.
+
+## A retired node and a closed name
+
+The audit objected to any answer about a task from a node that had said `Retired`. In one run of eleven, such a node then answered `Closed`. It always does for a closed name, and the manual says that calls on those answer `Closed`.
+The rule now allows that one answer, so it is **eased in that case**. The rule for closed names still objects if nobody has closed it.

@@ -77,7 +77,7 @@ def _assumption(history: History) -> Iterator[Finding]:
 
 
 def _retired(history: History) -> Iterator[Finding]:
-    """A node that has said that it is retired never gives another answer."""
+    """A node that has said that it is retired gives no other answer, except that a name is closed."""
     calls = [call for call in history.all["task"] + history.all["mine"] if "answer" in call]
     for dead in history.retirements:
         own = [call for call in calls if call["node"] == dead]
@@ -85,7 +85,11 @@ def _retired(history: History) -> Iterator[Finding]:
             (answered(call) for call in own if call["answer"].get("error") == "Retired"), default=math.inf
         )
         for call in own:
-            if call["t"] > knew and "error" not in call["answer"]:
+            if (
+                call["t"] > knew
+                and "error" not in call["answer"]
+                and call["answer"].get("outcome") != "Closed"
+            ):
                 yield Finding("P7", f"{_describe(call)}, though it had said that it was retired")
 
 

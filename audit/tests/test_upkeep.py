@@ -39,3 +39,16 @@ def test_a_neighbours_deletion_ends_in_step(story: Story, seconds: int, in_step:
     story.connect(seconds)
     story.read("b", value, kind=team.NOTE, in_step=in_step)
     assert story.broken() == (set() if sound else {"in step"})
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+@pytest.mark.parametrize("outcome", ["Closed", "GivenUp"])
+def test_a_retired_node_may_only_say_that_a_name_is_closed(
+    story: Story, outcome: str, is_closed: bool
+) -> None:
+    if is_closed:
+        story.call("a", "close", {"outcome": "Done"}, prefix="ta")
+    story.call("a", "retire", {}, dead="c")
+    story.call("c", "task", {"error": "Retired"}, request="claim", task="other")
+    story.task("c", "claim", outcome)
+    assert ("P7" in story.broken()) != (is_closed and outcome == "Closed")
