@@ -42,7 +42,7 @@ def test_a_neighbours_deletion_ends_in_step(story: Story, seconds: int, in_step:
 
 
 @pytest.mark.parametrize("is_closed", [True, False])
-@pytest.mark.parametrize("outcome", ["Closed", "GivenUp"])
+@pytest.mark.parametrize("outcome", ["Closed", "NotHolder"])
 def test_a_retired_node_may_only_say_that_a_name_is_closed(
     story: Story, outcome: str, is_closed: bool
 ) -> None:
@@ -50,5 +50,5 @@ def test_a_retired_node_may_only_say_that_a_name_is_closed(
         story.call("a", "close", {"outcome": "Done"}, prefix="ta")
     story.call("a", "retire", {}, dead="c")
     story.call("c", "task", {"error": "Retired"}, request="claim", task="other")
-    story.task("c", "claim", outcome)
+    story.task("c", "release", outcome)
     assert ("P7" in story.broken()) != (is_closed and outcome == "Closed")
