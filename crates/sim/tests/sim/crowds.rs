@@ -122,3 +122,13 @@ fn a_mesh_is_held_to_what_its_floods_leave_though_two_members_are_off() {
         play_seeds(scenario, 1..=3).iter().map(|it| it.urgent.delay_ms.p50.unwrap()).collect();
     assert!(delays.iter().sum::<f64>() < 3.0 * 105.0, "{delays:?}");
 }
+
+/// An open bug, which the known issues list. 0.7.0 skipped over half of the versions, and had 6.5 Mbit/s.
+#[test]
+#[should_panic(expected = "bulk has less")]
+fn fast_poses_of_a_large_crowd_leave_bulk_its_air() {
+    let mut scenario = crowd(24, "loss = 0.03", "50ms", &[("0s", 24)], "12s");
+    scenario.loads[2].backlog = 5;
+    let report = play_seeds(scenario, 1..=1).remove(0);
+    assert!(report.goodput_bps > 5.8e6, "bulk has less\n{report}");
+}
