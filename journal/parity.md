@@ -96,5 +96,5 @@ The swarm's focus `crowds` had no violation and no late record in 32 new seeds, 
 
 1. Parities take half of `throng`'s time-sensitive bytes, where the losses need a tenth. All follow the most cautious of 31 listeners.
 2. The tests of the switch have not been seen to fail without the alarm or the origin's watch. No test shows by itself that a solved value does not pass for its origin's newest.
-3. It has not run on ns-3, or with two radios.
+3. It has not run with two radios, and [on ns-3](peers-on-wifi.md#crowds) only with 16 nodes.
 4. Twelve writers is a guess at the break-even, and keeps `jitter` without parity.

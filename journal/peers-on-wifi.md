@@ -122,3 +122,79 @@ idle priority made the worst lag worse, 7 to 19 ms against 3 or 4 on another hos
 
 A slow fsync was made by preloading a library that sleeps 50 ms in `fsync` and `fdatasync`. A cap on the disk's operations
 would have made the delay depend on the number of teams.
+
+## 0.8.0 on new seeds
+
+This is aaab643f, as an optimised development build with its rate declared, on seeds 200101 to 200103. The peers kept the settings above, so NORM's no longer fit the seeds that are reported.
+
+| medians | bound | Rille | NORM | Cyclone DDS | Zenoh |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-short` | 91 / 98 | 77 / 64 | 41 / 39 | 32 / 21 | 28 / 16 |
+| `patchy-short` | 98 / 100 | 86 / 82 | 46 / 43 | 29 / 18 | 16 / 14 |
+| `tube-short` | 91 / 98 | 67 / 38 | 25 / 24 | 18 / 13 | 12 / 11 |
+| Late, of 282,231 | | 0 | 39,482 | 823 | 15,621 |
+
+The host had 32 cores and was busy, more so for the peers, which ran earlier. A run would have been dropped from a lag of 15 ms at p99, and none of these was. No delivery was wrong.
+
+**On the one seed that 0.7.0 played, it delivered 0.6 to 1.6 points more,** with fewer collisions. Its lag was 3 ms and not 5, which [costs about that much](#the-hosts-part). The two were not run side by side, so a real loss is not ruled out.
+
+| run | seed | picture % | delivered % | late | collided % | the bridge's lag in ms: p99, most | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Rille, kestrel | 200101 | 76.6 | 62.5 | 0 of 35,197 | 1.3 | 5.0, 28 | 45 |
+| Rille, kestrel | 200102 | 78.6 | 64.3 | 0 of 34,516 | 1.6 | 5.2, 21 | 46 |
+| Rille, kestrel | 200103 | 75.4 | 68.0 | 0 of 37,989 | 1.3 | 3.6, 20 | 28 |
+| Rille, patchy | 200101 | 85.8 | 81.1 | 0 of 36,844 | 4.2 | 4.6, 24 | 45 |
+| Rille, patchy | 200102 | 86.3 | 82.3 | 0 of 36,872 | 4.2 | 4.7, 19 | 46 |
+| Rille, patchy | 200103 | 85.9 | 82.1 | 0 of 36,332 | 4.0 | 3.1, 18 | 27 |
+| Rille, tube | 200101 | 66.6 | 36.7 | 0 of 21,043 | 1.9 | 5.2, 17 | 46 |
+| Rille, tube | 200102 | 68.5 | 38.5 | 0 of 20,173 | 1.2 | 3.4, 9 | 27 |
+| Rille, tube | 200103 | 67.3 | 42.6 | 0 of 23,265 | 1.3 | 2.9, 13 | 27 |
+| 0.7.0, kestrel | 200101 | 76.5 | 63.1 | 0 of 35,197 | 1.0 | 3.1, 12 | 33 |
+| 0.7.0, patchy | 200101 | 86.3 | 82.7 | 0 of 36,844 | 3.4 | 3.1, 22 | 33 |
+| 0.7.0, tube | 200101 | 67.3 | 37.8 | 0 of 21,043 | 1.2 | 3.1, 11 | 33 |
+| kestrel-dds | 200101 | 32.9 | 19.8 | 13 of 35,197 | 4.9 | 10.2, 51 | 68 |
+| kestrel-dds | 200102 | 32.0 | 20.7 | 38 of 34,516 | 4.8 | 7.9, 24 | 50 |
+| kestrel-dds | 200103 | 26.3 | 22.3 | 34 of 37,989 | 4.5 | 7.8, 37 | 35 |
+| kestrel-norm | 200101 | 43.4 | 39.3 | 6 of 35,197 | 7.1 | 9.7, 32 | 66 |
+| kestrel-norm | 200102 | 41.0 | 38.2 | 11 of 34,516 | 6.8 | 6.9, 23 | 50 |
+| kestrel-norm | 200103 | 34.2 | 39.8 | 5 of 37,989 | 6.3 | 7.9, 29 | 36 |
+| kestrel-zenoh | 200101 | 20.7 | 16.2 | 0 of 35,197 | 1.7 | 9.4, 47 | 68 |
+| kestrel-zenoh | 200102 | 31.0 | 13.0 | 0 of 34,516 | 1.5 | 7.4, 23 | 51 |
+| kestrel-zenoh | 200103 | 28.0 | 16.0 | 0 of 37,989 | 1.3 | 3.8, 8 | 34 |
+| patchy-dds | 200101 | 30.3 | 18.1 | 212 of 36,844 | 17.3 | 5.8, 57 | 40 |
+| patchy-dds | 200102 | 28.7 | 17.0 | 115 of 36,872 | 17.1 | 6.3, 29 | 53 |
+| patchy-dds | 200103 | 24.7 | 18.4 | 255 of 36,332 | 17.0 | 3.2, 23 | 35 |
+| patchy-norm-timely | 200101 | 41.3 | 39.3 | 346 of 36,844 | 19.8 | 7.2, 32 | 66 |
+| patchy-norm-timely | 200102 | 36.4 | 39.5 | 237 of 36,872 | 20.3 | 5.7, 24 | 37 |
+| patchy-norm-timely | 200103 | 35.4 | 38.9 | 371 of 36,332 | 19.6 | 6.4, 26 | 60 |
+| patchy-norm | 200101 | 49.7 | 43.4 | 12499 of 36,844 | 37.9 | 8.0, 33 | 68 |
+| patchy-norm | 200102 | 45.6 | 46.3 | 13152 of 36,872 | 38.9 | 5.6, 40 | 50 |
+| patchy-norm | 200103 | 43.9 | 43.2 | 13107 of 36,332 | 36.2 | 2.6, 15 | 35 |
+| patchy-zenoh | 200101 | 21.5 | 14.0 | 2491 of 36,844 | 25.9 | 5.8, 22 | 40 |
+| patchy-zenoh | 200102 | 15.9 | 14.2 | 2636 of 36,872 | 24.5 | 6.1, 20 | 53 |
+| patchy-zenoh | 200103 | 14.8 | 13.0 | 2374 of 36,332 | 23.4 | 2.5, 7 | 35 |
+| tube-dds | 200101 | 21.5 | 12.8 | 46 of 21,043 | 10.2 | 6.1, 30 | 39 |
+| tube-dds | 200102 | 18.1 | 12.7 | 58 of 20,173 | 10.0 | 6.4, 27 | 39 |
+| tube-dds | 200103 | 15.4 | 14.0 | 52 of 23,265 | 9.8 | 3.7, 16 | 36 |
+| tube-norm | 200101 | 28.4 | 24.4 | 245 of 21,043 | 13.1 | 6.2, 42 | 39 |
+| tube-norm | 200102 | 25.0 | 24.1 | 214 of 20,173 | 13.2 | 6.3, 33 | 40 |
+| tube-norm | 200103 | 20.9 | 27.1 | 243 of 23,265 | 12.9 | 3.2, 11 | 36 |
+| tube-zenoh | 200101 | 12.8 | 9.5 | 2163 of 21,043 | 20.4 | 6.5, 25 | 39 |
+| tube-zenoh | 200102 | 10.4 | 10.7 | 2972 of 20,173 | 25.2 | 6.2, 39 | 38 |
+| tube-zenoh | 200103 | 12.5 | 11.0 | 2985 of 23,265 | 25.2 | 8.2, 26 | 61 |
+
+### Crowds
+
+[Parity](parity.md) had not run on ns-3. Here is `all-each-16`, with the two builds in turn:
+
+| run | seed | picture % | delivered % | late | collided % | the bridge's lag in ms: p99, most | load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 200101 | 55.0 | 21.9 | 0 of 144,075 | 20.2 | 6.0, 18 | 32 |
+| 0.7.0 | 200102 | 55.8 | 23.6 | 0 of 144,120 | 17.7 | 5.1, 16 | 36 |
+| 0.7.0 | 200103 | 55.7 | 22.3 | 0 of 143,970 | 19.9 | 5.7, 14 | 45 |
+| aaab643f | 200101 | 62.3 | 40.4 | 1 of 144,075 | 3.5 | 3.5, 14 | 28 |
+| aaab643f | 200102 | 62.7 | 40.0 | 0 of 144,120 | 4.1 | 5.0, 12 | 35 |
+| aaab643f | 200103 | 62.7 | 41.1 | 0 of 143,970 | 3.0 | 5.5, 13 | 33 |
+
+`throng` gave no figure. The bridge lagged by 54 ms at p99 with 0.7.0 and by 87 ms with aaab643f. Twenty and sixteen of the 30 writers then got `OverRate`, which ends the rig's application. Whether the lag caused that is not traced.
+In the simulator with carrier sense, its first 10 s had 195 and 0 late on two seeds, where 0.7.0 had 92 and 58. The first is the open case `throng-starts-with-collisions`. The rig has no radio as slow as `platoon`'s.
