@@ -11,12 +11,12 @@ These are by `wc -w` over `docs/**/*.md`, which counts the bars of tables too.
 
 | part | before | after |
 | --- | --- | --- |
-| Guides | 11,870 | 11,603 |
+| Guides | 11,870 | 11,619 |
 | Operating | 6,274 | 5,271 |
-| Reference | 18,361 | 14,137 |
+| Reference | 18,361 | 14,488 |
 | Internals | 22,523 | 2,076 |
-| Known issues | 3,303 | 4,284 |
-| **The manual** | **62,331** | **37,371** |
+| Known issues | 3,303 | 4,422 |
+| **The manual** | **62,331** | **37,876** |
 | Pages beside the crates | 3,750 | 35,606 |
 
 The aim was 35,000, and is missed. **Nearly all of the fall is text that moved.** By estimate, 27,000 words moved, 1,000 were cut, and 6,500 are new, mostly in the crates' own pages.
