@@ -1,7 +1,7 @@
 # 150 teams in time
 
 This follows [node-cost](node-cost.md). The goals were no late record with 150 teams, 0.6 of a node's processor time, 0.5 of the runner's, 13 GB a day to flash,
-and under 10 wake-ups a second for an idle node. **Only the first is met,** in [the last three runs](#the-release-candidate) and with no slack.
+and under 10 wake-ups a second for an idle node. **Only the first is met,** in [three runs on a quiet host](#the-release-candidate) and with no slack.
 
 ## What is in the product
 
@@ -118,8 +118,19 @@ So the 10.8 GB above were those of starved nodes. The report does not tell warni
 | 214300 | 25,310; **0** | 192, 530; 62, 221 | 0.605; 0.640 | 1,180, 3,280; 268, 952 | 2.17; 1.83 | 695; 514 |
 | 214500 | 6,062; **0** | 100, 398; 60, 216 | 0.636; 0.650 | 532, 2,170; 263, 920 | 2.03; 1.83 | 671; 491 |
 
-No promise was broken. But the slowest deliveries took 463, 490 and 378 ms, and nothing that bears on them has changed since [the runs with 37 and 2 late](#with-pipes-and-parity): this host was quieter.
+No promise was broken. But the slowest deliveries took 463, 490 and 378 ms, and no change since [the runs with 37 and 2 late](#with-pipes-and-parity) was aimed at them. This host was quieter.
 A node takes 0.90 of its time, and the runner 0.75.
+
+The same commit in the guided build, for 100 s:
+
+| seed | late, of 1.5 million | urgent p99, ms | `picture_share` | a node, % of a core | the runner, s | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 215100 | 1,003,790; **154,275** | never; 964 | 0.536; 0.576 | 1.77; 1.75 | 512; 371 | 894; 652 |
+| 215300 | 180,372; **0** | 1,280; 216 | 0.560; 0.609 | 2.06; 1.42 | 558; 369 | 146; 4 |
+| 215500 | 11,863; **0** | 481; 219 | 0.591; 0.624 | 2.18; 1.48 | 574; 386 | 3; 2 |
+
+In the first run the host withheld up to 11 of the 32 cores. Only P6 was broken then, while 6b5e05c5 broke `service` 488 times and its runner reported one violation of P5.
+In the one quiet pair a node takes 0.68 of its time, against a goal of 0.45.
 
 ## Next
 
