@@ -1,6 +1,7 @@
 # The goals of 0.8.0, and what was measured
 
-Figures are of aaab643f unless a row names another commit. Later commits mend a paused node on `"auto"` (6c94f2b8), and what [the last record check](record-check.md) found.
+Figures are of aaab643f unless a row names another commit. The released product is f09ef677, which also mends a paused node on `"auto"`, and two finds of [the last record check](record-check.md#080-the-release).
+On one seed, it gave the same reports for `kestrel-short` and the five scenarios on `"auto"`.
 0.7.0 is 6b5e05c5, and the first version is 1122ea1. Shares are picture / delivered, in percent. All radios are modelled. The numbers in the headings are those of the issues.
 
 ## Kestrel is no worse (61)
@@ -11,9 +12,9 @@ Whole shifts in the simulator, on seeds 300001 to 300003. The three versions hav
 | --- | --- | --- | --- | --- | --- |
 | `kestrel` | 78.5 / 39.2; 78.9 / 40.3; 77.9 / 39.7 | 91.3 / 80.8; 91.0 / 82.3; 90.3 / 82.4 | 91.4 / 81.0; 91.0 / 82.5; 90.3 / 82.6 | 78.0; 78.2 | 0 of 9.4 million |
 | `patchy` | 80.2 / 43.8; 80.5 / 44.6; 80.4 / 44.3 | 96.1 / 96.5; 96.3 / 97.4; 96.1 / 96.9 | 96.2 / 96.6; 96.3 / 97.4; 96.2 / 97.1 | 93.7; 93.8 | 0 of 9.3 million |
-| `tube` |  | 80.0 / 47.3; 80.4 / 48.7; 79.3 / 48.0 | 80.0 / 47.1; 80.4 / 48.9; 79.2 / 48.1 | 44.4; 44.8 | 0 of 5.6 million |
+| `tube` | 66.6 / 21.0; 66.6 / 21.5; 65.6 / 21.1 | 80.0 / 47.3; 80.4 / 48.7; 79.3 / 48.0 | 80.0 / 47.1; 80.4 / 48.9; 79.2 / 48.1 | 44.4; 44.8 | 0 of 5.6 million |
 
-**Met.** No run of 0.7.0 or 0.8.0 had a violation. The worst pairs are in `tube`, whose picture fell by 0.1 on one seed, and its delivery by 0.2 on another.
+**Met.** The first version had one late record, in `patchy`. No run of 0.7.0 or 0.8.0 had a violation. The worst pairs are in `tube`, whose picture fell by 0.1 on one seed, and its delivery by 0.2 on another.
 
 On 7d1eabc8 it was not met. The first seed delivered 80.7, 96.2 and 46.6, where 0.7.0 has 80.8, 96.5 and 47.3. [Vain scouts](pipes.md#scouts-on-a-radio-without-fast-links) took 0.4% of the air while a backlog stood, and now tire.
 
@@ -34,14 +35,15 @@ Three seeds of the short shifts had suggested a loss of up to half a point. One 
 | `jitter` | aaab643f | 12 | −0.11 ± 0.06 | −0.32 ± 0.17 | −0.43 ± 0.54 | 4; 0 |
 
 `tube-short` has probably lost a tenth of a point. It sends 1% more frames, mostly the scouts of each boot. aaab643f gave it the same shares as 7d1eabc8 on six seeds.
+[On ns-3](peers-on-wifi.md), one seed of the three short shifts delivered 0.6 to 1.6 less than 0.7.0, which had a calmer host. So a loss there is neither shown nor ruled out.
 
 ## Losses and wrong answers (52)
 
 | goal | measured | |
 | --- | --- | --- |
-| No row is left in the first table of the known issues | The 34 of 0.7.0 are gone, and all but one of the 25 that were found since. Two of those [became assumptions](impossible.md). What is left is a copy of single changed blocks after a power cut, which only [a second sync](tail-room.md) would show. | Missed |
+| No row is left in the first table of the known issues | Three are left. The 34 of 0.7.0 are gone. Of 25 that were found later, two [became assumptions](impossible.md), and one stays, which is a narrower form of an old one: a copy of single changed blocks after a power cut, which only [a second sync](tail-room.md) would show. The last record check added two. | Missed |
 | Each script holds in ten runs of ten, and fails on 6b5e05c5 | Most have run a few times. Some new tests were never seen to fail. | Not measured |
-| A record check and 5,000 new seeds show no loss or wrong answer | See [the checks](#the-checks-61). | |
+| A record check and 5,000 new seeds show no loss or wrong answer | No loss, but [four wrong answers](#the-checks-61), of which two are open | Missed |
 | Teams of 0.3.0 to 0.7.0 open whole | Also after [155 power cuts](release-check.md) in their first start | Met |
 | A whole `kestrel` shift and `rille run demo` have no violation | None, in three shifts and one demo | Met |
 
@@ -53,7 +55,7 @@ Three seeds of the short shifts had suggested a loss of up to half a point. One 
 | `Flood`, `AfterCommit`, `PerLink`, `Retry`, one `enum` of tags | Only `LinkId` and `PerLink` | Missed |
 | `Store` has about 120 public methods | 356, from 315 | Missed |
 | One Python rig, and scripts sorted into families | Not done. There are over 540. | Missed |
-| A README of about 800 words; a manual of 35,000 | About 830; 36,800, from 62,300. [Nearly all of the fall moved](manual.md) beside the crates. | Met; missed |
+| A README of about 800 words; a manual of 35,000 | About 840; 37,900, from 62,300. [Nearly all of the fall moved](manual.md) beside the crates. | Met; missed |
 | The architecture page leads to ten changes of ten | The module in 6, and in 4 of ten others (model-labelled) | Missed |
 
 ## 150 teams (54)
@@ -62,13 +64,13 @@ Each has three runs, alternately with 0.7.0. [Their entry](hundred-fifty-teams.m
 
 | goal | 0.7.0 | 0.8.0 | |
 | --- | --- | --- | --- |
-| None late with 150 teams | 11,716; 25,310; 6,062 | 0; 0; 0, and the slowest took 490 ms. 7d1eabc8 had 37; 2; 0. | Met, without slack |
+| None late with 150 teams | 11,716; 25,310; 6,062 | 0; 0; 0, and the slowest took 490 ms. 7d1eabc8 had 37; 2; 0. The guided build had 154,275; 0; 0, the first while the host withheld a sixth of the processors' time. | Met, without slack |
 | None with 200, in the guided build (6dbd74a0) | 1.3 million in each | 453; 6,231; 300 | Missed |
-| A node's processor time 0.6; guided 0.45 | 1 | 0.90; 0.71 with those 200 teams | Missed |
-| The runner's 0.5 | 1 | 0.75 | Missed |
+| A node's processor time 0.6; guided 0.45 | 1 | 0.90; 0.72 | Missed |
+| The runner's 0.5 | 1 | 0.75, and 0.66 guided | Missed |
 | 13 GB a day to flash (7d1eabc8) | 19.2; 18.0; 21.4 | 16.6; 15.1; 18.1. Segments are not reused. | Missed |
 | Under 10 wake-ups a second when idle (7d1eabc8) | 28 | 18 | Missed |
-| The urgent p99 rises by 25 ms at most, and claims by 100 | 463, and 2,800 at p99 | 217 and 952 ms, with 150 teams. An idle host was not measured. | |
+| The urgent p99 rises by 25 ms at most, and claims by 100 | 463, and 2,800 at p99 | 217 and 952 ms, with 150 teams. An idle host was not measured. | In part |
 | A profile at 20 to 100 Mbit/s | | | Not measured |
 
 A node takes 25 MB in place of 22. [Gathering frames](gathering.md) would save 15% of its time, and stays in `patches/`.
@@ -125,9 +127,15 @@ All four goals for shares are missed, and so is that for claims on one seed of `
 | --- | --- | --- |
 | `platoon` gains with carrier sense | 50.8 / 26.1, from 47.7 / 20.2 | Met |
 | `n4` and `faint` lose nothing, and have no more late | [Both have more late records](#kestrel-is-no-worse-61), though those come in bursts and may be chance. `faint`'s picture and `n4`'s delivery are lower by about two standard errors. None of that is traced. | Missed |
-| The gains hold on real processes and on ns-3 | Not measured for these scenarios | Not measured |
+| The gains hold on real processes and on [ns-3](peers-on-wifi.md) | `all-each-16` on ns-3 has 62.7 / 40.4 and 1 late, from 55.7 / 22.3 and none. The rig lagged too much for `throng`. Real processes were not measured. | In part |
 
-Two things are worse than in 0.7.0. Listeners in `throng` get 71% of the poses' versions in place of 81. And [24 writers at 20 Hz](bugs/time-sensitive/crowd-skips-versions-with-air-to-spare.md) get twice the versions, but 4.4 Mbit/s of bulk in place of 6.5.
+These are worse than in 0.7.0:
+
+- **`crowd`,** which no goal named, has 61.1 / 39.3 in place of 62.8 / 43.8, and is lower on each seed. Its idle air rose from 2.7 to 8.8%, its late records from 0 to 2, and its claims' p95 from 0.5 to 0.9 s. 7d1eabc8 has the same figures. It is not traced.
+- Listeners in `throng` get 71% of the poses' versions in place of 81. With carrier sense, its first 10 s had 195 and 0 late on two seeds, against 92 and 58.
+- [24 writers at 20 Hz](bugs/time-sensitive/crowd-skips-versions-with-air-to-spare.md) get twice the versions, but 4.4 Mbit/s of bulk in place of 6.5.
+
+On three seeds, `backlog`, `overload`, `kestrel-unicast` and `relay-line` are within 0.6 points of 0.7.0, with none late.
 
 ## The page, and tasks (57, 58)
 
@@ -164,8 +172,8 @@ Real nodes ran once each, on 7d1eabc8. The two simulations are of a0846d2f. One 
 
 | goal | measured | |
 | --- | --- | --- |
-| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 9 audits and about 100 teams with power cuts. Two wrong answers were found on aaab643f, both of a blank disk and a type that a revision had added. | |
-| 30,000 new seeds, and 5,000 on the final code | About 19,000 in all, without the authors' own runs. None showed a loss. | |
+| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 9 audits and about 100 teams with power cuts. Four wrong answers were found after the loss of a disk. Two are mended. Open are a `held()` that omits a task for a moment, and the order of an export. | Missed |
+| 30,000 new seeds, and 5,000 on the final code | About 19,000 in all when 2,750 had been played on aaab643f, without the authors' own runs. None showed a loss. [The record check](record-check.md#080-the-release) has the final count. | Missed |
 | CI's lanes ten times on a busy host | | Not measured |
 | The peers on ns-3, each with its best settings | [The table](../docs/reference/performance.md#on-a-broadcast-radio). Their settings were not fitted again, and their host was busier than Rille's. Recorded maps and the backlogs were not run again. | Met |
 | 128 real nodes, with deadlines judged | None late with a fifth of `fleet`'s maps. With all they [do not fit 32 cores](large-team-on-one-host.md): 66,000 to 76,000 late, where 0.7.0 has 23,000 to 29,000. | In part |
