@@ -259,6 +259,58 @@ That is 4,448 seeds, far short of the goal of 30,000, and of 5,000 on the final 
 
 A model that had written none of the product played real teams on 7d1eabc8 and later builds. It extended the rig of 0.7.0, which is no part of the repository, and read the audit's newest rules.
 
+**No confirmed record was lost, and no task was granted twice. Four wrong answers were found, all after a lost disk. Two are fixed, and two are open.**
+
+### The runs
+
+The product was frozen at aaab643f. The release, f09ef677, adds the two fixes and two changes of the measured rate. The host's load was 15 to 90 on 32 cores.
+
+| the rig | 7d1eabc8, and two drafts | aaab643f, some with the two fixes | f09ef677 |
+| --- | --- | --- | --- |
+| Teams of 3 to 16 nodes | 85 | 30 | 6 |
+| Saved writes and deletions | 176,056 | 73,178 | 6,864 |
+| Events handed over | 3,019,615 | 1,334,875 | 139,000 |
+| Reads; waits | 157,771; 23,374 | 69,412; 12,047 | 7,369; 1,252 |
+| Grants | 4,727 | 2,965 | 293 |
+| Deleted prefixes; confirmed revisions | 1,183; 42 | 569; 36 | 77; 4 |
+| Backups and exports of running nodes | 144 | 196 | 23 |
+| Kills and clean stops; pauses | 553; 190 | 208; 51 | 33; 7 |
+| Power cuts; those that reset the kernel's clocks | 418; 90 | 112; 35 | 13; 6 |
+| Wipes; restores; filled disks | 75; 13; 45 | 25; 23; 10 | 2; 3; 0 |
+
+| audit | build | options | saved writes | verdict |
+| --- | --- | --- | --- | --- |
+| 200001 | 7d1eabc8 | changes, revisions | 72,884 | A round took over 120 s, which ended the faults. |
+| 200002 | 7d1eabc8 | changes, revisions, auto, fast | 50,971 | Held |
+| 200003 | 7d1eabc8 | mixed, changes | 74,737 | Held |
+| 200004 | 7d1eabc8 | upkeep, changes, revisions, unicast, auto, fast; three rounds | 21,316 | Held |
+| 200005 | 7d1eabc8 | from 0.7.0, changes, revisions; two rounds | 20,957 | Held |
+| 210001 | aaab643f | deadline, changes | 32,101 | Held |
+| 210002 | with the two fixes | changes, revisions, auto, fast | 42,562 | Held |
+| 210003 | the same | deadline, revisions, auto, fast | 57,693 | Late |
+| 210004 | the same | mixed, changes, revisions; four rounds | 27,999 | Held |
+| 210005 | the same | deadline, auto, fast | 38,263 | Late. [One rule was too strict](test-corrections.md#a-retired-node-and-a-closed-name). |
+| 210006 | the same | deadline, revisions | 41,274 | Late |
+| 240001 | f09ef677 | changes, revisions, auto, fast; three rounds | 13,550 | Held |
+
+| deadlines | host's load | late, of the flood's own deliveries | longest | late, of all others | longest |
+| --- | --- | --- | --- | --- | --- |
+| 210001 | 15 to 36 | 0 of 5,958 | 485 ms | 0 of 56,403 | 385 ms |
+| 210003 | 27 to 46 | 28 of 9,990 | 1,252 ms | 0 of 107,567 | 438 ms |
+| 210005 | 27 to 46 | 22 of 7,680 | 1,645 ms | 1 of 74,183 | 581 ms |
+| 210006 | 27 to 46 | 11 of 4,044 | 919 ms | 10 of 59,680 | 547 ms |
+
+A flood that all nodes start together is a known exception to P6. The ten in 210006 were of one node, which logged a commit of 358 ms then. The one in 210005 is not traced. Whether the options or the host made the difference to 210001 is not known.
+
+| swarm | seeds | foci | only late | other objections |
+| --- | --- | --- | --- | --- |
+| 7d1eabc8 | 2,658, from 200000 | 22 | 32 | 5 |
+| Two drafts | 3,087, from 201000 | 14 | 21 | 2 |
+| aaab643f | 5,096, from 211000 | 22 | 47 | 7 |
+| f09ef677 | 240, from 241000 | 10 | 5 | 2 |
+
+`large` and `crowds` had a quarter or a sixth of the others' seeds. A thousand seeds take about 32 minutes of a core. With the earlier sections, 0.8.0 has had about 22,000 of the 30,000 that were its goal.
+
 ### What judges each new promise
 
 | promise | the audit | the rig, with power cuts that drop unsynced data |
@@ -304,16 +356,21 @@ A real record was then spoiled in 21 ways. Two passed: the older value above, an
 | Two of 16 commands had no reply in 20 s, in a calm line of eight with many links that work one way. | The rig, 210103 | Open. Scripts made 392 calls over the same links, and each had its reply. |
 | After a revision on 250 kbps without broadcast, 47 records were late and a burst took 34 s. | `revisions` 229059 | Open, of a known kind. It passes without the revisions. |
 | A blank disk took 130 s to vote, on full air. Each teammate had sent up to 580 kB of claim messages in a boot. That it read them all is a guess. | The audit, 200001 | Open, as `messages-95503753`. Skipping to a snapshot would take a wire item. |
-| Both marks of a break without a fault, after eight missed boots. | `everything` 200074 | Open. The answer is "unknown", as [designed](breaks.md#marks-name-their-disks). The checker was not eased. |
+| Both marks of a break without a fault, after eight missed boots. | `everything` 200074, and by their marks 231263 and 231282 | Open. The answer is "unknown", as [designed](breaks.md#marks-name-their-disks). The checker was not eased. |
 | Claims wait for over 70 s on a slow mesh that routes. Headers take over half of the air. | `networks` 200059 and 200079 | Open, of a known kind. Both pass without the routing. |
+| Key records stand still for 6 and 14 minutes on such a mesh. | `networks` 241007 and 241014 | Open. The second settles in 3.9 h, and on 7d1eabc8 in 67 min without an objection. |
+| Pruning subtracts below zero while reads fail, so a debug build panics. | `keys` 222337 | Open: `keys-222337`. |
+| A newcomer gets a gap for two records that the team had given up, and that an image had brought back two seconds before. | `disks` 211414 | Open: `disks-211414`. Their writer had had some twenty disk faults. |
+| A needless `OverRate` on 20 Mbps without broadcast; a slow call in a team of 29 on 69 kbps. | `full` 225006; `everything` 231269 | Open, of known kinds by their symptoms. |
 | A needless `DiskFull`; a wanted value that a relay keeps; a wait behind a relay that has left a line. | `guests` 201094; `guests` 200075 and 201004; `large` 200099 | Open, of known kinds by their symptoms. |
 
 In one crowd of 16, parities solved 7,182 symbols. Another 15 solutions were wrong, and their check of 32 bits caught each.
 
 The rig's other objections were no faults. Two teams were out of step beside a link that lost most frames. A file waited at a node that had become a relay. One asked for an offer on a full disk, and gave the call up after 0.5 s.
-One was a mistake in the rig's rule for prefixes. A team of eight full nodes without broadcast was still draining after 260 s, and its first attempt was cut off without a verdict.
+A command was dropped after its robot's wipe and its caller's restart, as the manual allows. One was a mistake in the rig's rule for prefixes. A team of eight full nodes without broadcast was still draining after 260 s, and its first attempt was cut off without a verdict.
+One team went on counting 152 bytes as owed over a link that works one way, with no record missing. That is not traced.
 
 ### The story of a team that is out of reach
 
 `tests/bugs/fixed/team-is-changed-out-of-reach.py` plays Kestrel's eight nodes and their load, in about 20 s. A revision adds a type, raises a priority and names the spare lander in `to`. A mule takes it to two rovers, and brings their records back.
-A lander is backed up, loses its disk and is restored, and four nodes are killed. It fails if the spare lander is left out of `to`. `rille team upgrade` is not built, so that part is not played.
+A lander is backed up, loses its disk and is restored, and four nodes are killed. It passed on 7d1eabc8, aaab643f and f09ef677. It fails if the spare lander is left out of `to`. `rille team upgrade` is not built, so that part is not played.

@@ -172,8 +172,8 @@ Real nodes ran once each, on 7d1eabc8. The two simulations are of a0846d2f. One 
 
 | goal | measured | |
 | --- | --- | --- |
-| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 9 audits and about 100 teams with power cuts. Four wrong answers were found after the loss of a disk. Two are mended. Open are a `held()` that omits a task for a moment, and the order of an export. | Missed |
-| 30,000 new seeds, and 5,000 on the final code | About 19,000 in all when 2,750 had been played on aaab643f, without the authors' own runs. None showed a loss. [The record check](record-check.md#080-the-release) has the final count. | Missed |
+| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 12 audits and 121 teams with power cuts. Four wrong answers were found after the loss of a disk. Two are mended. Open are a `held()` that omits a task for a moment, and the order of an export. | Missed |
+| 30,000 new seeds, and 5,000 on the final code | About 22,000 in all, without the authors' own runs. 5,096 were on the frozen aaab643f, and 240 on f09ef677. None lost a confirmed record. [One panics a debug build](record-check.md#finds). | Missed |
 | CI's lanes ten times on a busy host | | Not measured |
 | The peers on ns-3, each with its best settings | [The table](../docs/reference/performance.md#on-a-broadcast-radio). Their settings were not fitted again, and their host was busier than Rille's. Recorded maps and the backlogs were not run again. | Met |
 | 128 real nodes, with deadlines judged | None late with a fifth of `fleet`'s maps. With all they [do not fit 32 cores](large-team-on-one-host.md): 66,000 to 76,000 late, where 0.7.0 has 23,000 to 29,000. | In part |
