@@ -307,7 +307,7 @@ A flood that all nodes start together is a known exception to P6. The ten in 210
 | 7d1eabc8 | 2,658, from 200000 | 22 | 32 | 5 |
 | Two drafts | 3,087, from 201000 | 14 | 21 | 2 |
 | aaab643f | 5,096, from 211000 | 22 | 47 | 7 |
-| f09ef677 | 240, from 241000 | 10 | 5 | 2 |
+| f09ef677 | 240, from 241000 | 10 | 5 | 3 |
 
 `large` and `crowds` had a quarter or a sixth of the others' seeds. A thousand seeds take about 32 minutes of a core. With the earlier sections, 0.8.0 has had about 22,000 of the 30,000 that were its goal.
 
@@ -361,7 +361,7 @@ A real record was then spoiled in 21 ways. Two passed: the older value above, an
 | Key records stand still for 6 and 14 minutes on such a mesh. | `networks` 241007 and 241014 | Open. The second settles in 3.9 h, and on 7d1eabc8 in 67 min without an objection. |
 | Pruning subtracts below zero while reads fail, so a debug build panics. | `keys` 222337 | Open: `keys-222337`. |
 | A newcomer gets a gap for two records that the team had given up, and that an image had brought back two seconds before. | `disks` 211414 | Open: `disks-211414`. Their writer had had some twenty disk faults. |
-| A needless `OverRate` on 20 Mbps without broadcast; a slow call in a team of 29 on 69 kbps. | `full` 225006; `everything` 231269 | Open, of known kinds by their symptoms. |
+| A needless `OverRate` on 20 Mbps without broadcast; a slow call in a team of 29 on 69 kbps, and in one of 29 on 404 kbps. | `full` 225006; `everything` 231269 and `keep` 250003 | Open, of known kinds by their symptoms. |
 | A needless `DiskFull`; a wanted value that a relay keeps; a wait behind a relay that has left a line. | `guests` 201094; `guests` 200075 and 201004; `large` 200099 | Open, of known kinds by their symptoms. |
 
 In one crowd of 16, parities solved 7,182 symbols. Another 15 solutions were wrong, and their check of 32 bits caught each.
