@@ -951,3 +951,8 @@ A client that checks and then blocks its thread for 2.1 s is no longer caught, s
 
 The audit objected to any answer about a task from a node that had said `Retired`. In one run of eleven, such a node then answered `Closed`. It always does for a closed name, and the manual says that calls on those answer `Closed`.
 The rule now allows that one answer, so it is **eased in that case**. The rule for closed names still objects if nobody has closed it.
+
+## A write while a node learns of a newcomer
+
+`a_newcomer_needs_no_address` wrote on a founder just after the team had grown. Once in CI that founder reopened its log in the same millisecond, and rightly answered `OutcomeUnknown`.
+The test now waits until the founder's status lists the newcomer, and then demands all that it did before.

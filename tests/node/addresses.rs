@@ -183,5 +183,12 @@ async fn a_newcomer_needs_no_address() {
     talk(&a, &b, "founders").await;
     let added = rille(team.path(), &["team", "change", "--node", "a", "--add", "c"]);
     assert!(added.status.success(), "{added:?}");
-    talk(&b, &hosts.start(&team, "c").await, "newcomer").await;
+    let c = hosts.start(&team, "c").await;
+    // A node reopens its log when it learns of a newcomer, which would cut a write off.
+    let look = async || {
+        let peers = b.client.status().await.unwrap().peers;
+        if peers.iter().any(|peer| peer.node == "c") { Ok(()) } else { Err(peers) }
+    };
+    eventually("the newcomer in b's team", look).await;
+    talk(&b, &c, "newcomer").await;
 }
