@@ -956,3 +956,8 @@ The rule now allows that one answer, so it is **eased in that case**. The rule f
 
 `a_newcomer_needs_no_address` wrote on a founder just after the team had grown. Once in CI that founder reopened its log in the same millisecond, and rightly answered `OutcomeUnknown`.
 The test now waits until the founder's status lists the newcomer, and then demands all that it did before.
+
+## A copy of a folder that is being written
+
+`ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
+The node is now frozen for the copy. The workload and the verdict are unchanged.

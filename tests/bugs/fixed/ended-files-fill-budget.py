@@ -8,6 +8,7 @@ lies under a deleted prefix. That must arrive. --control: 1,010 pictures.
 
 import os
 import shutil
+import signal
 import time
 
 import rille
@@ -35,7 +36,11 @@ cancel_pictures(range(20, 40))
 client.send_file("file", made("scan", os.urandom(20_000_000)))
 need(lambda: any(file["bytes"] for file in scout.transfers()), 30, "nothing arrived")
 scout.stop()
+# Frozen, since it renames files while they are copied.
+lander.process.send_signal(signal.SIGSTOP)
+os.waitpid(lander.process.pid, os.WUNTRACED)
 shutil.copytree(lander.dir / "files", backup := folder() / "files")
+lander.process.send_signal(signal.SIGCONT)
 client.remove_file("file", "scan")
 cancel_pictures(range(40, 1010 if CONTROL else 1300))
 time.sleep(3)
