@@ -132,3 +132,13 @@ fn fast_poses_of_a_large_crowd_leave_bulk_its_air() {
     let report = play_seeds(scenario, 1..=1).remove(0);
     assert!(report.goodput_bps > 5.8e6, "bulk has less\n{report}");
 }
+
+/// An open bug, which the known issues list. 0.7.0 left 5% idle.
+#[test]
+#[should_panic(expected = "air is idle")]
+fn a_crowd_with_few_poses_leaves_little_air_idle_beside_a_backlog() {
+    let mut scenario = Scenario::parse(include_str!("../../../scenario/scenarios/crowd.toml")).unwrap();
+    (scenario.duration, scenario.settle) = (Duration::from_secs(25), Duration::ZERO);
+    let report = play_seeds(scenario, 300101..=300101).remove(0);
+    assert!(report.air.account.idle < 0.06, "air is idle\n{report}");
+}
