@@ -374,3 +374,10 @@ One team went on counting 152 bytes as owed over a link that works one way, with
 
 `tests/bugs/fixed/team-is-changed-out-of-reach.py` plays Kestrel's eight nodes and their load, in about 20 s. A revision adds a type, raises a priority and names the spare lander in `to`. A mule takes it to two rovers, and brings their records back.
 A lander is backed up, loses its disk and is restored, and four nodes are killed. It passed on 7d1eabc8, aaab643f and f09ef677. It fails if the spare lander is left out of `to`. `rille team upgrade` is not built, so that part is not played.
+
+### The last swarm of 0.8.0
+
+2,336 more seeds from 250100 ran on f09ef677, 32 at a time, in every focus but `everything`, `large` and `crowds`. Six batches had not ended, and are not counted. 27 seeds were only late, and five had other objections:
+
+- `keep` 250411: a writer is told that two records are lost, though all were delivered. It passes without that type's `keep` of 594 ms, and 7d1eabc8 has it too. Perhaps a wait takes a record that was pruned for its age for a lost one.
+- `networks` 250129, 250314, 250422 and 250427: stalls on meshes that route. They were not compared with an earlier build.

@@ -41,9 +41,9 @@ Three seeds of the short shifts had suggested a loss of up to half a point. One 
 
 | goal | measured | |
 | --- | --- | --- |
-| No row is left in the first table of the known issues | Three are left. The 34 of 0.7.0 are gone. Of 25 that were found later, two [became assumptions](impossible.md), and one stays, which is a narrower form of an old one: a copy of single changed blocks after a power cut, which only [a second sync](tail-room.md) would show. The last record check added two. | Missed |
+| No row is left in the first table of the known issues | Four are left. The 34 of 0.7.0 are gone. Of 25 that were found later, two [became assumptions](impossible.md), and one stays, which is a narrower form of an old one: a copy of single changed blocks after a power cut, which only [a second sync](tail-room.md) would show. The last record check added two, and the last swarm one. | Missed |
 | Each script holds in ten runs of ten, and fails on 6b5e05c5 | Most have run a few times. Some new tests were never seen to fail. | Not measured |
-| A record check and 5,000 new seeds show no loss or wrong answer | No loss, but [four wrong answers](#the-checks-61), of which two are open | Missed |
+| A record check and 5,000 new seeds show no loss or wrong answer | No loss, but [five wrong answers](#the-checks-61), of which three are open | Missed |
 | Teams of 0.3.0 to 0.7.0 open whole | Also after [155 power cuts](release-check.md) in their first start | Met |
 | A whole `kestrel` shift and `rille run demo` have no violation | None, in three shifts and one demo | Met |
 
@@ -172,8 +172,8 @@ Real nodes ran once each, on 7d1eabc8. The two simulations are of a0846d2f. One 
 
 | goal | measured | |
 | --- | --- | --- |
-| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 12 audits and 121 teams with power cuts. Four wrong answers were found after the loss of a disk. Two are mended. Open are a `held()` that omits a task for a moment, and the order of an export. | Missed |
-| 30,000 new seeds, and 5,000 on the final code | About 22,000 in all, without the authors' own runs. 5,096 were on the frozen aaab643f, and 240 on f09ef677. None lost a confirmed record. [One panics a debug build](record-check.md#finds). | Missed |
+| The last [record check](record-check.md) and swarm show no loss or wrong answer | No confirmed record was lost in 12 audits and 121 teams with power cuts. Four wrong answers were found after the loss of a disk. Two are mended. Open are a `held()` that omits a task for a moment, and the order of an export. The swarm added a fifth, which is open: `keep-250411`. | Missed |
+| 30,000 new seeds, and 5,000 on the final code | About 24,000 in all, without the authors' own runs. 5,096 were on the frozen aaab643f, and 2,576 on f09ef677. None lost a confirmed record. [One panics a debug build](record-check.md#finds). | Missed |
 | CI's lanes ten times on a busy host | | Not measured |
 | The peers on ns-3, each with its best settings | [The table](../docs/reference/performance.md#on-a-broadcast-radio). Their settings were not fitted again, and their host was busier than Rille's. Recorded maps and the backlogs were not run again. | Met |
 | 128 real nodes, with deadlines judged | None late with a fifth of `fleet`'s maps. With all they [do not fit 32 cores](large-team-on-one-host.md): 66,000 to 76,000 late, where 0.7.0 has 23,000 to 29,000. | In part |
