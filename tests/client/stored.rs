@@ -122,6 +122,7 @@ fn boot(identity: &Identity, disk: &SimDisk, boot: u64, is_noticed: bool) -> Opt
     let Identity { team, me, .. } = identity;
     let config = Config {
         team: team.clone(),
+        revision: 0,
         keys: rille_types::TeamKey([7; 32]).into(),
         me: *me,
         boot: BootId::from_u64(boot),

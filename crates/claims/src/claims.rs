@@ -304,6 +304,16 @@ impl Claims {
         self.successor().map_or(self.roster.number, |next| next.number)
     }
 
+    /// The number of the revision in that roster.
+    pub fn newest_revision(&self) -> u32 {
+        self.successor().map_or(self.roster.revision.number, |next| next.revision.number)
+    }
+
+    /// Whether it [may lack rosters](Self::may_lack_rosters) that this node has known. A whole log of its last boot lacks none.
+    pub fn may_have_forgotten_rosters(&self) -> bool {
+        self.may_lack_rosters() && self.past != Past::LostInLastBoot
+    }
+
     /// The nodes that are waited for, under this roster or under a next one that has been chosen.
     pub fn keepers(&self) -> NodeSet {
         self.successor().iter().fold(self.roster.roles.keepers(), |nodes, next| nodes | next.roles.keepers())

@@ -39,7 +39,7 @@ pub fn check_party(team: &Team, node: &Node, kind: TypeId, party: NodeId) -> Res
     if def.to.is_some_and(|to| !to.contains(party)) {
         let cause =
             format!("{name:?} is not in the `to` of type {:?}, so it gets no command or reply", def.name);
-        return Err(Refusal::Invalid(cause));
+        return Err(node.refusal_by_setting(Refusal::Invalid(cause)));
     }
     check_standing(node, party, name)
 }

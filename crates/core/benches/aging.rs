@@ -110,6 +110,7 @@ fn report_start(script: &mut Script, boots: u32) {
     let (config, disk) = (
         Config {
             team,
+            revision: 0,
             keys: TeamKey([7; 32]).into(),
             me: NodeId(0),
             boot,

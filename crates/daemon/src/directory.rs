@@ -64,7 +64,7 @@ impl TeamFiles {
         let own = parse_toml(&self.text, |file: TeamFile| file.check_with(newcomers))
             .with_context(|| path.to_string())?;
         let Some(revision) = &self.revision else { return Ok(own) };
-        revision.over(&self.own, newcomers).check_with(newcomers).map_err(|mistake| {
+        revision.check(&self.own, newcomers).map_err(|mistake| {
             anyhow!("{path} does not fit revision {} of the team: {}", revision.number, mistake.cause)
         })
     }
@@ -213,7 +213,7 @@ pub(crate) fn write_newcomers(dir: &NodeDir, newcomers: &NewcomerFile) -> Result
     replace_file(&dir.newcomer_file(), newcomers.to_toml(), READABLE)
 }
 
-fn read_revision(dir: &NodeDir) -> Result<Option<RevisionFile>> {
+pub(crate) fn read_revision(dir: &NodeDir) -> Result<Option<RevisionFile>> {
     let (path, fix) = (dir.revision_file(), "remove it, and the node gets the revision from the team again");
     let text = Some(read_optional_text(&path)?).filter(|text| !text.is_empty());
     let damaged = |error: FileError| anyhow!("{} is damaged: {}\n  fix: {fix}", path.display(), error.cause);

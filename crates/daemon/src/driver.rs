@@ -49,7 +49,7 @@ enum End {
 /// Why the driver has returned.
 pub enum Exit {
     Stopped,
-    /// The team has grown or has a new revision, and the node's directory says so by now.
+    /// The team has grown or has a new revision.
     Changed(Box<Identity>, Option<Handover>, Option<Legacy>),
 }
 

@@ -117,6 +117,7 @@ async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
                 (identity, has_grown, handover, options.from_now) = (*grown, true, last, false);
                 legacy = left;
             }
+            Err(Failure::Outdated(changed)) => identity = *changed,
             Err(Failure::ToStart(error)) if has_grown => {
                 let error = format!("{error:#}");
                 if std::mem::replace(&mut last_error, error.clone()) != error {
@@ -139,6 +140,8 @@ async fn serve(dir: &NodeDir, mut options: Options) -> anyhow::Result<()> {
 enum Failure {
     ToStart(anyhow::Error),
     ToRun(anyhow::Error),
+    /// The log has a later team than the directory. This is who the node is in that.
+    Outdated(Box<Identity>),
 }
 
 impl<E: Into<anyhow::Error>> From<E> for Failure {
@@ -187,6 +190,12 @@ async fn serve_team(
     let shared =
         Arc::new(Shared::new(identity, dir.clone(), clock).after(rest).beside_twin(held_path.is_err()));
     shared.start_boot().await?;
+    // The log may be ahead of the directory, as after a restore. This boot has saved nothing by the old settings yet.
+    let grown = growth::Growth::default().take_up(&shared).map_err(Failure::ToRun)?;
+    if let Some(changed) = revisions::Uptake::new(&shared.identity).take_up(&shared, grown.as_ref()).or(grown)
+    {
+        return Err(Failure::Outdated(Box::new(changed)));
+    }
     if let Some(legacy) = legacy.take() {
         let _ = shared.with_boot(|boot, now| boot.node.take_legacy(now, legacy));
     }

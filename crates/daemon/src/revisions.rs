@@ -1,7 +1,7 @@
 //! Changing the settings of a running team.
 //!
-//! The roster has the newest revision. A node that finds it there writes it to its directory and opens again, as for a
-//! [growth](crate::growth). While it cannot, it goes on with the one that it has, and says why.
+//! The roster has the newest revision. A node that finds it there opens again, as for a [growth](crate::growth). While its team file
+//! does not fit, it goes on with the one that it has, and says why. `revision.toml` is only a copy, for a lost log and for the tools that read one.
 //!
 //! Invariant: only the node that is asked to apply a revision judges it. Any other runs on it, without the types that its log would refuse.
 
@@ -15,7 +15,7 @@ use rille_types::{
     Deployment, Mistake, NodeDir, NodeSet, RadioScope, RevisionFile, TeamFile, TeamSettings, Time, parse_toml,
 };
 
-use crate::directory::{Identity, MAX_FILE_BYTES, write_revision};
+use crate::directory::{Identity, MAX_FILE_BYTES, read_revision, write_revision};
 use crate::growth::RETRY_PAUSE;
 use crate::shared::Shared;
 
@@ -62,7 +62,7 @@ pub struct Review {
 pub fn review(identity: &Identity, roster: &Roster, text: &str) -> Result<Review> {
     let (newcomers, present) = (&identity.files.newcomers, settings_of(identity));
     let (deployment, file) = parse_toml(text, |file: TeamFile| Ok((file.check_with(newcomers)?, file)))?;
-    let (base, settings) = (file.revision.unwrap_or(0), file.settings());
+    let (base, settings) = (file.revision.unwrap_or(0), file.settings().following(&present));
     let revision = Revision { number: base.saturating_add(1), packed: pack(&settings) };
     if base < roster.revision.number {
         let revision = roster.revision.followed_by(&revision).map_err(anyhow::Error::msg)?.clone();
@@ -149,8 +149,6 @@ pub fn without_refused_types(
     refused.retain(|name| revision.settings.find(name).is_some() && own.find(name).is_none());
     refused.first()?;
     revision.left_out.extend(refused);
-    // Without that, the next start finds out again.
-    let _ = write_revision(dir, Some(&revision));
     identity.with_revision(revision).ok()
 }
 
@@ -164,6 +162,8 @@ pub struct Uptake {
     retry_at: Time,
     /// The roster's revision with this number has been found to be the node's.
     matched: u32,
+    /// When to see that the directory has a copy of the node's revision.
+    copy_at: Time,
     /// Where the node does not run as its files or its revision say.
     deviations: Vec<String>,
     /// Why the last try has failed.
@@ -173,17 +173,32 @@ pub struct Uptake {
 impl Uptake {
     pub fn new(identity: &Identity) -> Self {
         let deviations = identity.files.revision.iter().flat_map(|it| deviations(identity, it)).collect();
-        Self { retry_at: Time::ZERO, matched: 0, deviations, problem: None }
+        Self { retry_at: Time::ZERO, matched: 0, copy_at: Time::ZERO, deviations, problem: None }
     }
 
     pub fn problems(&self) -> impl Iterator<Item = &String> {
         self.problem.iter().chain(&self.deviations)
     }
 
-    /// If the team has another revision and the node's directory has that now, who the node is under it.
+    /// Has the directory hold the revision that the node runs on. A full disk stops nothing but that.
+    fn copy(&mut self, shared: &Shared) {
+        let (dir, revision, now) = (shared.dir(), &shared.identity.files.revision, shared.clock.now());
+        let Some(RevisionFile { number, .. }) = revision.as_ref().filter(|_| self.copy_at <= now) else {
+            return;
+        };
+        let is_there = read_revision(dir).is_ok_and(|found| found == *revision);
+        let copied = if is_there { Ok(()) } else { write_revision(dir, revision.as_ref()) };
+        self.copy_at = if copied.is_ok() { Time::NEVER } else { now + RETRY_PAUSE };
+        self.problem = copied.err().map(|error| {
+            format!("This node runs on revision {number}, and its directory lacks that for now: {error:#}.")
+        });
+    }
+
+    /// If the team has another revision that fits this node, who the node is under it.
     ///
     /// A revision may name newcomers, so it waits for the node to have `grown`.
     pub fn take_up(&mut self, shared: &Shared, grown: Option<&Identity>) -> Option<Identity> {
+        self.copy(shared);
         let identity = grown.unwrap_or(&shared.identity);
         let chosen = shared.with_boot(|boot, now| {
             let chosen = &boot.node.roster().revision;
@@ -195,7 +210,7 @@ impl Uptake {
             is_due.then(|| (chosen.clone(), now))
         });
         let (chosen, now) = chosen.ok().flatten()?;
-        match record(shared.dir(), identity, &chosen) {
+        match revised(identity, &chosen) {
             Ok(None) => self.matched = chosen.number,
             Ok(revised) => return revised,
             Err(error) => {
@@ -210,8 +225,8 @@ impl Uptake {
     }
 }
 
-/// Writes a revision to the node's directory, unless the node runs on that.
-fn record(dir: &NodeDir, identity: &Identity, chosen: &Revision) -> Result<Option<Identity>> {
+/// Who the node is under a revision, unless it runs on that.
+fn revised(identity: &Identity, chosen: &Revision) -> Result<Option<Identity>> {
     let (number, settings) = (chosen.number, unpack(chosen)?);
     if identity.files.revision.as_ref().is_some_and(|own| (own.number, &own.settings) == (number, &settings))
     {
@@ -219,8 +234,7 @@ fn record(dir: &NodeDir, identity: &Identity, chosen: &Revision) -> Result<Optio
     }
     let mut revision = RevisionFile { number, left_out: Vec::new(), overridden: Vec::new(), settings };
     revision.overridden = overridden(identity, &revision);
-    let revised = identity.with_revision(revision.clone()).context("edit its team file, and restart it")?;
-    write_revision(dir, Some(&revision)).map(|()| Some(revised))
+    identity.with_revision(revision).context("edit its team file, and restart it").map(Some)
 }
 
 fn deviations(identity: &Identity, revision: &RevisionFile) -> Vec<String> {

@@ -119,6 +119,7 @@ impl Shared {
             let cannot_open = || format!("cannot open {}", self.dir.log().display());
             let config = Config {
                 team: team.clone(),
+                revision: self.identity.revision(),
                 keys: lock(keys).clone(),
                 me: *me,
                 boot,
@@ -131,7 +132,6 @@ impl Shared {
         std::thread::sleep(node.start_delay(self.clock.wall_ms()));
         let mut boot = Boot::new(boot, node);
         boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());
-        boot.node.set_revision(self.identity.revision());
         boot.above = Above::open(&self.dir).ok();
         Ok(boot)
     }

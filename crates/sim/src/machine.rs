@@ -336,6 +336,7 @@ impl Machine {
         let boot = BootId::from_u64(self.rng.random());
         let config = Config {
             team: Arc::new(crate::operator::revised(&self.team, self.revision)),
+            revision: self.revision,
             keys: self.keys.clone(),
             me: self.me,
             boot,

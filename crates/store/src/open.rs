@@ -122,6 +122,7 @@ impl Store {
             store.bound_past();
         }
         store.load_overdraft();
+        store.load_always(restored);
         store.load_retention(damaged);
         store.note_own_ancestry();
         Ok(store)

@@ -35,7 +35,7 @@ pub use prefixes::{MAX_PREFIX_BYTES, prefix_in, prefix_key};
 pub use radios::{
     FIRST_RADIO, FurtherRadioTable, InterfacePlace, MAX_RADIOS, RadioPlan, RadioScope, TeamRadio,
 };
-pub use retention::{Keep, Retention};
+pub use retention::{Keep, KeepChanges, Retention};
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use settings::{RIVAL_REVISION, RevisionFile, TeamSettings};
 pub use team::{

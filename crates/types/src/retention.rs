@@ -79,6 +79,17 @@ pub struct Retention {
     pub of_type: Option<Keep>,
     /// In the nodes' tables, which override that.
     pub of_nodes: BTreeMap<NodeId, Keep>,
+    /// Present if a revision states these, and not a robot's own file.
+    pub revised: Option<KeepChanges>,
+}
+
+/// The tables in which the team's revisions have changed a type's `keep`. A robot's own `"always"` outlasts any other revision.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct KeepChanges {
+    /// The type's.
+    pub of_type: bool,
+    /// Those of nodes.
+    pub of_nodes: NodeSet,
 }
 
 impl Retention {

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::team_file::exact_bytes;
 use crate::{
-    FIRST_RADIO, FileError, Mistake, NewcomerFile, NodeTable, TeamFile, TypeTable, Urgency, parse_toml,
+    Deployment, FIRST_RADIO, FileError, Keep, KeepChanges, Mistake, NewcomerFile, NodeId, NodeSet, NodeTable,
+    Team, TeamFile, TypeTable, Urgency, parse_toml,
 };
 
 /// How the refusal of a revision begins if another has its number. No earlier try of it can have been chosen then.
@@ -28,6 +29,12 @@ pub struct TeamSettings {
     nodes: Vec<NodeTable>,
     #[serde(rename = "type")]
     types: Vec<TypeTable>,
+    /// The types in whose tables this revision or an earlier one has changed `keep`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    changed_keep_of_types: BTreeSet<String>,
+    /// The same for the nodes' tables: each node with a type.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    changed_keep_of_nodes: BTreeSet<(String, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +86,23 @@ impl RevisionFile {
         settings.types.retain(|table| !unfit.contains(&table.name));
         own.with_settings(&settings, newcomers)
     }
+
+    /// What [that file](Self::over) says, with the changes of `keep` that have led to it.
+    pub fn check(&self, own: &TeamFile, newcomers: &NewcomerFile) -> Result<Deployment, Mistake> {
+        let mut deployment = self.over(own, newcomers).check_with(newcomers)?;
+        let (settings, Team { nodes, types, .. }) = (&self.settings, &mut deployment.team);
+        let is_own = |name: &String| settings.find(name).is_none() || self.clashes(own).any(|it| it == name);
+        for def in types.iter_mut().filter(|def| !is_own(&def.name)) {
+            let is_changed = |node: &NodeId| {
+                settings.changed_keep_of_nodes.contains(&(nodes[node.index()].clone(), def.name.clone()))
+            };
+            def.retention.revised = Some(KeepChanges {
+                of_type: settings.changed_keep_of_types.contains(&def.name),
+                of_nodes: NodeSet::all(nodes.len()).iter().filter(is_changed).collect(),
+            });
+        }
+        Ok(deployment)
+    }
 }
 
 /// What decides how a type's records lie in a log.
@@ -117,6 +141,7 @@ impl TeamFile {
             radios: self.clone().carried_types().map(radio).collect(),
             nodes: self.nodes.iter().filter_map(node).collect(),
             types: self.types.clone(),
+            ..TeamSettings::default()
         }
     }
 
@@ -168,6 +193,26 @@ impl TeamSettings {
     /// The `[[type]]` table of this name.
     pub fn find(&self, name: &str) -> Option<&TypeTable> {
         self.types.iter().find(|table| table.name == name)
+    }
+
+    /// These settings as an operator's edit of `old`, which says where `keep` has been changed.
+    pub fn following(mut self, old: &Self) -> Self {
+        let is_changed = |table: &&TypeTable| old.find(&table.name).is_some_and(|it| it.keep != table.keep);
+        let of_types = self.types.iter().filter(is_changed).map(|table| table.name.clone());
+        self.changed_keep_of_types = of_types.chain(old.changed_keep_of_types.clone()).collect();
+        let (before, after) = (old.keep_of_nodes(), self.keep_of_nodes());
+        let of_nodes =
+            before.keys().chain(after.keys()).filter(|it| before.get(it) != after.get(it)).cloned();
+        self.changed_keep_of_nodes = of_nodes.chain(old.changed_keep_of_nodes.clone()).collect();
+        self
+    }
+
+    /// By node and type.
+    fn keep_of_nodes(&self) -> BTreeMap<(String, String), Keep> {
+        let of = |node: &NodeTable| {
+            Vec::from_iter(node.keep.iter().map(|(kind, keep)| ((node.name.clone(), kind.clone()), *keep)))
+        };
+        self.nodes.iter().flat_map(of).collect()
     }
 
     /// Refuses what a log might, and what would stop a type between nodes whose revisions differ.

@@ -64,8 +64,6 @@ pub struct BulletinFlood {
     period: Duration,
     /// This node's links, as its last edition has them.
     own_links: LinkState,
-    /// Of the team's settings, as the host has said.
-    revision: u32,
     held: BTreeMap<(NodeId, BulletinPart), HeldBulletin>,
 }
 

@@ -24,9 +24,6 @@ use super::write::check_name;
 use crate::subscription::{Floors, RunCursor, cursors};
 use crate::{CallId, Deferred, Notice, Refusal, Token};
 
-/// By then a neighbour has told a new boot of its runs.
-const TELLING_TIME: Duration = Duration::from_secs(10);
-
 pub struct ClaimsHost {
     pub machine: Claims,
     inbox: RunCursor,
@@ -314,6 +311,7 @@ impl Node {
         self.doubt_own_tasks(now);
         self.warn_of_less_cover();
         self.follow_roster();
+        self.follow_settings(now);
         let budgets =
             self.claims.machine.capacities().filter_map(|(node, capacity)| Some((node, capacity.budget?)));
         self.store.set_budgets(budgets);
@@ -374,26 +372,8 @@ impl Node {
         chosen.or(self.introductions.heard.as_deref())
     }
 
-    fn knows_of_growth(&self) -> bool {
+    pub(super) fn knows_of_growth(&self) -> bool {
         self.claims.machine.places() > self.schema.team.nodes.len() || self.introductions.heard.is_some()
-    }
-
-    /// Whether a node that this one takes for a relay may have had another role since, by a change that a disk fault has taken.
-    pub fn may_be_former_relay(&self, now: Time, node: NodeId) -> bool {
-        self.store.roles().of(node) == Role::Relay && self.may_have_lost_changes(now)
-    }
-
-    /// Whether a disk fault may have taken changes of the team, which this node has yet to learn again.
-    pub fn may_have_lost_changes(&self, now: Time) -> bool {
-        let has_had_fault = self.store.incarnation() != 0 || self.store.hold_stage() == Some(Stage::Behind);
-        // A relay never recovers. It knows its role once it has all the claim messages that a neighbour has told of.
-        let has_read_all = || {
-            self.links.neighbours.iter().any(|it| self.links.session(it).since + TELLING_TIME <= now)
-                && self.store.runs_of(self.schema.claims).all(|(_, run)| run.prefix() >= run.end)
-        };
-        has_had_fault
-            && self.claims.machine.may_lack_rosters()
-            && !(self.store.role() == Role::Relay && has_read_all())
     }
 
     /// Whether the team may have added nodes that this boot does not know.

@@ -19,6 +19,7 @@ mod receive;
 mod report;
 mod room_waits;
 mod schedule;
+mod settings;
 mod sightings;
 mod tidy;
 mod transmit;
@@ -68,6 +69,8 @@ const REPORT_TICKS: u64 = 4;
 pub struct Config {
     /// Its team.
     pub team: Arc<Team>,
+    /// The number of the revision that gave the team its settings, or 0 for a team file.
+    pub revision: u32,
     /// The team's secrets.
     pub keys: TeamKeys,
     /// Its place in the team.
@@ -110,6 +113,7 @@ pub struct Node {
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
+    standing: settings::Standing,
     introductions: introductions::Introductions,
     bulletins: bulletins::BulletinFlood,
     admission: Admission,
@@ -171,7 +175,7 @@ impl Node {
 
     /// Builds the node from its log, and changes no file.
     fn load(config: Config, log: Log, now: Time) -> Result<Self, OpenError> {
-        let Config { team, keys, me, boot, clock, fingerprint } = config;
+        let Config { team, revision, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
         let mut store = Store::open(log, schema.clone(), me, boot, (clock, now))?;
         cursors::drop_unwanted_disputes(&mut store);
@@ -185,6 +189,7 @@ impl Node {
         let mut node = Self {
             bulk: Bulk::new(&store, &links, &outlets),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
+            standing: settings::Standing::new(revision),
             introductions: Default::default(),
             bulletins: Default::default(),
             admission: Admission::new(&schema.types, now),
@@ -219,6 +224,7 @@ impl Node {
         }
         node.urgent.publish_survivors(now, &mut node.store);
         node.follow_roster();
+        node.follow_settings(now);
         node.apply(now, &runs, EntryBudget::UNLIMITED);
         node.runs_grew(now, &runs);
         node.store.finish_opening()?;
@@ -356,6 +362,7 @@ impl Node {
         if !unread.is_empty() {
             self.runs_grew(now, &unread);
         }
+        self.follow_settings(now);
         self.watch_claims(now);
         self.count_unsent_claims();
         self.sweep_commands(now);

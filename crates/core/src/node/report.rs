@@ -98,7 +98,8 @@ impl Node {
 
     /// In words, what takes the disk's room and what would free it.
     pub(super) fn why_full(&self) -> String {
-        self.store.why_full(self.in_range())
+        let causes = self.why_unpruned().into_iter().chain([self.store.why_full(self.in_range())]);
+        causes.collect::<Vec<_>>().join(" ")
     }
 
     /// The nodes that this one or a neighbour hears. No message may suggest that those are gone.
@@ -279,6 +280,7 @@ impl Node {
                 format!("The disk or its budget is full, so {refused} records are refused. {}", self.why_full())
             }),
             self.stopped_problem(),
+            self.unstated_keep_problem(),
             self.store.read_error().map(|error| {
                 format!("The disk fails to read stored records ({error}), so all that needs them waits. Check the disk.")
             }),

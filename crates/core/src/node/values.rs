@@ -70,7 +70,9 @@ impl Node {
     /// Sends `latest` writes and answers reads, without waiting any longer for teammates that are not behind. Returns
     /// whether the node was waiting.
     pub fn resume(&mut self, now: Time) -> bool {
-        let was_waiting = self.store.release_hold() | self.bulk.level.stop_catching_up(&mut self.store);
+        let was_waiting = self.trust_settings()
+            | self.store.release_hold()
+            | self.bulk.level.stop_catching_up(&mut self.store);
         self.follow_store(now);
         self.step_claims(now);
         was_waiting

@@ -298,15 +298,16 @@ impl Node {
     fn check_record(&self, Write { kind, key, payload, after }: &Write) -> Result<(), Refusal> {
         self.check_application()?;
         let def = self.type_def(*kind)?;
-        def.check_writable().map_err(Refusal::Invalid)?;
+        def.check_writable().map_err(|cause| self.refusal_by_setting(Refusal::Invalid(cause)))?;
         check_name("a key", key)?;
         let limit = def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes);
         if payload.len() > limit {
             let (name, size) = (&def.name, payload.len());
             let hint = if def.limits.is_some() { "; raise its `max_bytes` in the team file" } else { "" };
-            return Err(Refusal::TooLarge(format!(
+            let refusal = Refusal::TooLarge(format!(
                 "a {name:?} record may have {limit} bytes, and this has {size}{hint}"
-            )));
+            ));
+            return Err(if def.limits.is_some() { self.refusal_by_setting(refusal) } else { refusal });
         }
         self.check_version(*after)
     }
@@ -350,13 +351,13 @@ impl Node {
 
     fn check_room(&mut self, records: &[Write]) -> Result<(), Refusal> {
         let (bytes, room) = self.need_and_room(records);
-        let allowed = records.iter().try_for_each(|record| self.check_transit(record));
+        records.iter().try_for_each(|record| self.check_transit(record))?;
         if bytes <= room {
-            return allowed;
+            return Ok(());
         }
-        records.iter().filter(|_| allowed.is_ok()).for_each(|it| self.store.note_unwritten(it.kind, bytes));
+        records.iter().for_each(|it| self.store.note_unwritten(it.kind, bytes));
         // History is not pruned for a write that would be refused even so.
-        if allowed.is_ok() && bytes <= room + self.store.most_prunable() {
+        if bytes <= room + self.store.most_prunable() {
             self.writer.refused_bytes = self.writer.refused_bytes.max(bytes);
         }
         Err(Refusal::DiskFull(format!(
@@ -376,11 +377,11 @@ impl Node {
     pub(super) fn check_transit(&self, Write { kind, payload, .. }: &Write) -> Result<(), Refusal> {
         let largest = self.largest_shared_record();
         match self.schema.is_bulk(*kind) && payload.len() as u64 > largest {
-            true => Err(Refusal::DiskFull(format!(
+            true => Err(self.refusal_by_setting(Refusal::DiskFull(format!(
                 "a shared record may take {largest} bytes, and this has {}: a quarter of the `disk_budget` here and on each voter and member, or without \
                  one an eighth of the disk",
                 payload.len()
-            ))),
+            )))),
             false => Ok(()),
         }
     }

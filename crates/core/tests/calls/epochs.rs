@@ -290,6 +290,7 @@ fn a_power_cut_during_a_start_neither_hides_a_restore_nor_passes_for_one() {
         let boot = BootId::from_u64(1000);
         let config = Config {
             team: Arc::new(team.team.clone()),
+            revision: 0,
             keys: TeamKey([7; 32]).into(),
             me: NodeId(0),
             boot,

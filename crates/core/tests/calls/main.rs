@@ -45,6 +45,7 @@ mod reading;
 mod recipients;
 mod refill;
 mod retirement;
+mod revisions;
 mod roles;
 mod sleeps;
 mod starts;

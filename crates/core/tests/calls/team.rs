@@ -27,6 +27,8 @@ pub fn passes(team: &Team, transmit: &rille_core::Transmit) -> bool {
 
 pub struct Script {
     pub team: Team,
+    /// The number of the revision that gives those settings.
+    pub revision: u32,
     pub now: Time,
     pub nodes: Vec<Node>,
     pub disks: Vec<SimDisk>,
@@ -66,6 +68,7 @@ impl Script {
         let (in_range, notices) = (vec![true; size], vec![Vec::new(); size]);
         let mut script = Self {
             team,
+            revision: 0,
             now: Time::ZERO,
             nodes: Vec::new(),
             disks,
@@ -128,6 +131,7 @@ impl Script {
         let clock = self.clocks.get(&node).copied().unwrap_or(Some(0));
         let config = Config {
             team,
+            revision: self.revision,
             keys: TeamKey([7; 32]).into(),
             me: NodeId(node as u8),
             boot,

@@ -63,6 +63,7 @@ impl Pair {
             let (me, boot) = (NodeId(index), BootId::from_u64(boot * 2 + u64::from(index)));
             let config = Config {
                 team: team.clone(),
+                revision: 0,
                 keys: TeamKey(KEY).into(),
                 me,
                 boot,

@@ -260,6 +260,10 @@ impl node_server::Node for Calls {
         strangers::defer(&self.shared, [&node])?;
         let by = requests::node(self.team(), &node)?;
         super::roles::settled(&self.shared, by).await?;
+        let is_recipient = self.team().types[receipt.id.kind.index()].to.is_none_or(|to| to.contains(by));
+        if !is_recipient {
+            strangers::await_settings(&self.shared).await?;
+        }
         self.wait(|node, now| node.wait_received(now, receipt, by)).await
     }
 

@@ -9,7 +9,7 @@ use crate::shared::Shared;
 
 /// Has a call try again later that would be refused because `node` is a relay, while that may be out of date.
 pub fn defer(shared: &Shared, node: NodeId) -> Result<()> {
-    if !shared.with_boot(|boot, now| boot.node.may_be_former_relay(now, node))? {
+    if !shared.with_boot(|boot, _| boot.node.may_be_former_relay(node))? {
         return Ok(());
     }
     let name = &shared.team().nodes[node.index()];

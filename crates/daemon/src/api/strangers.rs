@@ -4,7 +4,8 @@
 //! once the node knows that its team is whole. Until then it serves nothing of such a node, and when it learns of one it
 //! starts a new boot, to which clients present their tokens and floors again.
 //!
-//! The same goes for types that a revision has added, but only after a disk fault: a node that is merely alone must name a typo.
+//! The same goes for types that a revision has added, but only while the node [doubts its settings](rille_core::Node::settings_doubt): one
+//! that is merely alone must name a typo.
 
 use std::time::Duration;
 
@@ -38,13 +39,7 @@ pub fn defer_types<'a>(shared: &Shared, names: impl IntoIterator<Item = &'a Stri
     let Some(name) = names.into_iter().find(|name| shared.team().type_id(name).is_none()) else {
         return Ok(());
     };
-    let why = shared.with_boot(|boot, now| {
-        match boot.node.roster().revision.number > shared.identity.revision() {
-            true => Some("has yet to take up the team's newest revision"),
-            false => (boot.node.may_have_lost_changes(now))
-                .then_some("since its disk fault has yet to hear whether the team has added it"),
-        }
-    })?;
+    let why = shared.with_boot(|boot, _| boot.node.settings_doubt())?;
     let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES + 1)];
     let cause = why.map(|why| format!("this node knows no type {name:?}, and {why}"));
     cause.map_or(Ok(()), |cause| Err(replies::refusal(Refusal::CatchingUp(cause))))
@@ -61,6 +56,14 @@ pub async fn await_types<'a>(
 /// The same for the type of a receipt.
 pub async fn await_type_of(shared: &Shared, receipt: Option<&proto::Receipt>) -> Result<()> {
     await_types(shared, receipt.and_then(|receipt| Some(&receipt.id.as_ref()?.kind))).await
+}
+
+/// Waits until the node has no doubt of its settings. If it gets others, a new boot ends the wait.
+pub async fn await_settings(shared: &Shared) -> Result<()> {
+    while shared.with_boot(|boot, _| boot.node.settings_doubt().is_some())? {
+        tokio::time::sleep(PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Repeats a check for as long as it says to try again later.

@@ -102,17 +102,14 @@ impl Worker {
 
     fn check_sendable(&self, kind: &str) -> Result<()> {
         self.check_writer()?;
-        self.catalog
-            .file_type(kind)
-            .map_or(Ok(()), |def| def.check_writable())
-            .map_err(Status::invalid_argument)?;
-        if !self.catalog.has_recipients(kind) {
-            Err(Status::invalid_argument(format!(
-                "{kind:?} has no recipient: its `to` names only this node, relays or retired nodes"
-            )))
-        } else {
-            Ok(())
-        }
+        let writable = self.catalog.file_type(kind).map_or(Ok(()), |def| def.check_writable());
+        let cause = writable.err().or_else(|| {
+            (!self.catalog.has_recipients(kind)).then(|| {
+                format!("{kind:?} has no recipient: its `to` names only this node, relays or retired nodes")
+            })
+        });
+        let Some(cause) = cause else { return Ok(()) };
+        Err(refusal(self.shared.with_boot(|boot, _| boot.node.refusal_by_setting(Refusal::Invalid(cause)))?))
     }
 
     fn begin_upload(&mut self, file: &Transfer) -> Result<FileId> {
@@ -178,6 +175,9 @@ impl Worker {
         let file = self.named(request).into_iter().rfind(|file| file.origin != *me && !file.superseded);
         let is_here = file.as_ref().is_some_and(|file| file.state() == State::Whole);
         if !is_here && self.catalog.file_type(&request.kind).is_some_and(is_left_out) {
+            if self.catalog.doubts_settings() {
+                return Ok(None);
+            }
             return Err(Status::invalid_argument(format!(
                 "the `to` of {:?} does not name this node",
                 request.kind

@@ -13,6 +13,7 @@ use super::askers::Askers;
 use super::ids::{ids_under, is_of, widest_block};
 use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
 use super::table::{OfFile, Table};
+use crate::shared::Shared;
 
 impl OfFile for (Manifest, Source) {
     fn manifest(&self) -> &Manifest {
@@ -21,6 +22,7 @@ impl OfFile for (Manifest, Source) {
 }
 
 pub struct Catalog {
+    shared: Arc<Shared>,
     pub client: Client,
     pub team: Arc<Team>,
     pub me: String,
@@ -48,9 +50,11 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(client: Client, team: Arc<Team>, me: String) -> Self {
+    pub fn new(client: Client, shared: Arc<Shared>) -> Self {
+        let (team, me) = (shared.identity.team.clone(), shared.identity.name().into());
         let (manifests, progress, retired, cancelled_ms, versions) = Default::default();
         Self {
+            shared,
             client,
             roles: team.roles,
             knows_roles: false,
@@ -238,6 +242,11 @@ impl Catalog {
         let names =
             to.into_iter().flat_map(|to| to.iter()).map(|node| self.team.nodes[node.index()].as_str());
         names.filter(move |name| *name != origin)
+    }
+
+    /// Whether the team may have another `to` than this node by now.
+    pub fn doubts_settings(&self) -> bool {
+        self.shared.with_boot(|boot, _| boot.node.settings_doubt().is_some()).unwrap_or(true)
     }
 
     /// Asks the node for its status, and notes the roles and retirements in it.

@@ -202,11 +202,12 @@ impl Sender {
 
     async fn settle_file(&mut self, catalog: &mut Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
         let file = self.files.get_mut(&id).expect("only files that are here are unsettled");
-        // The copy is dropped for good, so the roles must be those of now. So must the first note's epoch, which the
+        // The copy is dropped for good, so the roles and the `to` must be those of now. So must the first note's epoch, which the
         // node raises if it turns out to have lost a disk.
         let is_delivered = is_delivered(catalog, id, &file.manifest)
             && catalog.read(id).await.is_some()
-            && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?;
+            && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?
+            && !catalog.doubts_settings();
         // The folder may be a backup, and the log may have yet to regain the note of the file's end.
         if file.manifest.epoch.is_some() && catalog.source(id).is_none() && catalog.read(id).await.is_none() {
             return Ok(());

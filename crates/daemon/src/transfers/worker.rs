@@ -80,7 +80,7 @@ pub async fn run(shared: Arc<Shared>, mut calls: mpsc::Receiver<Call>) {
 impl Worker {
     fn new(shared: Arc<Shared>) -> Self {
         let client = Client::new(shared.dir().socket()).with_patience(Duration::MAX);
-        let catalog = Catalog::new(client, shared.identity.team.clone(), shared.identity.name().into());
+        let catalog = Catalog::new(client, shared.clone());
         let shelf = Shelf(shared.dir().files());
         let (sender, receiver, uploads, room_waits, waiting, unacknowledged, failure, last_failure) =
             Default::default();

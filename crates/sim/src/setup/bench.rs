@@ -48,6 +48,7 @@ impl Bench {
         let node = Node::open(
             Config {
                 team,
+                revision: 0,
                 keys: scenario.key().into(),
                 me,
                 boot,

@@ -43,8 +43,7 @@ impl Store {
 
     /// How much of a run nobody needs any more, once it has been read here.
     pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
-        let to = self.schema[self[no].name.kind].to;
-        if self.has_records(no) && self.may_be_promoted(to.unwrap_or(NodeSet::ANYBODY)) {
+        if !self.may_drop(no) {
             return 0;
         }
         // An entry's room is five times its size, so this much has a snapshot.

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use rille_log::RunNo;
 use rille_types::{NodeSet, Policy};
 
+use super::always;
 use super::prune::STEP_BYTES;
-use super::retention::was_kept_always;
 use crate::deltas::join::deltas_end;
 use crate::record::Decoded;
 use crate::runs::carry::UNKNOWN_RECIPIENTS;
@@ -78,7 +78,7 @@ impl Store {
                 runs.into_iter().for_each(|no| self.prune_before(no, self.held_end(no)));
             } else if stored.policy == Policy::All
                 && !has_recipients
-                && !was_kept_always(&self.log, stored.number)
+                && !always::is_marked(&self.log, stored.number)
             {
                 self.prune_delivered(&runs, &mut left);
             }
@@ -111,7 +111,7 @@ impl Store {
 
     fn is_everywhere(&self, no: RunNo, run: &Run) -> bool {
         let has_all = |node| !run.ack(node).as_guest && run.ack(node).to >= self.held_end(no);
-        !self.may_be_promoted(NodeSet::ANYBODY) && self.keeping_teammates().iter().all(has_all)
+        self.may_drop_left_out() && self.keeping_teammates().iter().all(has_all)
     }
 
     /// Where the first record starts that has yet to arrive whole, or that such a one may be a delta on.

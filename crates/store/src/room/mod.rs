@@ -8,7 +8,9 @@
 //! - Only runs of values wait for room in the table.
 
 pub(super) mod absent;
+mod always;
 pub(super) mod claims;
+pub(super) mod gate;
 mod history;
 mod intake;
 pub(super) mod left_out;
@@ -40,6 +42,7 @@ use super::{Store, table};
 #[derive(Default)]
 pub struct Room {
     transit: Option<Transit>,
+    settings: gate::Settings,
     obstacles: Obstacles,
     ages: retention::Ages,
     sweeps: BTreeMap<RunNo, Sweep>,

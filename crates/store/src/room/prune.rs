@@ -112,6 +112,7 @@ impl Store {
             let is_any_age = what == Pruning::All || self.is_transient(run.name.kind);
             let due = if is_any_age { self.retained_from(no) } else { self.aged_end(no) };
             let has_freed = match shared {
+                _ if !self.may_drop(no) => false,
                 _ if self.has_history(no) => self.is_aged(no) && self.prune_run(no, &aged, &mut left),
                 _ if self.schema.is_urgent(run.name.kind) => self.prune_urgent_run(now, no, due, &mut left),
                 _ if self.is_carried(no) => {
@@ -162,7 +163,9 @@ impl Store {
 
     /// The most room that pruning and compaction could free.
     pub fn most_prunable(&self) -> u64 {
-        let staying = |(no, run): (RunNo, &Run)| match self.schema.is_bulk_latest(run.name.kind) {
+        let staying = |(no, run): (RunNo, &Run)| match self.schema.is_bulk_latest(run.name.kind)
+            || !self.may_drop(no)
+        {
             true => self.held_bytes(no, 0..u64::MAX),
             false => self.held_bytes(no, self.acked_by_all(no).min(self.retained_from(no))..u64::MAX),
         };

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_log::{Log, RunNo};
+use rille_log::RunNo;
 use rille_types::{Keep, NodeId, NodeSet, Time, TypeId};
 
 use crate::{Store, table};
@@ -21,8 +21,6 @@ const SHORTEST_SLICE: Duration = Duration::from_secs(1);
 /// A power cut takes at most this much from the ages.
 const SAVING_GAP: Duration = Duration::from_secs(30);
 
-/// Present with a type's number if this node kept it always at the last start that had the type.
-const ALWAYS: [u8; 2] = [table::RETENTION, 0];
 /// The running time. With a run's number: its marks.
 const AGES: [u8; 2] = [table::RETENTION, 1];
 
@@ -42,25 +40,9 @@ fn marks_key(no: RunNo) -> Vec<u8> {
     [&AGES[..], &no.to_be_bytes()].concat()
 }
 
-fn always_key(type_number: u16) -> Vec<u8> {
-    [ALWAYS, type_number.to_be_bytes()].concat()
-}
-
-/// For a type that the team file no longer has.
-pub(super) fn was_kept_always(log: &Log, type_number: u16) -> bool {
-    log.get(&always_key(type_number)).is_some()
-}
-
 impl Store {
     /// Follows the team file. Ages begin when a type gets a duration, and again on a damaged disk, which may number its runs anew.
     pub(crate) fn load_retention(&mut self, is_damaged: bool) {
-        for kind in self.schema.ids() {
-            let key = always_key(self.type_numbers[kind.index()]);
-            match self.keep(kind) {
-                Some(Keep::Always) => self.log.put(&key, &[]),
-                _ => self.log.delete(&key),
-            }
-        }
         let running = table::load(&self.log, &AGES).unwrap_or_default();
         let entries = table::tagged_from(&self.log, table::RETENTION, &AGES[1..]);
         let noted = entries.filter_map(|(key, _)| Some(RunNo::from_be_bytes(key[1..].try_into().ok()?)));
@@ -76,11 +58,11 @@ impl Store {
     }
 
     fn keep(&self, kind: TypeId) -> Option<Keep> {
-        self.schema[kind].retention.of(self.me)
+        if self.is_kept_always(kind) { Some(Keep::Always) } else { self.schema[kind].retention.of(self.me) }
     }
 
     fn age_limit(&self, kind: TypeId) -> Option<Duration> {
-        self.schema[kind].retention.age(self.me)
+        self.schema[kind].retention.age(self.me).filter(|_| !self.is_kept_always(kind))
     }
 
     /// Lets history grow older, and notes what has been stored since the last call.
@@ -127,10 +109,6 @@ impl Store {
             true => 0,
             false => self.acked_by(no, self.awaited_observers(no)).max(self.aged_end(no)),
         }
-    }
-
-    pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {
-        self.keep(kind) == Some(Keep::Always)
     }
 
     /// The observers for which this node keeps a run.

@@ -214,7 +214,9 @@ impl Store {
         let delivered = if self.is_carried(no) {
             let by_all =
                 self.presumed_by_all(no).unwrap_or(self.acked_by(no, self.targets(no))).min(self[no].end);
-            self.let_go(no, 0..by_all);
+            if self.knows_keepers(no) {
+                self.let_go(no, 0..by_all);
+            }
             self.pass_on(now, no).unwrap_or(0).max(by_all)
         } else if self[no].declined.is_empty() {
             // It may have been a relay until now.

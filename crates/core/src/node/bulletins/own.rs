@@ -18,11 +18,6 @@ const MOST_TYPES: usize = 6;
 const LOST_FOR: Duration = Duration::from_secs(120);
 
 impl Node {
-    /// Takes the number of the revision that this boot's team has, for teammates' status.
-    pub fn set_revision(&mut self, number: u32) {
-        self.bulletins.revision = number;
-    }
-
     /// This node's links, without the debts of those that are lost, which take longer to count.
     pub(super) fn link_state(&self, now: Time, most_lost: usize) -> LinkState {
         let teammates = self.store.teammates();
@@ -81,7 +76,7 @@ impl Node {
             }),
             sent: [sent.header, sent.control, sent.urgent, sent.bulk],
             keys: self.key_ids(),
-            revision: self.bulletins.revision,
+            revision: self.standing.revision,
         }
     }
 

@@ -75,10 +75,9 @@ impl Node {
         let def = self.type_def(receipt.id.kind)?;
         let recipients = def.to.unwrap_or(self.schema.team.everyone()) & self.store.roles().readers();
         if node == self.store.me || !recipients.contains(node) {
-            return Err(Refusal::Invalid(format!(
-                "that node is not a teammate to which {:?} is addressed",
-                def.name
-            )));
+            let cause = format!("that node is not a teammate to which {:?} is addressed", def.name);
+            let refusal = Refusal::Invalid(cause);
+            return Err(if node == self.store.me { refusal } else { self.refusal_by_setting(refusal) });
         }
         self.wait(now, receipt, Some(node))
     }
@@ -209,6 +208,7 @@ impl Node {
     fn judge_wait(&mut self, call: CallId, (no, end): (RunNo, u64)) -> Verdict {
         let (is_named, nodes) = (self.waits.named.contains_key(&call), self.waited_for(call));
         let verdict = match self.store.is_ordered(no) {
+            _ if nodes.is_empty() && !self.store.knows_keepers(no) => Verdict::Open,
             // The next tick ends a wait for a node that has been retired.
             _ if nodes.is_empty() && !is_named && self.store.has_guests() => Verdict::OnlyGuests,
             _ if nodes.is_empty() && !is_named => Verdict::Lost,
